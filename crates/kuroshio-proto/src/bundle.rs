@@ -1,0 +1,167 @@
+//! Bundles: the checks and mutations of one transaction.
+//!
+//! All checks are judged against the state that earlier sequence numbers left. If they pass, the
+//! mutations apply in order, and each sees the ones before it. A bundle applies entirely or not at all.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{Key, KeyRange, RangeToken, Value, Versionstamp, codec};
+
+/// One transaction.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// The conditions that must all hold.
+    pub checks: Vec<Check>,
+    /// The writes, in order.
+    pub mutations: Vec<Mutation>,
+}
+
+/// The hash of a canonical bundle, which detects the reuse of a request id for a different bundle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BundleHash(pub [u8; 16]);
+
+impl Bundle {
+    /// Returns a hash that is independent of the API through which the bundle arrived.
+    pub fn compute_hash(&self) -> BundleHash {
+        BundleHash(xxh3_128(&codec::encode(self)).to_le_bytes())
+    }
+}
+
+/// A condition on the state before the bundle.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Check {
+    /// The key has the given version.
+    Versionstamp {
+        /// The checked key.
+        key: Key,
+        /// `None` requires the key to be absent.
+        expected: Option<Versionstamp>,
+    },
+    /// The key holds the given value.
+    Equals {
+        /// The checked key.
+        key: Key,
+        /// The required type and content.
+        expected: Value,
+    },
+    /// The counter lies within inclusive bounds. A missing counter is 0; any other type fails the check.
+    Counter {
+        /// The checked key.
+        key: Key,
+        /// The lower bound.
+        at_least: Option<i64>,
+        /// The upper bound.
+        at_most: Option<i64>,
+    },
+    /// The range that a read covered holds the same keys and versionstamps.
+    RangeUnchanged(RangeToken),
+    /// The range holds at most `count` keys.
+    CountAtMost {
+        /// The checked range.
+        range: KeyRange,
+        /// The inclusive upper bound.
+        count: u32,
+    },
+}
+
+/// The time at which a written key becomes absent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    /// A time to live, relative to the commit time.
+    AfterMs(u64),
+    /// A Unix time.
+    AtMs(u64),
+}
+
+/// The inclusive bounds on the result of an addition.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// The lower bound.
+    pub min: Option<i64>,
+    /// The upper bound.
+    pub max: Option<i64>,
+    /// Whether a result outside the bounds is clamped instead of rejected.
+    pub clamp: bool,
+}
+
+/// A function from the old value of a counter to the new one. An addition treats a missing counter as 0;
+/// a minimum or maximum of a missing counter is the operand.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CounterOperation {
+    /// Signed addition. Overflow rejects the bundle, unless a bound on that side clamps it.
+    Add(i64, Bounds),
+    /// Signed minimum.
+    Min(i64),
+    /// Signed maximum.
+    Max(i64),
+    /// Addition modulo 2^64, for KV Connect.
+    WrappingAdd(u64),
+    /// Unsigned minimum, for KV Connect.
+    UnsignedMin(u64),
+    /// Unsigned maximum, for KV Connect.
+    UnsignedMax(u64),
+}
+
+/// A write.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mutation {
+    /// Replaces the value and the expiry of a key.
+    Set {
+        /// The written key.
+        key: Key,
+        /// The new value.
+        value: Value,
+        /// The new expiry.
+        expiry: Option<Expiry>,
+    },
+    /// Removes a key if it exists.
+    Delete {
+        /// The removed key.
+        key: Key,
+    },
+    /// Removes every key in a range.
+    DeleteRange {
+        /// The removed range.
+        range: KeyRange,
+    },
+    /// Updates a counter and returns its new value. Any other stored type rejects the bundle.
+    Counter {
+        /// The counter's key.
+        key: Key,
+        /// The update.
+        operation: CounterOperation,
+        /// Applies only if the mutation creates the key; an existing key keeps its expiry.
+        expiry: Option<Expiry>,
+    },
+    /// Sets and returns the key made of `prefix` and one string part: the versionstamp as 20 hex digits,
+    /// then the mutation index as 4 hex digits.
+    Push {
+        /// The queue's prefix.
+        prefix: Key,
+        /// The new value.
+        value: Value,
+        /// The new key's expiry.
+        expiry: Option<Expiry>,
+    },
+    /// Removes and returns the first `count` entries under `prefix`.
+    Pop {
+        /// The queue's prefix.
+        prefix: Key,
+        /// The maximum number of entries.
+        count: u32,
+        /// Fewer entries than this reject the bundle.
+        min_count: u32,
+        /// If set, each entry is written again with this prefix in place of `prefix`, and keeps its expiry.
+        into: Option<Key>,
+    },
+    /// Like `Push`, but the string part is the versionstamp alone, as KV Connect specifies.
+    SetVersionstamped {
+        /// The key without its last part.
+        prefix: Key,
+        /// The new value.
+        value: Value,
+        /// The new key's expiry.
+        expiry: Option<Expiry>,
+    },
+}

@@ -1,0 +1,95 @@
+//! The answers that are not a recorded outcome.
+
+use serde::{Deserialize, Serialize};
+
+/// A request that violates a constant of the protocol. No copy of it can ever take effect.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct InvalidRequest {
+    /// Names the field, its value and the limit.
+    pub message: String,
+    /// Whether the request exceeds a size limit (HTTP 413) and is not otherwise malformed (HTTP 400).
+    pub is_too_large: bool,
+}
+
+impl InvalidRequest {
+    /// Describes a malformed request.
+    pub fn new(message: impl Into<String>) -> Self {
+        Self { message: message.into(), is_too_large: false }
+    }
+
+    /// Describes a request that exceeds a size limit.
+    pub fn new_too_large(message: impl Into<String>) -> Self {
+        Self { message: message.into(), is_too_large: true }
+    }
+}
+
+/// The reason that a request has no final answer. Another copy of it may have committed or may still commit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnknownReason {
+    /// Admission control refused this copy.
+    Overloaded,
+    /// The database's rate quota refused this copy.
+    RateLimited,
+    /// The leader's disk has reached its free-space reserve.
+    DiskFull,
+    /// No leader or gateway could be reached.
+    Unavailable,
+    /// No reply arrived before the deadline.
+    Timeout,
+    /// A lookup found no record of the request id.
+    NotSeen,
+    /// The token is missing or not valid.
+    Unauthenticated,
+    /// The token does not permit the operation.
+    PermissionDenied,
+    /// The database does not exist.
+    DatabaseNotFound,
+    /// The request id is recorded with a different bundle.
+    RequestIdConflict,
+    /// The request id has no record and is older than the database's horizon.
+    RequestIdExpired,
+    /// The requested feed position is no longer retained.
+    FeedTrimmed,
+    /// An administrative request contradicts the current state.
+    Conflict,
+}
+
+impl UnknownReason {
+    /// Returns whether sending the same request again can produce a final answer.
+    pub fn is_retryable(self) -> bool {
+        use UnknownReason::*;
+        matches!(self, Overloaded | RateLimited | DiskFull | Unavailable | Timeout | NotSeen)
+    }
+}
+
+/// A request without a final answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Unknown {
+    /// The cause.
+    pub reason: UnknownReason,
+    /// The details, for people.
+    pub message: String,
+    /// With `FeedTrimmed`, the sequence number of the oldest retained event.
+    pub oldest_sequence: Option<u64>,
+}
+
+impl Unknown {
+    /// Combines a `reason` with its `message`.
+    pub fn new(reason: UnknownReason, message: impl Into<String>) -> Self {
+        Self { reason, message: message.into(), oldest_sequence: None }
+    }
+}
+
+/// The failure of any operation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// The request is invalid. For a bundle this is a final `not_committed`.
+    #[error(transparent)]
+    Invalid(#[from] InvalidRequest),
+    /// The request has no final answer.
+    #[error(transparent)]
+    Unknown(#[from] Unknown),
+}

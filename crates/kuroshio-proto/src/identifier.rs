@@ -1,0 +1,80 @@
+//! Identifiers of regions, nodes, disks, shards and databases.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_identifier {
+    ($(#[$documentation:meta])* $name:ident($integer:ty)) => {
+        $(#[$documentation])*
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $integer);
+    };
+}
+
+macro_rules! define_regional_identifier {
+    ($(#[$documentation:meta])* $name:ident) => {
+        define_identifier!($(#[$documentation])* $name(u32));
+
+        impl $name {
+            /// Combines `region` with an `index` that is unique in that region.
+            pub const fn new(region: RegionId, index: u16) -> Self {
+                Self((region.0 as u32) << 16 | index as u32)
+            }
+
+            /// Returns the region that owns this identifier.
+            pub const fn get_region(self) -> RegionId {
+                RegionId((self.0 >> 16) as u16)
+            }
+
+            /// Returns the index within the region.
+            pub const fn get_index(self) -> u16 {
+                self.0 as u16
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{}.{}", self.get_region().0, self.get_index())
+            }
+        }
+    };
+}
+
+define_identifier!(
+    /// The index of a region in the catalog's region list.
+    RegionId(u16)
+);
+define_identifier!(
+    /// A random number that identifies one lifetime of a node's data directory.
+    DiskId(u64)
+);
+define_identifier!(
+    /// A database. The catalog binds an id to a name permanently, across deletion and moves.
+    DatabaseId(u64)
+);
+define_regional_identifier!(
+    /// A node. It keeps its id across restarts and disk replacements.
+    NodeId
+);
+define_regional_identifier!(
+    /// A Raft group that holds many databases. Its region is their home region.
+    ShardId
+);
+
+impl ShardId {
+    /// The region-survivable shard that holds the catalog.
+    pub const CATALOG: Self = Self::new(RegionId(0), 0);
+}
+
+impl DatabaseId {
+    /// The system database that holds the catalog.
+    pub const CATALOG: Self = Self(0);
+    /// The first id of a tenant database. Lower ids belong to system databases.
+    pub const FIRST_TENANT: Self = Self(1 << 17);
+
+    /// Returns whether this is a system database, which no client API may reach.
+    pub const fn is_system(self) -> bool {
+        self.0 < Self::FIRST_TENANT.0
+    }
+}

@@ -1,0 +1,31 @@
+//! The data model that every Kuroshio crate shares: identifiers, keys, values, bundles, outcomes,
+//! limits and the operations that a shard serves. This crate performs no I/O.
+//!
+//! The types derive their internal wire and disk form with `postcard` (see [`codec`]), which encodes
+//! an enum variant by its index. Add variants at the end of an enum, and never reorder fields.
+
+mod bundle;
+pub mod codec;
+mod error;
+mod feed;
+mod identifier;
+mod key;
+pub mod limits;
+mod operation;
+mod outcome;
+mod read;
+mod request_id;
+mod time;
+mod value;
+
+pub use bundle::*;
+pub use error::*;
+pub use feed::*;
+pub use identifier::*;
+pub use key::*;
+pub use operation::*;
+pub use outcome::*;
+pub use read::*;
+pub use request_id::*;
+pub use time::*;
+pub use value::*;

@@ -1,0 +1,42 @@
+//! Constants of the protocol. A request that exceeds one is invalid on every node, which is what makes
+//! its `not_committed` outcome final.
+
+/// The size of an encoded key.
+pub const MAX_KEY_BYTES: usize = 2048;
+/// The size of a range bound or checked key: a key and one byte that makes it exclusive.
+pub const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 1;
+/// The size of a value.
+pub const MAX_VALUE_BYTES: usize = 64 * 1024;
+/// The nesting depth of a JSON value.
+pub const MAX_JSON_DEPTH: usize = 64;
+/// The checks in a bundle.
+pub const MAX_CHECK_COUNT: usize = 100;
+/// The mutations in a bundle.
+pub const MAX_MUTATION_COUNT: usize = 1000;
+/// The total size of the keys and values in a bundle.
+pub const MAX_BUNDLE_BYTES: usize = 1024 * 1024;
+/// The size of a request id.
+pub const MAX_REQUEST_ID_BYTES: usize = 128;
+/// A time to live: 100 years.
+pub const MAX_TTL_MS: u64 = 100 * 365 * 24 * 3600 * 1000;
+/// The entries that one `pop` removes.
+pub const MAX_POP_COUNT: u32 = 1000;
+/// The live keys that the range checks, range deletions and pops of one bundle visit in total, and the
+/// cap of a counting read.
+pub const MAX_RANGE_KEY_COUNT: u32 = 10_000;
+/// The total size of the keys and values that a bundle's pops return.
+pub const MAX_RESULT_BYTES: usize = 1024 * 1024;
+/// The point keys in a read.
+pub const MAX_READ_KEY_COUNT: usize = 1000;
+/// The ranges in a read.
+pub const MAX_READ_RANGE_COUNT: usize = 100;
+/// The sum of the limits of a read's ranges.
+pub const MAX_READ_ENTRY_COUNT: u32 = 10_000;
+/// The size after which the ranges of a read end early and return a continuation.
+pub const READ_PAGE_BYTES: usize = 4 * 1024 * 1024;
+/// The events in one page of the change feed.
+pub const MAX_FEED_EVENT_COUNT: u32 = 100_000;
+/// The size after which a page of the change feed ends early.
+pub const FEED_PAGE_BYTES: usize = 4 * 1024 * 1024;
+/// The time that a change feed request waits for an event.
+pub const MAX_FEED_WAIT_MS: u32 = 60_000;

@@ -1,0 +1,210 @@
+//! The operations that a shard serves. Every operation is idempotent, so the network may repeat it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Bundle, BundleHash, ChangesRequest, ChangesResponse, Consistency, DatabaseId, NodeId, Outcome,
+    ReadRequest, ReadResponse, RequestError, RequestId, ShardId, codec,
+};
+
+/// An operation on one database, or on the shard itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Sequences a validated bundle, or returns the recorded outcome of its request id.
+    Commit {
+        /// The identity of the bundle.
+        request_id: RequestId,
+        /// The result of `bundle.compute_hash()`.
+        bundle_hash: BundleHash,
+        /// The transaction.
+        bundle: Bundle,
+    },
+    /// Returns the recorded outcome, or sequences a cancellation.
+    Cancel(RequestId),
+    /// Returns the recorded outcome, or `NotSeen`.
+    Lookup(RequestId),
+    /// Reads keys and ranges.
+    Read(ReadRequest),
+    /// Reads a page of the change feed.
+    Changes(ChangesRequest),
+    /// Returns the [`DatabaseStatus`].
+    Describe,
+    /// Creates the database or replaces its settings, and returns the [`DatabaseStatus`]. It takes no
+    /// sequence number, and has no effect unless `revision` exceeds the database's.
+    Configure {
+        /// The catalog's revision of the database record.
+        revision: u64,
+        /// The new settings.
+        settings: DatabaseSettings,
+    },
+    /// Sequences the deletion of the database, and returns the [`DatabaseStatus`]. It has no effect unless
+    /// `revision` exceeds the database's. A later `Configure` continues the sequence numbers.
+    Delete {
+        /// The catalog's revision of the database record.
+        revision: u64,
+    },
+    /// Acts on the shard's Raft group, and returns the [`ShardStatus`]. The database id is ignored.
+    Shard(ShardOperation),
+}
+
+impl Operation {
+    /// Builds a commit of `bundle`, which the caller has validated.
+    pub fn new_commit(request_id: RequestId, bundle: Bundle) -> Self {
+        Self::Commit { request_id, bundle_hash: bundle.compute_hash(), bundle }
+    }
+}
+
+/// An operation that a shard leader performs on its Raft group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardOperation {
+    /// Changes nothing.
+    Describe,
+    /// Replicates a new target membership, toward which every later leader works: it adds learners, promotes
+    /// them once they have caught up, and then removes the other replicas. It has no effect unless
+    /// `revision` exceeds the shard's.
+    SetMembers {
+        /// The controller's revision of the shard record.
+        revision: u64,
+        /// The nodes that should be voters.
+        nodes: Vec<NodeId>,
+    },
+    /// Starts a transfer of the leadership to a voter.
+    TransferLeadership(NodeId),
+}
+
+/// The quotas and retentions of a database.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseSettings {
+    /// The size at which bundles that grow the database are rejected.
+    pub max_size_bytes: u64,
+    /// The number of commits per second above which commits are refused.
+    pub max_commits_per_s: Option<u32>,
+    /// The time for which the record of a UUIDv7 is kept.
+    pub request_retention_ms: u64,
+    /// The time for which feed events are kept.
+    pub feed_retention_ms: u64,
+    /// The size above which the oldest feed events are trimmed early.
+    pub max_feed_bytes: u64,
+    /// The sequence number before the first bundle. It applies only when the database is created.
+    pub initial_sequence: u64,
+}
+
+impl Default for DatabaseSettings {
+    fn default() -> Self {
+        Self {
+            max_size_bytes: 16 << 30,
+            max_commits_per_s: None,
+            request_retention_ms: 3_600_000,
+            feed_retention_ms: 3_600_000,
+            max_feed_bytes: 1 << 30,
+            initial_sequence: 0,
+        }
+    }
+}
+
+/// The durable state of a database.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseStatus {
+    /// The latest durable sequence number.
+    pub sequence: u64,
+    /// The size that counts toward `max_size_bytes`.
+    pub size_bytes: u64,
+    /// The revision of the latest `Configure` or `Delete`.
+    pub revision: u64,
+}
+
+/// A shard's Raft group, as its leader sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// The leader's node.
+    pub leader: NodeId,
+    /// The Raft term.
+    pub term: u64,
+    /// The revision of the latest `SetMembers`.
+    pub revision: u64,
+    /// The nodes of the voters.
+    pub voters: Vec<NodeId>,
+    /// The nodes of the learners.
+    pub learners: Vec<NodeId>,
+    /// The voters and learners that answer the leader and have caught up.
+    pub healthy_nodes: Vec<NodeId>,
+}
+
+/// The successful result of an [`Operation`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// Answers `Commit`, `Cancel` and `Lookup`.
+    Outcome(Outcome),
+    /// Answers `Read`.
+    Read(ReadResponse),
+    /// Answers `Changes`.
+    Changes(ChangesResponse),
+    /// Answers `Describe`, `Configure` and `Delete`.
+    Database(DatabaseStatus),
+    /// Answers `Shard`.
+    Shard(ShardStatus),
+}
+
+/// The result of an [`Operation`].
+pub type OperationResult = Result<Response, RequestError>;
+
+/// The location of a database. A stale `shard` is valid: that shard answers [`ShardReply::Moved`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Route {
+    /// The shard that holds or held the database.
+    pub shard: ShardId,
+    /// The database.
+    pub database: DatabaseId,
+}
+
+/// An encoded operation with what routers need, so that they forward it without decoding it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRequest {
+    /// The destination.
+    pub route: Route,
+    /// Whether a follower may answer.
+    pub allows_follower: bool,
+    /// The time for which the shard may hold the request by design, which delays retransmission.
+    pub wait_ms: u32,
+    /// The encoded [`Operation`].
+    pub operation: Bytes,
+}
+
+impl ShardRequest {
+    /// Encodes `operation` for the database at `route`.
+    pub fn new(route: Route, operation: &Operation) -> Self {
+        let allows_follower =
+            matches!(operation, Operation::Read(read) if read.consistency == Consistency::Eventual);
+        let wait_ms = if let Operation::Changes(changes) = operation { changes.wait_ms } else { 0 };
+        Self { route, allows_follower, wait_ms, operation: codec::encode(operation) }
+    }
+}
+
+/// A replica's answer to a [`ShardRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardReply {
+    /// The encoded [`OperationResult`].
+    Done(Bytes),
+    /// The replica does not lead the shard, or its epoch ended while it held the request. The router sends
+    /// the request again, to the named leader if there is one.
+    NotLeader(Option<NodeId>),
+    /// The database is sealed here. The router sends the request to the named shard.
+    Moved(ShardId),
+}
+
+impl ShardReply {
+    /// Encodes `result` as a final answer.
+    pub fn from_result(result: &OperationResult) -> Self {
+        Self::Done(codec::encode(result))
+    }
+}
+
+/// Identifies, to a replica's host, the party that waits for a [`ShardReply`]. Replicas only echo it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReplyAddress {
+    /// The node whose router sent the request.
+    pub node: NodeId,
+    /// That router's number for the request.
+    pub token: u64,
+}

@@ -1,0 +1,102 @@
+//! The final, durable outcome of a bundle.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Key, Value, Versionstamp};
+
+/// The recorded result of a sequenced bundle. Every retry returns an equal outcome.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The mutations applied.
+    Committed(Commit),
+    /// Nothing applied, and no copy of the request can ever commit.
+    NotCommitted(Rejection),
+}
+
+impl Outcome {
+    /// Returns the sequence number that the bundle took.
+    pub fn get_sequence(&self) -> u64 {
+        match self {
+            Self::Committed(commit) => commit.versionstamp.sequence,
+            Self::NotCommitted(rejection) => rejection.sequence,
+        }
+    }
+
+    /// Returns the commit time at which the bundle was evaluated.
+    pub fn get_time_ms(&self) -> u64 {
+        match self {
+            Self::Committed(commit) => commit.time_ms,
+            Self::NotCommitted(rejection) => rejection.time_ms,
+        }
+    }
+}
+
+/// The details of a committed bundle.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The version of every key that the bundle wrote. It includes the sequence number.
+    pub versionstamp: Versionstamp,
+    /// The commit time.
+    pub time_ms: u64,
+    /// One element per mutation.
+    pub results: Vec<MutationResult>,
+}
+
+/// The value that a mutation returns.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MutationResult {
+    /// A set or a deletion returns nothing.
+    Empty,
+    /// The new value of a counter.
+    Value(Value),
+    /// The key that a push created.
+    Key(Key),
+    /// The entries that a pop removed, as they were before the removal.
+    Entries(Vec<Entry>),
+}
+
+/// The details of a bundle that took a sequence number and had no effect.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    /// The sequence number.
+    pub sequence: u64,
+    /// The commit time.
+    pub time_ms: u64,
+    /// The cause.
+    pub reason: RejectionReason,
+    /// The mutation that caused the rejection, if one did.
+    pub mutation_index: Option<u32>,
+    /// Every failed check, in index order.
+    pub failed_checks: Vec<FailedCheck>,
+}
+
+/// The cause of a rejection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RejectionReason {
+    /// At least one check failed.
+    CheckFailed,
+    /// A cancellation was sequenced before any copy of the bundle.
+    Cancelled,
+    /// A counter operation met a value of another type.
+    TypeMismatch,
+    /// An addition left the signed 64-bit range.
+    Overflow,
+    /// An addition left its bounds.
+    OutOfBounds,
+    /// A pop found fewer entries than `min_count`.
+    TooFewEntries,
+    /// The bundle would grow a database that is at its size quota.
+    QuotaExceeded,
+    /// The bundle exceeds `MAX_RANGE_KEY_COUNT` or `MAX_RESULT_BYTES`, or a moved key exceeds `MAX_KEY_BYTES`.
+    ResultTooLarge,
+}
+
+/// A check that did not hold.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedCheck {
+    /// The index in `Bundle::checks`.
+    pub index: u32,
+    /// The current entry of the checked key. It is `None` for an absent key and for a range check.
+    pub entry: Option<Entry>,
+}

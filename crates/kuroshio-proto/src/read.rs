@@ -1,0 +1,77 @@
+//! Point and range reads. All parts of one read use one snapshot.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Key, KeyRange};
+
+/// The freshness that a read requires.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Consistency {
+    /// The read includes every commit that was acknowledged before it began.
+    #[default]
+    Strong,
+    /// The read sees the state at some durable sequence number, on any replica.
+    Eventual,
+}
+
+/// A read of keys and ranges.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRequest {
+    /// The point keys.
+    pub keys: Vec<Key>,
+    /// The ranges.
+    pub ranges: Vec<RangeRead>,
+    /// The required freshness.
+    pub consistency: Consistency,
+    /// Disables `READ_PAGE_BYTES`, for KV Connect clients, which take a short result for the end of a range.
+    pub is_unpaged: bool,
+}
+
+/// One range of a read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeRead {
+    /// The keys to read.
+    pub range: KeyRange,
+    /// The maximum number of entries to return or count. It is at least 1.
+    pub limit: u32,
+    /// Whether to read from the end of the range.
+    pub reverse: bool,
+    /// Whether to return the number of entries without the entries.
+    pub count_only: bool,
+}
+
+/// The result of a read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadResponse {
+    /// The sequence number whose state the read saw.
+    pub sequence: u64,
+    /// The commit time of that sequence number.
+    pub time_ms: u64,
+    /// One element per point key.
+    pub entries: Vec<Option<Entry>>,
+    /// One element per range.
+    pub ranges: Vec<RangeResult>,
+}
+
+/// The result for one range of a read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeResult {
+    /// The entries in the requested direction. It is empty for a `count_only` read.
+    pub entries: Vec<Entry>,
+    /// The number of entries returned or counted.
+    pub count: u32,
+    /// The part of the range that was not read. It is `None` exactly if no live key remains.
+    pub remainder: Option<KeyRange>,
+    /// Describes the part of the range that was read, for `Check::RangeUnchanged`.
+    pub token: RangeToken,
+}
+
+/// A range with a digest of its content.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeToken {
+    /// The covered keys.
+    pub range: KeyRange,
+    /// The digest of the live keys in `range` and their versionstamps.
+    pub digest: [u8; 16],
+}

@@ -1,0 +1,78 @@
+//! The interface through which gateways and controllers reach any shard. It names no async runtime, so the
+//! simulator can implement it on a virtual clock.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::BoxFuture;
+use kuroshio_proto::{Now, Operation, OperationResult, Route, ShardRequest, Unknown, UnknownReason, codec};
+
+/// A request with the caller's number for it.
+#[derive(Debug, Clone)]
+pub struct Submission {
+    /// Returned with the result.
+    pub tag: u64,
+    /// The request.
+    pub request: ShardRequest,
+}
+
+/// Receives the results of submissions. The router calls it from its event loop, so it must not block.
+pub trait ResultSink: Send + Sync {
+    /// Takes tags with their encoded results; see [`decode_result`].
+    fn deliver_results(&self, results: Vec<(u64, Bytes)>);
+}
+
+/// A node's access to the whole cluster, its clock and its source of randomness.
+pub trait ClusterClient: Send + Sync + 'static {
+    /// Routes `submissions`, with retransmission and through failovers. `sink` receives exactly one result
+    /// for each, at the latest `timeout` (plus the request's `wait_ms`) later.
+    fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>);
+
+    /// Reads the node's clocks.
+    fn read_clock(&self) -> Now;
+
+    /// Completes after `duration`.
+    fn sleep_for(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Fills `output` with unpredictable bytes.
+    fn fill_random(&self, output: &mut [u8]);
+}
+
+impl dyn ClusterClient {
+    /// Performs one operation.
+    pub async fn call_operation(
+        &self,
+        route: Route,
+        operation: &Operation,
+        timeout: Duration,
+    ) -> OperationResult {
+        let (sender, receiver) = oneshot::channel();
+        let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
+        self.submit_requests(vec![submission], timeout, Arc::new(OneshotSink(Mutex::new(Some(sender)))));
+        match receiver.await {
+            Ok(result) => decode_result(&result),
+            Err(_) => Err(Unknown::new(UnknownReason::Unavailable, "the node is shutting down").into()),
+        }
+    }
+}
+
+/// Decodes a result that a [`ResultSink`] received. An undecodable result leaves the outcome unknown.
+pub fn decode_result(encoded_result: &[u8]) -> OperationResult {
+    codec::decode(encoded_result).unwrap_or_else(|error| {
+        Err(Unknown::new(UnknownReason::Unavailable, format!("the shard's reply is invalid: {error}")).into())
+    })
+}
+
+struct OneshotSink(Mutex<Option<oneshot::Sender<Bytes>>>);
+
+impl ResultSink for OneshotSink {
+    fn deliver_results(&self, mut results: Vec<(u64, Bytes)>) {
+        let sender = self.0.lock().expect("no panic occurs under this lock").take();
+        if let (Some(sender), Some((_, result))) = (sender, results.pop()) {
+            // The caller may have been cancelled.
+            let _ = sender.send(result);
+        }
+    }
+}

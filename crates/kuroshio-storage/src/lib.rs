@@ -1,0 +1,5 @@
+//! Durable state of a node: the Raft log that its shards share, and the interface of the ordered store.
+
+mod state_store;
+
+pub use state_store::*;

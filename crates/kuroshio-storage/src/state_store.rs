@@ -1,0 +1,185 @@
+//! The interface of the ordered store that holds the applied state of every shard on a node.
+//!
+//! A write is atomic and immediately visible, but becomes durable only at a later flush. After a crash the
+//! store holds a prefix of the writes, and replicas replay the rest from the Raft log.
+//!
+//! Every key begins with the 4 big-endian bytes of its shard id, so that a shard is transferred or removed
+//! without knowledge of its content.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// A key space with its own access pattern. Writes are atomic across tables.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Table {
+    /// The state of each replica: applied index and membership. A snapshot transfer does not copy it.
+    Replica,
+    /// Database descriptors and the indexes of pending maintenance: small, and often overwritten.
+    Metadata,
+    /// The tenants' keys and values.
+    Data,
+    /// Request records: written once, rarely read, and mostly removed in time order.
+    Requests,
+    /// Feed records: written once, read in order, and removed in order.
+    Feed,
+}
+
+impl Table {
+    /// Every table, in the order of declaration.
+    pub const ALL: [Self; 5] = [Self::Replica, Self::Metadata, Self::Data, Self::Requests, Self::Feed];
+}
+
+/// A local storage failure. It stops the process, because the replica can no longer trust its disk.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// Stored bytes failed a checksum or could not be decoded.
+    #[error("storage is corrupt: {0}")]
+    Corruption(String),
+    /// A file has a format version that this program does not know.
+    #[error("unsupported storage format: {0}")]
+    UnsupportedFormat(String),
+    /// The operating system reported an error.
+    #[error("storage I/O failed: {0}")]
+    Io(String),
+}
+
+/// One element of a [`WriteBatch`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum WriteOperation<'a> {
+    /// Sets the key (first) to the value (second).
+    Put(&'a [u8], &'a [u8]),
+    /// Removes the key.
+    Delete(&'a [u8]),
+    /// Removes the keys from the start (first, inclusive) to the end (second, exclusive).
+    DeleteRange(&'a [u8], &'a [u8]),
+}
+
+#[derive(Debug, Clone, Copy)]
+enum WriteKind {
+    Put,
+    Delete,
+    DeleteRange,
+}
+
+/// Writes that apply atomically and in order. All keys and values share one buffer.
+#[derive(Debug, Clone, Default)]
+pub struct WriteBatch {
+    buffer: Vec<u8>,
+    /// The table, the kind and the sizes of the two operands of each operation.
+    headers: Vec<(Table, WriteKind, usize, usize)>,
+}
+
+impl WriteBatch {
+    /// Sets `key` to `value`.
+    pub fn put_key(&mut self, table: Table, key: &[u8], value: &[u8]) {
+        self.push_operation(table, WriteKind::Put, key, value);
+    }
+
+    /// Removes `key`.
+    pub fn delete_key(&mut self, table: Table, key: &[u8]) {
+        self.push_operation(table, WriteKind::Delete, key, &[]);
+    }
+
+    /// Removes the keys in `start..end`. Many range deletions slow reads until they are compacted.
+    pub fn delete_range(&mut self, table: Table, start: &[u8], end: &[u8]) {
+        self.push_operation(table, WriteKind::DeleteRange, start, end);
+    }
+
+    /// Returns whether the batch holds no operation.
+    pub fn is_empty(&self) -> bool {
+        self.headers.is_empty()
+    }
+
+    /// Returns the total size of the keys and values.
+    pub fn get_size_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Iterates over the operations in order.
+    pub fn iter_operations(&self) -> impl Iterator<Item = (Table, WriteOperation<'_>)> {
+        let mut remainder = self.buffer.as_slice();
+        self.headers.iter().map(move |&(table, kind, first_bytes, second_bytes)| {
+            let operands;
+            (operands, remainder) = remainder.split_at(first_bytes + second_bytes);
+            let (first, second) = operands.split_at(first_bytes);
+            let operation = match kind {
+                WriteKind::Put => WriteOperation::Put(first, second),
+                WriteKind::Delete => WriteOperation::Delete(first),
+                WriteKind::DeleteRange => WriteOperation::DeleteRange(first, second),
+            };
+            (table, operation)
+        })
+    }
+
+    fn push_operation(&mut self, table: Table, kind: WriteKind, first: &[u8], second: &[u8]) {
+        self.buffer.extend_from_slice(first);
+        self.buffer.extend_from_slice(second);
+        self.headers.push((table, kind, first.len(), second.len()));
+    }
+}
+
+/// The order of a scan.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    /// Ascending keys.
+    Forward,
+    /// Descending keys.
+    Reverse,
+}
+
+/// Whether a read may wait for the disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReadMode {
+    /// The read may block.
+    Blocking,
+    /// The read fails with [`ReadError::NotCached`] instead of blocking, so an event loop may perform it.
+    CachedOnly,
+}
+
+/// The failure of a read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// A `CachedOnly` read needs the disk. A scan may have visited some entries.
+    #[error("the read needs data that is not cached")]
+    NotCached,
+    /// The store failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// Receives the key and the value of each scanned entry.
+pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// An immutable view of the store.
+pub trait StoreSnapshot: Send + Sync {
+    /// Returns the value of `key`.
+    fn get_value(&self, table: Table, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError>;
+
+    /// Visits the entries in `start..end` until `visitor` breaks. It visits none if `start >= end`.
+    fn scan_range(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        mode: ReadMode,
+        visitor: &mut ScanVisitor<'_>,
+    ) -> Result<(), ReadError>;
+}
+
+/// The ordered store of one node.
+pub trait StateStore: Send + Sync {
+    /// Returns a view that includes every completed write. It never blocks on the disk.
+    fn take_snapshot(&self) -> Arc<dyn StoreSnapshot>;
+
+    /// Applies `batch` atomically. It may block.
+    fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError>;
+
+    /// Makes every completed write durable. It blocks.
+    fn flush_writes(&self) -> Result<(), StorageError>;
+
+    /// Returns a value of `key` that a crash cannot undo: the flushed one. It may block.
+    fn get_durable_value(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+}
