@@ -1,0 +1,5 @@
+//! The Raft log that the shards of a node share.
+
+mod record;
+
+pub use record::*;

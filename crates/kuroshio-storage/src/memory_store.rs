@@ -1,0 +1,250 @@
+//! An in-memory [`StateStore`] for tests and simulation.
+//!
+//! Each table is a persistent ordered map, so a snapshot, a flush and a disk image cost one reference count.
+//! All injected faults derive from a seed.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::{
+    Direction, ReadError, ReadMode, ScanVisitor, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
+    WriteOperation,
+};
+
+/// The content of a [`MemoryStore`] at one moment. Cloning it takes constant time.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct MemoryStoreImage {
+    tables: [OrdMap<Bytes, Bytes>; Table::ALL.len()],
+}
+
+impl MemoryStoreImage {
+    fn apply_operation(&mut self, table: Table, operation: WriteOperation<'_>) {
+        match operation {
+            WriteOperation::Put(key, value) => {
+                let (key, value) = (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+                self.tables[table as usize].insert(key, value);
+            }
+            WriteOperation::Delete(key) => {
+                self.tables[table as usize].remove(key);
+            }
+            WriteOperation::DeleteRange(start, end) if start < end => {
+                let keys: Vec<_> = self.iter_range(table, start, end).map(|(key, _)| key.clone()).collect();
+                for key in keys {
+                    self.tables[table as usize].remove(&key);
+                }
+            }
+            WriteOperation::DeleteRange(..) => {}
+        }
+    }
+
+    fn iter_range<'a>(
+        &'a self,
+        table: Table,
+        start: &'a [u8],
+        end: &'a [u8],
+    ) -> impl DoubleEndedIterator<Item = (&'a Bytes, &'a Bytes)> {
+        self.tables[table as usize].range::<_, [u8]>((Bound::Included(start), Bound::Excluded(end)))
+    }
+}
+
+/// The faults that a [`MemoryStore`] injects.
+#[derive(Debug, Clone, Default)]
+pub struct MemoryStoreOptions {
+    /// The seed of every random choice.
+    pub seed: u64,
+    /// The probability that a [`ReadMode::CachedOnly`] point read, or one step of such a scan, fails with
+    /// [`ReadError::NotCached`].
+    pub not_cached_probability: f64,
+}
+
+/// The operations of a [`MemoryStore`] into which an error can be injected.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StoreOperation {
+    /// A point read or a scan.
+    Read,
+    /// [`StateStore::write_batch`].
+    Write,
+    /// [`StateStore::flush_writes`].
+    Flush,
+}
+
+#[derive(Debug)]
+struct FaultInjector {
+    random: SmallRng,
+    not_cached_probability: f64,
+    pending_errors: Vec<(StoreOperation, StorageError)>,
+}
+
+impl FaultInjector {
+    fn take_error(&mut self, operation: StoreOperation) -> Result<(), StorageError> {
+        match self.pending_errors.iter().position(|(target, _)| *target == operation) {
+            Some(index) => Err(self.pending_errors.remove(index).1),
+            None => Ok(()),
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Versions {
+    current: MemoryStoreImage,
+    flushed: MemoryStoreImage,
+    /// A uniform reservoir sample of `flushed` and the `unflushed_write_count` versions after it.
+    sampled: MemoryStoreImage,
+    unflushed_write_count: u64,
+}
+
+impl Versions {
+    fn from_image(image: MemoryStoreImage) -> Self {
+        Self { current: image.clone(), flushed: image.clone(), sampled: image, unflushed_write_count: 0 }
+    }
+}
+
+/// The in-memory twin of the production store.
+#[derive(Debug)]
+pub struct MemoryStore {
+    versions: Mutex<Versions>,
+    faults: Arc<Mutex<FaultInjector>>,
+}
+
+impl Default for MemoryStore {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl MemoryStore {
+    /// Creates an empty store that injects no fault.
+    pub fn new() -> Self {
+        Self::with_options(MemoryStoreOptions::default())
+    }
+
+    /// Creates an empty store.
+    pub fn with_options(options: MemoryStoreOptions) -> Self {
+        Self::from_image(MemoryStoreImage::default(), options)
+    }
+
+    /// Creates a store whose durable content is `image`.
+    pub fn from_image(image: MemoryStoreImage, options: MemoryStoreOptions) -> Self {
+        let faults = FaultInjector {
+            random: SmallRng::seed_from_u64(options.seed),
+            not_cached_probability: options.not_cached_probability,
+            pending_errors: Vec::new(),
+        };
+        Self { versions: Mutex::new(Versions::from_image(image)), faults: Arc::new(Mutex::new(faults)) }
+    }
+
+    /// Returns the flushed content, as a copy of the disk would hold it.
+    pub fn take_image(&self) -> MemoryStoreImage {
+        self.versions.lock().flushed.clone()
+    }
+
+    /// Discards every write since the last flush.
+    pub fn simulate_crash(&self) {
+        let mut versions = self.versions.lock();
+        *versions = Versions::from_image(versions.flushed.clone());
+    }
+
+    /// Keeps a random prefix of the writes since the last flush, as a background flush would, and discards
+    /// the rest.
+    pub fn simulate_crash_with_partial_flush(&self) {
+        let mut versions = self.versions.lock();
+        *versions = Versions::from_image(versions.sampled.clone());
+    }
+
+    /// Makes the next `operation` fail with `error` and have no effect.
+    pub fn inject_error(&self, operation: StoreOperation, error: StorageError) {
+        self.faults.lock().pending_errors.push((operation, error));
+    }
+
+    /// Changes [`MemoryStoreOptions::not_cached_probability`], for existing snapshots too.
+    pub fn set_not_cached_probability(&self, probability: f64) {
+        self.faults.lock().not_cached_probability = probability;
+    }
+}
+
+impl StateStore for MemoryStore {
+    fn take_snapshot(&self) -> Arc<dyn StoreSnapshot> {
+        Arc::new(MemorySnapshot { image: self.versions.lock().current.clone(), faults: self.faults.clone() })
+    }
+
+    fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
+        let mut faults = self.faults.lock();
+        faults.take_error(StoreOperation::Write)?;
+        let mut versions = self.versions.lock();
+        for (table, operation) in batch.iter_operations() {
+            versions.current.apply_operation(table, operation);
+        }
+        versions.unflushed_write_count += 1;
+        if faults.random.random_range(0..=versions.unflushed_write_count) == 0 {
+            versions.sampled = versions.current.clone();
+        }
+        Ok(())
+    }
+
+    fn flush_writes(&self) -> Result<(), StorageError> {
+        self.faults.lock().take_error(StoreOperation::Flush)?;
+        let mut versions = self.versions.lock();
+        *versions = Versions::from_image(versions.current.clone());
+        Ok(())
+    }
+
+    fn get_durable_value(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        self.faults.lock().take_error(StoreOperation::Read)?;
+        Ok(self.versions.lock().flushed.tables[table as usize].get(key).cloned())
+    }
+}
+
+struct MemorySnapshot {
+    image: MemoryStoreImage,
+    faults: Arc<Mutex<FaultInjector>>,
+}
+
+impl MemorySnapshot {
+    fn inject_read_faults(&self, mode: ReadMode) -> Result<(), ReadError> {
+        let mut faults = self.faults.lock();
+        faults.take_error(StoreOperation::Read)?;
+        let probability = faults.not_cached_probability;
+        if mode == ReadMode::CachedOnly && probability > 0.0 && faults.random.random_bool(probability) {
+            return Err(ReadError::NotCached);
+        }
+        Ok(())
+    }
+}
+
+impl StoreSnapshot for MemorySnapshot {
+    fn get_value(&self, table: Table, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        self.inject_read_faults(mode)?;
+        Ok(self.image.tables[table as usize].get(key).cloned())
+    }
+
+    fn scan_range(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        mode: ReadMode,
+        visitor: &mut ScanVisitor<'_>,
+    ) -> Result<(), ReadError> {
+        if start >= end {
+            return Ok(());
+        }
+        let mut entries = self.image.iter_range(table, start, end);
+        loop {
+            self.inject_read_faults(mode)?;
+            let entry = match direction {
+                Direction::Forward => entries.next(),
+                Direction::Reverse => entries.next_back(),
+            };
+            if entry.is_none_or(|(key, value)| visitor(key, value).is_break()) {
+                return Ok(());
+            }
+        }
+    }
+}
