@@ -1,0 +1,113 @@
+//! The initial placement of shards.
+//!
+//! Each node is the first leader of `shards_per_node` zone-survivable shards. Every further replica goes to
+//! the node that shares a failure domain with the fewest earlier replicas of its shard, and among those to
+//! the node with the fewest replicas. The result depends only on the arguments.
+
+use std::collections::BTreeMap;
+
+use kuroshio_proto::{NodeId, RegionId, ShardId};
+
+use crate::spec::{require, validate_nodes, validate_regions};
+use crate::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, SpecError, Survive, TokenHash};
+
+const REPLICA_COUNT: usize = 3;
+/// Index 0 is reserved for the catalog, and one index for the region-survivable shard.
+const MAX_ZONE_SHARD_COUNT: usize = u16::MAX as usize - 1;
+
+impl ClusterSpec {
+    /// Places the catalog shard and, in each region, `shards_per_node` zone-survivable shards per node. With at
+    /// least 3 regions, each region also gets one region-survivable shard.
+    pub fn plan_cluster(
+        regions: Vec<RegionSpec>,
+        nodes: Vec<NodeSpec>,
+        shards_per_node: usize,
+        admin_token: &str,
+    ) -> Result<Self, SpecError> {
+        validate_regions(&regions)?;
+        validate_nodes(&regions, &nodes)?;
+        require!(shards_per_node > 0, "shards_per_node is 0, expected at least 1");
+        require!(!admin_token.is_empty(), "admin_token is empty, expected at least 1 character");
+
+        let mut planner = Planner { nodes: &nodes, replica_counts: BTreeMap::new(), shards: Vec::new() };
+        let mut next_shard_ids = Vec::new();
+        for (region, RegionSpec { name, .. }) in (0..).map(RegionId).zip(&regions) {
+            let leaders: Vec<_> = nodes.iter().filter(|node| node.id.get_region() == region).collect();
+            let shard_count = leaders.len().saturating_mul(shards_per_node);
+            require!(
+                shard_count <= MAX_ZONE_SHARD_COUNT,
+                "shards_per_node {shards_per_node} gives region {name:?} {shard_count} shards, \
+                 expected at most {MAX_ZONE_SHARD_COUNT}"
+            );
+            for (index, leader) in (1..=shard_count as u16).zip(leaders.into_iter().cycle()) {
+                planner.place_shard(ShardId::new(region, index), Survive::Zone, leader, &[region]);
+            }
+            next_shard_ids.push(ShardId::new(region, shard_count as u16 + 1));
+        }
+
+        // These come last, so that they go to the nodes with the fewest replicas.
+        let mut wide_shard_ids = vec![ShardId::CATALOG];
+        if regions.len() >= REPLICA_COUNT {
+            wide_shard_ids.extend(next_shard_ids);
+        }
+        for id in wide_shard_ids {
+            let nearest_regions = list_nearest_regions(&regions, id.get_region());
+            let leader = planner.choose_node(&[], &[id.get_region()]).expect("every region has a node");
+            let survive = if regions.len() >= REPLICA_COUNT { Survive::Region } else { Survive::Zone };
+            planner.place_shard(id, survive, leader, &nearest_regions);
+        }
+
+        let mut shards = planner.shards;
+        shards.sort_by_key(|shard| shard.id);
+        Ok(Self { regions, nodes, shards, admin_token_hash: TokenHash::from_token(admin_token) })
+    }
+}
+
+/// Returns `home` and up to two other regions, nearest first.
+fn list_nearest_regions(regions: &[RegionSpec], home: RegionId) -> Vec<RegionId> {
+    let mut by_distance: Vec<_> = (0..).map(RegionId).zip(&regions[usize::from(home.0)].rtt_ms).collect();
+    by_distance.sort_by(|a, b| (a.0 != home).cmp(&(b.0 != home)).then(a.1.total_cmp(b.1)));
+    by_distance.into_iter().take(REPLICA_COUNT).map(|(region, _)| region).collect()
+}
+
+struct Planner<'a> {
+    nodes: &'a [NodeSpec],
+    /// Counts the replicas that each node holds, except those of the zone-survivable shards that it leads,
+    /// whose number is the same on all nodes.
+    replica_counts: BTreeMap<NodeId, usize>,
+    shards: Vec<ShardSpec>,
+}
+
+impl<'a> Planner<'a> {
+    fn place_shard(&mut self, id: ShardId, survive: Survive, leader: &'a NodeSpec, regions: &[RegionId]) {
+        let mut founders = vec![leader];
+        while founders.len() < REPLICA_COUNT
+            && let Some(node) = self.choose_node(&founders, regions)
+        {
+            founders.push(node);
+        }
+        for node in &founders[usize::from(survive == Survive::Zone)..] {
+            *self.replica_counts.entry(node.id).or_default() += 1;
+        }
+        self.shards.push(ShardSpec { id, survive, founders: founders.iter().map(|node| node.id).collect() });
+    }
+
+    /// Returns the best node in `regions` that is not among `founders`.
+    fn choose_node(&self, founders: &[&NodeSpec], regions: &[RegionId]) -> Option<&'a NodeSpec> {
+        let candidates = self.nodes.iter().filter(|node| {
+            regions.contains(&node.id.get_region()) && founders.iter().all(|founder| founder.id != node.id)
+        });
+        candidates.min_by_key(|node| {
+            let region = node.id.get_region();
+            let same_region = founders.iter().filter(|founder| founder.id.get_region() == region);
+            (
+                same_region.clone().count(),
+                same_region.filter(|founder| founder.zone == node.zone).count(),
+                regions.iter().position(|&candidate| candidate == region),
+                self.replica_counts.get(&node.id).copied().unwrap_or(0),
+                // Ties go to the nodes after the leader, so that the last shards still have a choice.
+                founders.first().is_some_and(|leader| node.id < leader.id),
+            )
+        })
+    }
+}
