@@ -17,6 +17,8 @@ mod outcome;
 mod read;
 mod request_id;
 mod time;
+mod tuple;
+mod validation;
 mod value;
 
 pub use bundle::*;
@@ -30,4 +32,5 @@ pub use outcome::*;
 pub use read::*;
 pub use request_id::*;
 pub use time::*;
+pub use tuple::*;
 pub use value::*;
