@@ -1,5 +1,24 @@
 //! Carries a request from the node that accepted it to the leader of its shard, and the reply back.
+//!
+//! Every node runs one [`Router`], which performs no I/O. A router that is outside the shard's home region
+//! acts as the *gateway*: it relays the request to an *ingress* in that region, and retransmits it, to another
+//! ingress if the first is silent. A router in the home region, or on a node with a replica, sends the
+//! request directly to the leader. It holds requests while the shard has no leader, and sends them to the new
+//! leader in arrival order. A request for a database that has moved is forwarded, never returned.
+//!
+//! Routing affects only latency. Every operation is idempotent, so a router may repeat any request, and the
+//! only answers that it originates are `unknown`.
 
 mod client;
+mod ingress_table;
+mod leader_table;
+mod message;
+mod router;
+mod timer_queue;
 
 pub use client::*;
+pub use message::encode_replica_message;
+pub use router::*;
+
+/// A hash map whose iteration order depends only on its history, as the simulator requires.
+type DeterministicMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,0 +1,89 @@
+//! The nodes through which a gateway reaches other regions, and their health.
+
+use kuroshio_proto::{NodeId, RegionId, ShardId};
+
+use crate::DeterministicMap;
+use crate::leader_table::ShardState;
+
+/// The round-trip time to a region that the topology does not list yet.
+const DEFAULT_RTT_US: u64 = 300_000;
+
+#[derive(Default)]
+pub(crate) struct PeerState {
+    /// The time of the latest message from the peer.
+    pub last_message_us: u64,
+    /// Whether the peer left a request unanswered and has been silent since.
+    pub is_suspect: bool,
+    /// Whether the link's send queue is over its bound.
+    pub is_congested: bool,
+    /// The earliest time of the next `Ping`.
+    pub next_ping_us: u64,
+}
+
+struct Region {
+    rtt_us: u64,
+    ingresses: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct IngressTable {
+    regions: DeterministicMap<RegionId, Region>,
+    peers: DeterministicMap<NodeId, PeerState>,
+}
+
+impl IngressTable {
+    /// Picks `ingress_count` consecutive `nodes`. The first depends on `local_node`, so that the gateways of
+    /// one region spread over all nodes of the other, and each node has few links however large it is.
+    pub fn set_region(
+        &mut self,
+        local_node: NodeId,
+        region: RegionId,
+        rtt_us: u64,
+        nodes: &[NodeId],
+        ingress_count: usize,
+    ) -> Vec<NodeId> {
+        let first_index = usize::from(local_node.get_index()) % nodes.len().max(1);
+        let rotated_nodes = nodes[first_index..].iter().chain(&nodes[..first_index]);
+        let ingresses: Vec<NodeId> = rotated_nodes.take(ingress_count).copied().collect();
+        self.regions.insert(region, Region { rtt_us, ingresses: ingresses.clone() });
+        ingresses
+    }
+
+    pub fn get_rtt_us(&self, peer: NodeId) -> u64 {
+        self.regions.get(&peer.get_region()).map_or(DEFAULT_RTT_US, |region| region.rtt_us)
+    }
+
+    pub fn get_peer(&mut self, peer: NodeId) -> &mut PeerState {
+        self.peers.entry(peer).or_default()
+    }
+
+    /// Returns the suspect peers that are due for a `Ping`, and defers their next one by `interval_us`.
+    pub fn take_ping_targets(&mut self, now_us: u64, interval_us: u64) -> Vec<NodeId> {
+        let due_peers =
+            self.peers.iter_mut().filter(|(_, state)| state.is_suspect && state.next_ping_us <= now_us);
+        due_peers
+            .map(|(&peer, state)| {
+                state.next_ping_us = now_us + interval_us;
+                peer
+            })
+            .collect()
+    }
+
+    /// Returns the first healthy node among the leader (if `prefers_leader` and it is an ingress), the
+    /// ingresses of the home region, and the members of a region-survivable shard. If none is healthy, it
+    /// returns the candidate at `rotation`.
+    pub fn choose_ingress(
+        &self,
+        shard: ShardId,
+        state: &ShardState,
+        prefers_leader: bool,
+        rotation: usize,
+    ) -> Option<NodeId> {
+        let ingresses = self.regions.get(&shard.get_region()).map_or(&[][..], |region| &region.ingresses);
+        let candidates = || ingresses.iter().chain(&state.members).copied();
+        let leader = state.leader.filter(|leader| prefers_leader && candidates().any(|node| node == *leader));
+        let is_healthy = |node: &NodeId| self.peers.get(node).is_none_or(|peer| !peer.is_suspect);
+        let healthy_node = leader.into_iter().chain(candidates()).find(is_healthy);
+        healthy_node.or_else(|| candidates().nth(rotation.checked_rem(candidates().count())?))
+    }
+}

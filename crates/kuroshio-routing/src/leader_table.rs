@@ -1,0 +1,40 @@
+//! What a router believes about the members and the leader of each shard. A wrong belief costs time only.
+
+use kuroshio_proto::{NodeId, ShardId};
+
+use crate::DeterministicMap;
+use crate::message::GroupView;
+
+#[derive(Default)]
+pub(crate) struct ShardState {
+    /// The nodes with a replica.
+    pub members: Vec<NodeId>,
+    /// The presumed leader. While it is `None`, direct requests are parked.
+    pub leader: Option<NodeId>,
+    /// The highest term in which a replica reported a leader.
+    term: u64,
+    /// The view of this node's own replica.
+    pub local_view: Option<GroupView>,
+    /// The time at which the leader last answered a request.
+    pub last_reply_us: u64,
+    /// The earliest time of the next `QueryGroup`.
+    pub next_query_us: u64,
+}
+
+impl ShardState {
+    /// Adopts the view of the replica on `sender` if it is news, and returns whether the leader changed.
+    ///
+    /// Within a known term only the leader's own word counts: its followers still name it after it has
+    /// stepped down.
+    pub fn merge_view(&mut self, sender: NodeId, view: &GroupView) -> bool {
+        let is_news = view.term > self.term || (view.term == self.term && view.leader == Some(sender));
+        if !is_news || view.leader.is_none() {
+            return false;
+        }
+        self.term = view.term;
+        self.members.clone_from(&view.members);
+        std::mem::replace(&mut self.leader, view.leader) != view.leader
+    }
+}
+
+pub(crate) type LeaderTable = DeterministicMap<ShardId, ShardState>;

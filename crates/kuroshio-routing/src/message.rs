@@ -1,0 +1,97 @@
+//! The messages between nodes: a [`Header`], followed by a payload that routers never decode.
+
+use bytes::Bytes;
+use kuroshio_proto::codec::{self, DecodeError};
+use kuroshio_proto::{NodeId, Route, ShardId, ShardReply, ShardRequest};
+use serde::{Deserialize, Serialize};
+
+/// An upper bound on the size of every header but `Group`.
+const HEADER_CAPACITY_BYTES: usize = 48;
+
+/// What a replica knows about its Raft group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GroupView {
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub members: Vec<NodeId>,
+}
+
+/// Asks the receiver to find the leader on the sender's behalf.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Relay {
+    /// The time after which the sender no longer waits.
+    pub timeout_ms: u32,
+    /// The number of routers that the request has passed.
+    pub hop_count: u8,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Header {
+    /// The payload is a message between two replicas of the shard.
+    Replica(ShardId),
+    /// The payload is the operation. Without `relay`, it is for the receiver's own replica.
+    Request {
+        token: u64,
+        relay: Option<Relay>,
+        route: Route,
+        allows_follower: bool,
+        wait_ms: u32,
+    },
+    /// The payload is the result. An ingress names the `leader` that produced it.
+    Done {
+        token: u64,
+        leader: Option<NodeId>,
+    },
+    NotLeader {
+        token: u64,
+        leader: Option<NodeId>,
+    },
+    Moved {
+        token: u64,
+        shard: ShardId,
+    },
+    /// A large result follows, which needs more time than the retransmission timeout allows.
+    ResultFollows {
+        token: u64,
+    },
+    /// Asks for a `Group`, which the receiver sends if it has a replica of the shard.
+    QueryGroup(ShardId),
+    Group(ShardId, GroupView),
+    /// Asks for a `Pong`, to learn whether a silent ingress is back.
+    Ping,
+    Pong,
+}
+
+impl Header {
+    pub fn encode_message(&self, payload: &[u8]) -> Bytes {
+        let mut message = Vec::with_capacity(HEADER_CAPACITY_BYTES + payload.len());
+        codec::encode_into(self, &mut message);
+        message.extend_from_slice(payload);
+        message.into()
+    }
+}
+
+pub(crate) fn decode_message(mut message: Bytes) -> Result<(Header, Bytes), DecodeError> {
+    let (header, payload) = codec::decode_prefix(&message)?;
+    let header_bytes = message.len() - payload.len();
+    bytes::Buf::advance(&mut message, header_bytes);
+    Ok((header, message))
+}
+
+pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> Bytes {
+    let ShardRequest { route, allows_follower, wait_ms, ref operation } = *request;
+    Header::Request { token, relay, route, allows_follower, wait_ms }.encode_message(operation)
+}
+
+pub(crate) fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
+    match *reply {
+        ShardReply::Done(ref result) => Header::Done { token, leader: None }.encode_message(result),
+        ShardReply::NotLeader(leader) => Header::NotLeader { token, leader }.encode_message(&[]),
+        ShardReply::Moved(shard) => Header::Moved { token, shard }.encode_message(&[]),
+    }
+}
+
+/// Wraps a replica's `message`, so that the receiving router delivers it to its replica of `shard`.
+pub fn encode_replica_message(shard: ShardId, message: &[u8]) -> Bytes {
+    Header::Replica(shard).encode_message(message)
+}

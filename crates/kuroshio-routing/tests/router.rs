@@ -1,0 +1,252 @@
+//! Routers on a virtual network, with replicas that answer as a script says.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use kuroshio_proto::*;
+use kuroshio_routing::*;
+use proptest::prelude::*;
+
+const RTT_US: u64 = 150_000;
+const TIMEOUT_US: u64 = 5_000_000;
+const HOME: RegionId = RegionId(1);
+const SHARD: ShardId = ShardId::new(HOME, 1);
+const OTHER_SHARD: ShardId = ShardId::new(RegionId(0), 1);
+const GATEWAY: NodeId = NodeId::new(RegionId(0), 0);
+const MEMBERS: [NodeId; 3] = [NodeId::new(HOME, 0), NodeId::new(HOME, 1), NodeId::new(HOME, 2)];
+/// A node of the home region without a replica.
+const BYSTANDER: NodeId = NodeId::new(HOME, 3);
+
+#[derive(Default)]
+struct Network {
+    now: Now,
+    routers: BTreeMap<NodeId, Router<u64>>,
+    in_flight: Vec<(u64, NodeId, NodeId, Bytes)>,
+    silent_nodes: BTreeSet<NodeId>,
+    leader: Option<NodeId>,
+    is_sealed: bool,
+    /// The operations that a leader executed.
+    executed: Vec<Bytes>,
+    /// The completion time and the result of each caller.
+    results: BTreeMap<u64, (u64, Bytes)>,
+}
+
+impl Network {
+    fn new(config: RouterConfig) -> Self {
+        let mut network = Self::default();
+        for node in [GATEWAY, BYSTANDER].into_iter().chain(MEMBERS) {
+            let mut router = Router::new(node, config.clone(), u64::from(node.0) << 32);
+            router.set_region(RegionId(0), RTT_US, &[GATEWAY]);
+            router.set_region(HOME, RTT_US, &MEMBERS);
+            router.set_shard_members(SHARD, &MEMBERS);
+            network.routers.insert(node, router);
+        }
+        network.get_router(GATEWAY).set_local_group(
+            Now::default(),
+            OTHER_SHARD,
+            1,
+            Some(GATEWAY),
+            vec![GATEWAY],
+        );
+        network.elect_leader(1, Some(MEMBERS[1]));
+        network
+    }
+
+    fn get_router(&mut self, node: NodeId) -> &mut Router<u64> {
+        self.routers.get_mut(&node).unwrap()
+    }
+
+    fn elect_leader(&mut self, term: u64, leader: Option<NodeId>) {
+        self.leader = leader;
+        for node in MEMBERS.into_iter().filter(|node| !self.silent_nodes.contains(node)) {
+            self.routers.get_mut(&node).unwrap().set_local_group(
+                self.now,
+                SHARD,
+                term,
+                leader,
+                MEMBERS.to_vec(),
+            );
+        }
+    }
+
+    fn submit_request(&mut self, node: NodeId, caller: u64, allows_follower: bool) {
+        let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
+        let request = ShardRequest { route, allows_follower, wait_ms: 0, operation: codec::encode(&caller) };
+        let now = self.now;
+        self.get_router(node).submit_request(now, caller, request, TIMEOUT_US);
+    }
+
+    fn answer_request(&mut self, node: NodeId, request: ShardRequest) -> ShardReply {
+        if request.route.shard == SHARD && self.leader != Some(node) && !request.allows_follower {
+            return ShardReply::NotLeader(self.leader);
+        }
+        if request.route.shard == SHARD && self.is_sealed {
+            return ShardReply::Moved(OTHER_SHARD);
+        }
+        self.executed.push(request.operation.clone());
+        ShardReply::Done(request.operation)
+    }
+
+    fn perform_outputs(&mut self, node: NodeId) {
+        while let outputs = self.get_router(node).take_outputs()
+            && !outputs.is_empty()
+        {
+            for output in outputs {
+                let now = self.now;
+                match output {
+                    RouterOutput::Send(peer, message) => {
+                        let delay_us = if peer.get_region() == node.get_region() { 1 } else { RTT_US / 2 };
+                        self.in_flight.push((now.monotonic_us + delay_us, node, peer, message));
+                    }
+                    RouterOutput::Request(address, request) => {
+                        let reply = self.answer_request(node, request);
+                        self.get_router(node).handle_replica_reply(now, address, reply);
+                    }
+                    RouterOutput::Result(caller, result) => {
+                        assert_eq!(self.results.insert(caller, (now.monotonic_us, result)), None);
+                    }
+                    RouterOutput::ReplicaMessage(..) => panic!("no replica sends messages"),
+                }
+            }
+        }
+    }
+
+    fn run_for_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            let now = self.now;
+            let due: Vec<_> =
+                self.in_flight.extract_if(.., |message| message.0 <= now.monotonic_us).collect();
+            for (_, sender, receiver, message) in due {
+                if !self.silent_nodes.contains(&receiver) {
+                    self.get_router(receiver).handle_message(now, sender, message);
+                }
+            }
+            for node in self.routers.keys().copied().collect::<Vec<_>>() {
+                self.get_router(node).handle_timeout(now);
+                self.perform_outputs(node);
+            }
+            self.now.monotonic_us += 1000;
+        }
+    }
+
+    /// Returns the completion time of `caller`, whose result must be the leader's.
+    fn get_completion_ms(&self, caller: u64) -> u64 {
+        let (completion_us, result) = &self.results[&caller];
+        assert_eq!(*result, codec::encode(&caller));
+        completion_us / 1000
+    }
+
+    fn get_unknown_reason(&self, caller: u64) -> UnknownReason {
+        match decode_result(&self.results[&caller].1) {
+            Err(RequestError::Unknown(unknown)) => unknown.reason,
+            other => panic!("expected an unknown result, got {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn first_request_takes_one_round_trip_and_later_ones_go_to_the_leader() {
+    let mut network = Network::new(RouterConfig::default());
+    network.submit_request(GATEWAY, 1, false);
+    network.run_for_ms(200);
+    network.submit_request(GATEWAY, 2, false);
+    network.run_for_ms(200);
+    assert_eq!((network.get_completion_ms(1), network.get_completion_ms(2)), (152, 350));
+    assert_eq!(network.executed.len(), 2);
+}
+
+#[test]
+fn ingress_holds_requests_through_a_failover_and_keeps_their_order() {
+    let mut network = Network::new(RouterConfig::default());
+    network.elect_leader(2, None);
+    for caller in 0..100 {
+        network.submit_request(GATEWAY, caller, false);
+    }
+    network.run_for_ms(120);
+    network.elect_leader(3, Some(MEMBERS[2]));
+    network.run_for_ms(1000);
+    assert_eq!(network.executed, (0..100u64).map(|caller| codec::encode(&caller)).collect::<Vec<_>>());
+    assert_eq!(network.get_completion_ms(99), 197);
+}
+
+#[test]
+fn silent_ingress_is_avoided_until_it_answers_a_ping() {
+    let mut network = Network::new(RouterConfig { prefers_leader: false, ..RouterConfig::default() });
+    network.silent_nodes.insert(MEMBERS[0]);
+    network.submit_request(GATEWAY, 1, false);
+    network.run_for_ms(500);
+    network.submit_request(GATEWAY, 2, false);
+    network.run_for_ms(500);
+    assert_eq!((network.get_completion_ms(1), network.get_completion_ms(2)), (400, 650));
+    network.silent_nodes.clear();
+    network.run_for_ms(500);
+    network.submit_request(GATEWAY, 3, false);
+    network.run_for_ms(500);
+    assert_eq!(network.get_router(MEMBERS[0]).get_metrics().relayed_count, 1);
+}
+
+#[test]
+fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
+    let mut network = Network::new(RouterConfig::default());
+    network.submit_request(BYSTANDER, 1, false);
+    network.run_for_ms(100);
+    network.silent_nodes.insert(MEMBERS[1]);
+    network.submit_request(BYSTANDER, 2, false);
+    network.run_for_ms(300);
+    network.elect_leader(2, Some(MEMBERS[2]));
+    network.run_for_ms(100);
+    assert!(network.get_completion_ms(1) < 10);
+    assert!((400..=450).contains(&network.get_completion_ms(2)));
+}
+
+#[test]
+fn without_a_leader_only_eventual_reads_succeed() {
+    let mut network = Network::new(RouterConfig::default());
+    network.silent_nodes.insert(MEMBERS[1]);
+    network.elect_leader(2, None);
+    network.submit_request(BYSTANDER, 1, true);
+    network.submit_request(BYSTANDER, 2, false);
+    network.run_for_ms(TIMEOUT_US / 1000 + 20);
+    assert!(network.get_completion_ms(1) < 500);
+    assert!(network.get_unknown_reason(2).is_retryable());
+    assert_eq!(network.get_router(BYSTANDER).get_metrics().pending_count, 0);
+}
+
+#[test]
+fn request_for_a_moved_database_is_forwarded() {
+    let mut network = Network::new(RouterConfig::default());
+    network.is_sealed = true;
+    network.submit_request(BYSTANDER, 1, false);
+    network.run_for_ms(200);
+    assert!((150..160).contains(&network.get_completion_ms(1)));
+}
+
+#[test]
+fn requests_over_the_memory_bound_or_for_a_congested_link_are_refused() {
+    let mut network = Network::new(RouterConfig { max_pending_bytes: 1, ..RouterConfig::default() });
+    network.submit_request(GATEWAY, 1, false);
+    network.submit_request(GATEWAY, 2, false);
+    network.run_for_ms(200);
+    network.get_router(GATEWAY).set_link_congestion(MEMBERS[1], true);
+    network.submit_request(GATEWAY, 3, false);
+    network.run_for_ms(200);
+    assert_eq!(network.executed, [codec::encode(&1u64)]);
+    assert_eq!(network.get_unknown_reason(2), UnknownReason::Overloaded);
+    assert_eq!(network.get_unknown_reason(3), UnknownReason::Overloaded);
+}
+
+proptest! {
+    #[test]
+    fn arbitrary_messages_leave_the_router_working(
+        messages in prop::collection::vec(prop::collection::vec(prop_oneof![0..10u8, any::<u8>()], 0..24), 0..20),
+    ) {
+        let mut router = Router::new(GATEWAY, RouterConfig::default(), 1 << 60);
+        for message in messages {
+            router.handle_message(Now::default(), BYSTANDER, message.into());
+        }
+        router.take_outputs();
+        router.handle_message(Now::default(), BYSTANDER, encode_replica_message(SHARD, b"vote"));
+        let expected_output = RouterOutput::<u64>::ReplicaMessage(BYSTANDER, SHARD, Bytes::from_static(b"vote"));
+        prop_assert_eq!(router.take_outputs(), [expected_output]);
+    }
+}
