@@ -2,14 +2,17 @@
 //! the catalog's topology starts as a copy of it.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::TokenHash;
 
-/// The number of regions. It keeps the topology within the limits of one catalog read.
+/// The number of regions. It keeps the placement counters of a bulk creation within one bundle.
 pub const MAX_REGION_COUNT: usize = 256;
+/// The length of a name or address. It keeps every topology record small.
+const MAX_TEXT_BYTES: usize = 512;
 
 /// The failure that a database keeps committing through.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,6 +23,15 @@ pub enum Survive {
     Zone,
     /// The loss of one region. The replicas are in the home region and the two nearest others.
     Region,
+}
+
+impl fmt::Display for Survive {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Zone => "zone",
+            Self::Region => "region",
+        })
+    }
 }
 
 /// A region. Its [`RegionId`] is its index in the region list.
@@ -130,6 +142,15 @@ impl ClusterSpec {
     }
 }
 
+fn require_short_text(field: &str, text: &str) -> Result<(), SpecError> {
+    require!(
+        text.len() <= MAX_TEXT_BYTES,
+        "{field} has {} bytes, expected at most {MAX_TEXT_BYTES}",
+        text.len()
+    );
+    Ok(())
+}
+
 pub(crate) fn validate_regions(regions: &[RegionSpec]) -> Result<(), SpecError> {
     let region_count = regions.len();
     require!(
@@ -139,6 +160,7 @@ pub(crate) fn validate_regions(regions: &[RegionSpec]) -> Result<(), SpecError> 
     let mut names = BTreeSet::new();
     for (index, RegionSpec { name, rtt_ms }) in regions.iter().enumerate() {
         require!(!name.is_empty(), "regions[{index}].name is empty, expected at least 1 character");
+        require_short_text(&format!("regions[{index}].name"), name)?;
         require!(names.insert(name), "region name {name:?} occurs twice, expected unique names");
         require!(
             rtt_ms.len() == region_count,
@@ -157,7 +179,12 @@ pub(crate) fn validate_regions(regions: &[RegionSpec]) -> Result<(), SpecError> 
 
 pub(crate) fn validate_nodes(regions: &[RegionSpec], nodes: &[NodeSpec]) -> Result<(), SpecError> {
     let (mut ids, mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    for NodeSpec { id, name, peer_address, core_count, .. } in nodes {
+    for NodeSpec { id, name, zone, peer_address, client_url, core_count, .. } in nodes {
+        for (field, text) in
+            [("name", name), ("zone", zone), ("peer_address", peer_address), ("client_url", client_url)]
+        {
+            require_short_text(&format!("{field} of node {id}"), text)?;
+        }
         let region_index = usize::from(id.get_region().0);
         require!(!name.is_empty(), "the name of node {id} is empty, expected at least 1 character");
         require!(

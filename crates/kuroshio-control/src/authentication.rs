@@ -1,0 +1,132 @@
+//! Authentication, and the administration of tokens.
+//!
+//! A token is checked against the node's copy of the catalog. A creation or rotation may not have reached that
+//! copy, so a well-formed token that fails there is checked again by a rate-limited strong read. A revocation
+//! takes effect at once on the node that performs it, and on the others when the feed delivers it.
+
+use std::sync::Arc;
+
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::{Bundle, Check, Mutation, RequestError, Unknown, UnknownReason, Versionstamp};
+
+use crate::catalog_client::Stored;
+use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
+use crate::record::{Record, Table};
+use crate::token::{TOKEN_ID_BYTES, parse_token_id, validate_token_id};
+use crate::{Catalog, Grant, IssuedToken, TokenDefinition, TokenHash, TokenRecord};
+
+fn build_invalid_token_error() -> Unknown {
+    Unknown::new(UnknownReason::Unauthenticated, "the bearer token is not valid")
+}
+
+impl Catalog {
+    /// Checks `token` against this node's copy. It may refuse a token that was issued a moment ago, so use
+    /// [`Self::resolve_token`] before refusing a client.
+    pub fn authenticate_token(&self, token: &str) -> Result<Grant, Unknown> {
+        let hash = TokenHash::from_token(token);
+        if hash == self.spec.admin_token_hash {
+            return Ok(Grant::ClusterAdmin);
+        }
+        let record = parse_token_id(token).and_then(|id| self.cache.get_token(id));
+        record.filter(|record| record.hash == hash).map(Grant::Scoped).ok_or_else(build_invalid_token_error)
+    }
+
+    /// Checks `token` against this node's copy, and then against the catalog itself. The error is retryable if
+    /// the catalog could not be asked.
+    pub async fn resolve_token(&self, token: &str) -> Result<Grant, Unknown> {
+        if let Ok(grant) = self.authenticate_token(token) {
+            return Ok(grant);
+        }
+        let id = parse_token_id(token).ok_or_else(build_invalid_token_error)?;
+        let stored = self.token_reader.read_record(Table::Token.build_key(id)).await?;
+        let Stored { record, versionstamp } = stored.ok_or_else(build_invalid_token_error)?;
+        self.cache.merge_token(id, versionstamp.sequence, record.into_token());
+        self.authenticate_token(token)
+    }
+
+    /// Returns a number that changes whenever a token does. Read it before authenticating, and authenticate an
+    /// open stream again when it differs.
+    pub fn get_token_revision(&self) -> u64 {
+        self.cache.get_token_revision()
+    }
+
+    /// Issues a token, which is then valid on every node.
+    pub async fn create_token(&self, definition: TokenDefinition) -> Result<IssuedToken, RequestError> {
+        definition.validate_definition()?;
+        for _ in 0..MAX_ROUND_COUNT {
+            let id = hex::encode(self.client.generate_random_bytes::<TOKEN_ID_BYTES>());
+            let issued = self.generate_token(&id, definition.clone());
+            if self.swap_token(&id, None, Some(issued.record.clone())).await? {
+                return Ok(issued);
+            }
+        }
+        Err(build_contention_error().into())
+    }
+
+    /// Returns all tokens in id order, from the catalog itself.
+    pub async fn list_tokens(&self) -> Result<Vec<Arc<TokenRecord>>, RequestError> {
+        let (mut tokens, mut remainder) = (Vec::new(), Some(Table::Token.get_range()));
+        while let Some(range) = remainder {
+            let page = self.client.read_page(range, MAX_READ_ENTRY_COUNT).await?;
+            for entry in &page.entries {
+                tokens.extend(Record::decode_value(&entry.value)?.and_then(Record::into_token));
+            }
+            remainder = page.remainder;
+        }
+        Ok(tokens)
+    }
+
+    /// Replaces the token with the given id by one with the same id and permissions. Returns `None` if there is
+    /// no such token.
+    pub async fn rotate_token(&self, id: &str) -> Result<Option<IssuedToken>, RequestError> {
+        for _ in 0..MAX_ROUND_COUNT {
+            let Some(current) = self.read_token(id).await? else { return Ok(None) };
+            let issued = self.generate_token(id, current.record.definition.clone());
+            if self.swap_token(id, Some(current.versionstamp), Some(issued.record.clone())).await? {
+                return Ok(Some(issued));
+            }
+        }
+        Err(build_contention_error().into())
+    }
+
+    /// Removes the token with the given id, and returns whether it existed.
+    pub async fn revoke_token(&self, id: &str) -> Result<bool, RequestError> {
+        for _ in 0..MAX_ROUND_COUNT {
+            let Some(current) = self.read_token(id).await? else { return Ok(false) };
+            if self.swap_token(id, Some(current.versionstamp), None).await? {
+                return Ok(true);
+            }
+        }
+        Err(build_contention_error().into())
+    }
+
+    fn generate_token(&self, id: &str, definition: TokenDefinition) -> IssuedToken {
+        let issued_at_ms = self.client.cluster.read_clock().wall_ms;
+        IssuedToken::new(id, &self.client.generate_random_bytes(), definition, issued_at_ms)
+    }
+
+    async fn read_token(&self, id: &str) -> Result<Option<Stored<Arc<TokenRecord>>>, RequestError> {
+        validate_token_id(id)?;
+        let stored = self.client.read_records(&[Table::Token.build_key(id)]).await?.remove(0);
+        Ok(stored.and_then(|stored| stored.convert_record(Record::into_token)))
+    }
+
+    /// Writes or removes a token if it has the `expected` versionstamp, and returns whether it did.
+    async fn swap_token(
+        &self,
+        id: &str,
+        expected: Option<Versionstamp>,
+        token: Option<Arc<TokenRecord>>,
+    ) -> Result<bool, Unknown> {
+        let key = Table::Token.build_key(id);
+        let mutation = match &token {
+            Some(token) => Record::Token(token.clone()).build_mutation(),
+            None => Mutation::Delete { key: key.clone() },
+        };
+        let bundle =
+            Bundle { checks: vec![Check::Versionstamp { key, expected }], mutations: vec![mutation] };
+        let Some(commit) = self.client.commit_bundle(bundle).await? else { return Ok(false) };
+        self.cache.merge_token(id, commit.versionstamp.sequence, token);
+        Ok(true)
+    }
+}

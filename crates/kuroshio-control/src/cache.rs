@@ -1,0 +1,179 @@
+//! A node's copy of the catalog in memory.
+//!
+//! The change feed moves the copy from one exact state of the catalog to a later one. Strong reads and this
+//! node's own writes can be ahead of the feed, and the feed must not undo them:
+//! - A database record is never removed and carries an increasing version, so the higher version wins.
+//! - A token can be removed, so such a token goes into an overlay until the feed reaches its sequence number.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use dashmap::DashMap;
+use futures::channel::mpsc;
+use kuroshio_proto::Key;
+use parking_lot::{Mutex, RwLock};
+
+use crate::record::{CatalogUpdate, Record, RecordChange, Table};
+use crate::{DatabaseRecord, TokenRecord, Topology};
+
+pub(crate) struct CatalogCache {
+    /// Includes tombstones. Its iteration order is random, so every iteration sorts its result.
+    databases: DashMap<Box<str>, Arc<DatabaseRecord>, foldhash::fast::RandomState>,
+    state: RwLock<CacheState>,
+    token_revision: AtomicU64,
+    topology_subscribers: Mutex<Vec<mpsc::Sender<()>>>,
+}
+
+struct CacheState {
+    /// The sequence number of `records`, or `None` before the first snapshot.
+    sequence: Option<u64>,
+    /// Every record except those of databases.
+    records: BTreeMap<Key, Record>,
+    /// The states of tokens at sequence numbers above `sequence`.
+    token_overlay: BTreeMap<Key, (u64, Option<Arc<TokenRecord>>)>,
+    /// The revisions of the database records that are pending at `sequence`.
+    pending_revisions: BTreeMap<String, u64>,
+    topology: Arc<Topology>,
+}
+
+impl CatalogCache {
+    /// Creates an empty copy that reports `founding_topology` until the first snapshot.
+    pub(crate) fn new(founding_topology: Topology) -> Self {
+        Self {
+            databases: DashMap::default(),
+            state: RwLock::new(CacheState {
+                sequence: None,
+                records: BTreeMap::new(),
+                token_overlay: BTreeMap::new(),
+                pending_revisions: BTreeMap::new(),
+                topology: Arc::new(founding_topology),
+            }),
+            token_revision: AtomicU64::new(0),
+            topology_subscribers: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn get_sequence(&self) -> Option<u64> {
+        self.state.read().sequence
+    }
+
+    pub(crate) fn get_visible_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
+        self.databases.get(name).filter(|record| record.state.is_visible()).map(|record| record.clone())
+    }
+
+    /// Stores `record` unless a later version of it is known.
+    pub(crate) fn merge_database(&self, record: &Arc<DatabaseRecord>) {
+        let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(|| record.clone());
+        if current.get_version() < record.get_version() {
+            *current = record.clone();
+        }
+    }
+
+    pub(crate) fn get_pending_revisions(&self) -> BTreeMap<String, u64> {
+        self.state.read().pending_revisions.clone()
+    }
+
+    pub(crate) fn get_token(&self, id: &str) -> Option<Arc<TokenRecord>> {
+        let key = Table::Token.build_key(id);
+        let state = self.state.read();
+        match state.token_overlay.get(&key) {
+            Some((_, token)) => token.clone(),
+            None => state.records.get(&key)?.clone().into_token(),
+        }
+    }
+
+    /// Stores the state that the token had at `sequence` unless a later one is known.
+    pub(crate) fn merge_token(&self, id: &str, sequence: u64, token: Option<Arc<TokenRecord>>) {
+        let key = Table::Token.build_key(id);
+        let mut state = self.state.write();
+        let known_sequence = state.token_overlay.get(&key).map(|(sequence, _)| *sequence).or(state.sequence);
+        if known_sequence < Some(sequence) {
+            state.token_overlay.insert(key, (sequence, token));
+            self.token_revision.fetch_add(1, Ordering::Release);
+        }
+    }
+
+    pub(crate) fn get_token_revision(&self) -> u64 {
+        self.token_revision.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn get_topology(&self) -> Arc<Topology> {
+        self.state.read().topology.clone()
+    }
+
+    /// Returns a channel that holds one notification whenever the topology has changed since the last one.
+    pub(crate) fn subscribe_topology_changes(&self) -> mpsc::Receiver<()> {
+        let (sender, receiver) = mpsc::channel(0);
+        self.topology_subscribers.lock().push(sender);
+        receiver
+    }
+
+    pub(crate) fn apply_update(&self, update: CatalogUpdate) {
+        // Databases are merged before the lock is taken, so that a large update does not delay authentication.
+        for change in &update.changes {
+            if let RecordChange::Put(Record::Database(record)) = change {
+                self.merge_database(record);
+            }
+        }
+
+        let mut state = self.state.write();
+        let (mut has_token_change, mut has_topology_change) = (update.is_snapshot, update.is_snapshot);
+        if update.is_snapshot {
+            state.records.clear();
+            state.pending_revisions.clear();
+        }
+        for change in update.changes {
+            let key = match change {
+                RecordChange::Put(Record::Database(record)) => {
+                    if record.state.is_pending() {
+                        state.pending_revisions.insert(record.name.clone(), record.revision);
+                    } else {
+                        state.pending_revisions.remove(&record.name);
+                    }
+                    continue;
+                }
+                RecordChange::Put(record) => {
+                    let key = record.build_key();
+                    state.records.insert(key.clone(), record);
+                    key
+                }
+                RecordChange::Remove(key) => {
+                    state.records.remove(&key);
+                    key
+                }
+            };
+            let is_token = Table::Token.contains_key(&key);
+            has_token_change |= is_token;
+            has_topology_change |= !is_token;
+        }
+        state.sequence = Some(update.sequence);
+        state.token_overlay.retain(|_, (sequence, _)| *sequence > update.sequence);
+
+        if has_token_change {
+            self.token_revision.fetch_add(1, Ordering::Release);
+        }
+        if has_topology_change {
+            let topology = Topology::from_records(state.records.values());
+            if topology != *state.topology {
+                state.topology = Arc::new(topology);
+                self.topology_subscribers
+                    .lock()
+                    .retain_mut(|sender| !sender.try_send(()).is_err_and(|error| error.is_disconnected()));
+            }
+        }
+    }
+
+    /// Returns the whole copy as one update, or `None` before the first snapshot.
+    pub(crate) fn export_snapshot(&self) -> Option<CatalogUpdate> {
+        let (sequence, records) = {
+            let state = self.state.read();
+            (state.sequence?, state.records.values().cloned().collect::<Vec<_>>())
+        };
+        let mut databases: Vec<_> = self.databases.iter().map(|record| record.clone()).collect();
+        databases.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        let changes =
+            databases.into_iter().map(Record::Database).chain(records).map(RecordChange::Put).collect();
+        Some(CatalogUpdate { sequence, is_snapshot: true, changes })
+    }
+}

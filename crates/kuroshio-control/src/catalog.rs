@@ -1,0 +1,310 @@
+//! A node's access to the catalog: lookups from its copy, and the administration of databases.
+//!
+//! A stale copy cannot produce a wrong answer. A name keeps its id forever, and the shard, not the copy, decides
+//! whether that id is deleted, so a stale hit reaches the right shard and gets its current answer. A miss is
+//! never trusted: it causes a strong read.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future;
+use futures::stream::{self, BoxStream, StreamExt};
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::{
+    InvalidRequest, Operation, RegionId, RequestError, Response, ShardOperation, Unknown, UnknownReason,
+};
+use kuroshio_routing::ClusterClient;
+
+use crate::cache::CatalogCache;
+use crate::catalog_client::CatalogClient;
+use crate::coalesced_reader::CoalescedReader;
+use crate::database::PlannedChange;
+use crate::lifecycle::Lifecycle;
+use crate::record::{Record, Table};
+use crate::replication::{Replicator, load_stored_copy};
+use crate::{
+    ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
+    MAX_DATABASE_NAME_BYTES, Topology, validate_database_name,
+};
+
+/// The definitions in one call of [`Catalog::create_databases`].
+pub const MAX_BULK_DATABASE_COUNT: usize = 100_000;
+/// The databases in one page of [`Catalog::list_databases`].
+pub const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
+/// The time after which a description reports that the shard has no leader.
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The databases, tokens and topology of the cluster, as one node sees and changes them.
+pub struct Catalog {
+    pub(crate) spec: Arc<ClusterSpec>,
+    pub(crate) client: CatalogClient,
+    pub(crate) cache: Arc<CatalogCache>,
+    /// Separate from `database_reader`, so that invalid tokens cannot displace lookups of databases.
+    pub(crate) token_reader: CoalescedReader,
+    database_reader: CoalescedReader,
+    lifecycle: Lifecycle,
+    storage: Arc<dyn ControlStorage>,
+}
+
+fn build_not_found_error(name: &str) -> RequestError {
+    let name = &name[..name.floor_char_boundary(MAX_DATABASE_NAME_BYTES)];
+    Unknown::new(UnknownReason::DatabaseNotFound, format!("database {name:?} does not exist")).into()
+}
+
+impl Catalog {
+    /// Loads the stored copy, which serves lookups at once. Spawn [`Self::run_replication`] next.
+    pub fn new(
+        spec: Arc<ClusterSpec>,
+        cluster: Arc<dyn ClusterClient>,
+        storage: Arc<dyn ControlStorage>,
+    ) -> Arc<Self> {
+        let client = CatalogClient { cluster };
+        let cache = Arc::new(CatalogCache::new(Topology::from_spec(&spec)));
+        load_stored_copy(&*storage, &cache);
+        Arc::new(Self {
+            token_reader: CoalescedReader::new(client.clone()),
+            database_reader: CoalescedReader::new(client.clone()),
+            lifecycle: Lifecycle { client: client.clone(), cache: cache.clone() },
+            spec,
+            client,
+            cache,
+            storage,
+        })
+    }
+
+    /// Bootstraps the catalog, follows and persists it, and finishes abandoned changes. It never returns, and
+    /// must run once per `Catalog`.
+    pub async fn run_replication(&self) {
+        let replicator =
+            Replicator::new(self.client.clone(), self.cache.clone(), self.spec.clone(), self.storage.clone());
+        future::join(replicator.run_forever(), self.lifecycle.run_reconciliation()).await;
+    }
+
+    /// Returns whether this node has a complete copy of the catalog, which may be stale.
+    pub fn is_ready(&self) -> bool {
+        self.get_replicated_sequence().is_some()
+    }
+
+    /// Returns the catalog's sequence number that this node's copy has reached.
+    pub fn get_replicated_sequence(&self) -> Option<u64> {
+        self.cache.get_sequence()
+    }
+
+    /// Returns the latest known topology. Without a copy of the catalog it is the founding one.
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.cache.get_topology()
+    }
+
+    /// Yields the current topology, and then the latest one after each change. A slow reader skips versions.
+    pub fn subscribe_topology(&self) -> BoxStream<'static, Arc<Topology>> {
+        let cache = self.cache.clone();
+        let changes = cache.subscribe_topology_changes();
+        stream::iter([()]).chain(changes).map(move |()| cache.get_topology()).boxed()
+    }
+
+    /// Returns the name of a region.
+    pub fn get_region_name(&self, region: RegionId) -> String {
+        self.get_topology().get_region_name(region)
+    }
+
+    /// Looks `name` up in this node's copy. `None` does not prove that the database is absent.
+    pub fn get_cached_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
+        self.cache.get_visible_database(name)
+    }
+
+    /// Looks `name` up in this node's copy, and then in the catalog itself.
+    pub async fn resolve_database(&self, name: &str) -> Result<Arc<DatabaseRecord>, RequestError> {
+        match self.get_cached_database(name) {
+            Some(record) => Ok(record),
+            // Boxed, so that the future of every request on the hot path stays small.
+            None => Box::pin(self.fetch_database(name)).await?.ok_or_else(|| build_not_found_error(name)),
+        }
+    }
+
+    /// Reads `name` with strong consistency.
+    async fn fetch_database(&self, name: &str) -> Result<Option<Arc<DatabaseRecord>>, RequestError> {
+        if validate_database_name(name).is_err() {
+            return Ok(None);
+        }
+        let stored = self.database_reader.read_record(Table::Database.build_key(name)).await?;
+        let Some(record) = stored.and_then(|stored| stored.record.into_database()) else {
+            return Ok(None);
+        };
+        self.cache.merge_database(&record);
+        if matches!(record.state, DatabaseState::Creating | DatabaseState::Deleting) {
+            // Other nodes may be routing to the shard, so this answer must agree with the shard's.
+            self.lifecycle.finish_changes(&[name]).await?;
+        }
+        Ok(self.get_cached_database(name))
+    }
+
+    /// Creates the databases that do not exist, and updates the given settings of the others. Returns, for each,
+    /// whether this call created it. They are then usable through every node.
+    ///
+    /// The call is not atomic. After an error some databases may exist, and repeating the call is safe.
+    pub async fn create_databases(
+        &self,
+        definitions: Vec<DatabaseDefinition>,
+    ) -> Result<Vec<bool>, RequestError> {
+        let home_regions = validate_definitions(&definitions, &self.get_topology())?;
+        let names: Vec<&str> = definitions.iter().map(|definition| definition.name.as_str()).collect();
+        let progress = self
+            .lifecycle
+            .change_databases(&names, &|index, current| {
+                definitions[index].plan_change(home_regions[index], current)
+            })
+            .await?;
+        Ok(progress.iter().map(|name| matches!(name.own_write, Some((_, DatabaseState::Creating)))).collect())
+    }
+
+    /// Deletes a database and returns once its shard has done so. It also succeeds if the database is already
+    /// deleted, so that a retry does; a name that never existed is `DatabaseNotFound`.
+    pub async fn delete_database(&self, name: &str) -> Result<(), RequestError> {
+        validate_database_name(name).map_err(|_| build_not_found_error(name))?;
+        let plan_deletion = |_, current: Option<&DatabaseRecord>| match current {
+            None => Err(build_not_found_error(name)),
+            Some(record) if record.state == DatabaseState::Deleted => Ok(PlannedChange::Keep),
+            Some(record) => Ok(PlannedChange::Replace(
+                record.build_next_revision(DatabaseState::Deleting, record.settings.clone()),
+            )),
+        };
+        self.lifecycle.change_databases(&[name], &plan_deletion).await.map(drop)
+    }
+
+    /// Describes a database. It needs the catalog only if the shard reports another revision or does not answer.
+    pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
+        let mut record = self.resolve_database(name).await?;
+        let cluster = &self.client.cluster;
+        let (database_result, shard_result) = future::join(
+            cluster.call_operation(record.route, &Operation::Describe, DESCRIBE_TIMEOUT),
+            cluster.call_operation(
+                record.route,
+                &Operation::Shard(ShardOperation::Describe),
+                DESCRIBE_TIMEOUT,
+            ),
+        )
+        .await;
+        let database = match database_result {
+            Ok(Response::Database(status)) => Some(status),
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
+                return Err(build_not_found_error(name));
+            }
+            _ => None,
+        };
+        if database.as_ref().is_none_or(|status| status.revision != record.revision)
+            && let Ok(latest) = self.fetch_database(name).await
+        {
+            record = latest.ok_or_else(|| build_not_found_error(name))?;
+        }
+
+        let topology = self.get_topology();
+        let (leader, replicas) = match shard_result {
+            Ok(Response::Shard(status)) => (Some(status.leader), status.voters),
+            _ => (
+                None,
+                topology
+                    .shards
+                    .get(&record.route.shard)
+                    .map(|shard| shard.members.clone())
+                    .unwrap_or_default(),
+            ),
+        };
+        Ok(DatabaseDescription {
+            name: record.name.clone(),
+            home_region: topology.get_region_name(record.home_region),
+            survive: record.survive,
+            settings: record.settings.clone(),
+            leader: leader.map(|node| topology.get_node_name(node)),
+            replicas: replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
+            sequence: database.as_ref().map(|status| status.sequence),
+            size_bytes: database.map(|status| status.size_bytes),
+        })
+    }
+
+    /// Returns, from the catalog itself and in name order, up to `limit` databases whose names follow `after`,
+    /// and the `after` of the next page if there is one.
+    pub async fn list_databases(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<(Vec<Arc<DatabaseRecord>>, Option<String>), RequestError> {
+        if !(1..=MAX_LIST_DATABASE_COUNT).contains(&limit) {
+            return Err(InvalidRequest::new(format!(
+                "limit is {limit}, expected 1..={MAX_LIST_DATABASE_COUNT}"
+            ))
+            .into());
+        }
+        let mut range = Table::Database.get_range();
+        if let Some(after) = after.filter(|after| !after.is_empty()) {
+            validate_database_name(after)?;
+            range.start = Table::Database.build_key(after).get_successor();
+        }
+        let (mut records, mut remainder, mut page_limit) = (Vec::new(), Some(range), limit + 1);
+        while records.len() <= limit
+            && let Some(range) = remainder
+        {
+            page_limit = page_limit.min(MAX_LIST_DATABASE_COUNT);
+            let page = self.client.read_page(range, page_limit as u32).await?;
+            for entry in &page.entries {
+                let record = Record::decode_value(&entry.value)?.and_then(Record::into_database);
+                records.extend(record.filter(|record| record.state.is_visible()));
+            }
+            remainder = page.remainder;
+            // Tombstones filled part of the page. Larger pages skip many of them in few round trips.
+            page_limit *= 8;
+        }
+        let next_after = (records.len() > limit).then(|| records[limit - 1].name.clone());
+        records.truncate(limit);
+        Ok((records, next_after))
+    }
+}
+
+/// Validates a request before its first write, and returns the id of each home region.
+fn validate_definitions(
+    definitions: &[DatabaseDefinition],
+    topology: &Topology,
+) -> Result<Vec<RegionId>, InvalidRequest> {
+    if definitions.len() > MAX_BULK_DATABASE_COUNT {
+        return Err(InvalidRequest::new_too_large(format!(
+            "databases has {} elements, expected at most {MAX_BULK_DATABASE_COUNT}",
+            definitions.len()
+        )));
+    }
+    let mut names = BTreeSet::new();
+    let home_regions =
+        definitions.iter().map(|DatabaseDefinition { name, home_region, settings, .. }| {
+            validate_database_name(name)?;
+            let build_error = |problem: String| InvalidRequest::new(format!("database {name:?}: {problem}"));
+            if !names.insert(name) {
+                return Err(build_error("the name occurs twice, expected unique names".into()));
+            }
+            settings.validate_ranges().map_err(|error| build_error(error.message))?;
+            topology.find_region(home_region).ok_or_else(|| {
+                let expected: Vec<_> = topology.regions.values().map(|region| &region.name).collect();
+                build_error(format!("home_region is {home_region:?}, expected one of {expected:?}"))
+            })
+        });
+    home_regions.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fails to compile if a multi-threaded runtime could not run one of the futures.
+    const _: fn(&Catalog, crate::TokenDefinition) = |catalog, definition| {
+        fn require_send(_: impl Send) {}
+        require_send(catalog.run_replication());
+        require_send(catalog.resolve_database(""));
+        require_send(catalog.create_databases(Vec::new()));
+        require_send(catalog.delete_database(""));
+        require_send(catalog.describe_database(""));
+        require_send(catalog.list_databases(None, 1));
+        require_send(catalog.resolve_token(""));
+        require_send(catalog.create_token(definition));
+        require_send(catalog.list_tokens());
+        require_send(catalog.rotate_token(""));
+        require_send(catalog.revoke_token(""));
+    };
+}

@@ -1,0 +1,243 @@
+//! Reads and writes of the catalog database, and bulk operations on any shard.
+//!
+//! Every failure of the catalog database becomes `Unavailable`. In particular its own `DatabaseNotFound`, before
+//! the bootstrap, must never reach a client as the answer about another database.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::mpsc;
+use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_KEY_COUNT};
+use kuroshio_proto::{
+    Bundle, Check, Commit, DatabaseId, Entry, Key, KeyRange, Operation, OperationResult, Outcome, RangeRead,
+    ReadRequest, RejectionReason, RequestError, RequestId, Response, Route, ShardId, ShardRequest, Unknown,
+    UnknownReason, Versionstamp,
+};
+use kuroshio_routing::{ClusterClient, ResultSink, Submission, decode_result};
+
+use crate::record::Record;
+
+pub(crate) const CATALOG_ROUTE: Route = Route { shard: ShardId::CATALOG, database: DatabaseId::CATALOG };
+/// The timeout of a read on which a client's request waits.
+pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The timeout of each window of a bulk operation.
+const WINDOW_TIMEOUT: Duration = Duration::from_secs(15);
+/// The operations that one bulk call keeps in flight, and their total size.
+const WINDOW_OPERATION_COUNT: usize = 20_000;
+const WINDOW_BYTES: usize = 4 << 20;
+
+/// A record with the versionstamp that a compare-and-swap must check.
+#[derive(Debug, Clone)]
+pub(crate) struct Stored<T> {
+    pub(crate) record: T,
+    pub(crate) versionstamp: Versionstamp,
+}
+
+impl Stored<Record> {
+    pub(crate) fn convert_record<T>(self, convert: fn(Record) -> Option<T>) -> Option<Stored<T>> {
+        Some(Stored { record: convert(self.record)?, versionstamp: self.versionstamp })
+    }
+}
+
+/// One page of a range of the catalog.
+pub(crate) struct Page {
+    pub(crate) sequence: u64,
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) remainder: Option<KeyRange>,
+}
+
+#[derive(Clone)]
+pub(crate) struct CatalogClient {
+    pub(crate) cluster: Arc<dyn ClusterClient>,
+}
+
+pub(crate) fn build_catalog_error(cause: impl Display) -> Unknown {
+    Unknown::new(UnknownReason::Unavailable, format!("the catalog is unavailable: {cause}"))
+}
+
+pub(crate) fn build_response_type_error() -> Unknown {
+    build_catalog_error("the response does not match the operation")
+}
+
+impl CatalogClient {
+    pub(crate) fn generate_random_bytes<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.cluster.fill_random(&mut bytes);
+        bytes
+    }
+
+    pub(crate) fn generate_random_below(&self, bound: u64) -> u64 {
+        u64::from_le_bytes(self.generate_random_bytes()) % bound
+    }
+
+    /// Sleeps for a random time that doubles with `attempt_index`, from 25..50 ms up to 400..800 ms.
+    pub(crate) async fn sleep_backoff(&self, attempt_index: u32) {
+        let minimum_ms = 25 << attempt_index.min(4);
+        self.cluster
+            .sleep_for(Duration::from_millis(minimum_ms + self.generate_random_below(minimum_ms)))
+            .await;
+    }
+
+    /// Performs the requests in large windows, and returns their results in order.
+    pub(crate) async fn call_requests(&self, requests: &[ShardRequest]) -> Vec<OperationResult> {
+        let mut results = Vec::with_capacity(requests.len());
+        while results.len() < requests.len() {
+            let remaining = &requests[results.len()..];
+            let (mut request_count, mut size_bytes) = (0, 0);
+            while request_count < remaining.len().min(WINDOW_OPERATION_COUNT) && size_bytes < WINDOW_BYTES {
+                size_bytes += remaining[request_count].operation.len();
+                request_count += 1;
+            }
+            results.extend(self.call_window(&remaining[..request_count], WINDOW_TIMEOUT).await);
+        }
+        results
+    }
+
+    /// Submits all requests at once, and repeats those with a retryable error until `timeout`.
+    async fn call_window(&self, requests: &[ShardRequest], timeout: Duration) -> Vec<OperationResult> {
+        let deadline_us = self.cluster.read_clock().monotonic_us + timeout.as_micros() as u64;
+        let shutdown = Unknown::new(UnknownReason::Unavailable, "the node is shutting down");
+        let mut results: Vec<OperationResult> = vec![Err(shutdown.into()); requests.len()];
+        let mut open_indexes: Vec<usize> = (0..requests.len()).collect();
+        for attempt_index in 0.. {
+            let remaining_us = deadline_us.saturating_sub(self.cluster.read_clock().monotonic_us);
+            if remaining_us == 0 {
+                break;
+            }
+            let submissions = open_indexes
+                .iter()
+                .map(|&index| Submission { tag: index as u64, request: requests[index].clone() })
+                .collect();
+            // The channel holds at most one result per submission.
+            let (sender, mut receiver) = mpsc::unbounded();
+            let sink = Arc::new(ChannelSink(sender));
+            self.cluster.submit_requests(submissions, Duration::from_micros(remaining_us), sink);
+            let mut result_count = 0;
+            while result_count < open_indexes.len()
+                && let Some(batch) = receiver.next().await
+            {
+                result_count += batch.len();
+                for (tag, encoded_result) in batch {
+                    results[tag as usize] = decode_result(&encoded_result);
+                }
+            }
+            open_indexes.retain(
+                |&index| matches!(&results[index], Err(RequestError::Unknown(error)) if error.reason.is_retryable()),
+            );
+            if open_indexes.is_empty() {
+                break;
+            }
+            self.sleep_backoff(attempt_index).await;
+        }
+        results
+    }
+
+    /// Reads any number of keys with strong consistency, from one snapshot per 1,000 keys.
+    pub(crate) async fn read_records(&self, keys: &[Key]) -> Result<Vec<Option<Stored<Record>>>, Unknown> {
+        let requests: Vec<_> = keys
+            .chunks(MAX_READ_KEY_COUNT)
+            .map(|keys| Operation::Read(ReadRequest { keys: keys.to_vec(), ..ReadRequest::default() }))
+            .map(|operation| ShardRequest::new(CATALOG_ROUTE, &operation))
+            .collect();
+        let results = if requests.len() == 1 {
+            self.call_window(&requests, LOOKUP_TIMEOUT).await
+        } else {
+            self.call_requests(&requests).await
+        };
+        let mut records = Vec::with_capacity(keys.len());
+        for result in results {
+            let Response::Read(response) = result.map_err(build_catalog_error)? else {
+                return Err(build_response_type_error());
+            };
+            for entry in response.entries {
+                records.push(match entry {
+                    Some(Entry { value, versionstamp, .. }) => {
+                        Record::decode_value(&value)?.map(|record| Stored { record, versionstamp })
+                    }
+                    None => None,
+                });
+            }
+        }
+        if records.len() != keys.len() {
+            return Err(build_response_type_error());
+        }
+        Ok(records)
+    }
+
+    /// Reads up to `limit` entries of `range` with strong consistency.
+    pub(crate) async fn read_page(&self, range: KeyRange, limit: u32) -> Result<Page, Unknown> {
+        let ranges = vec![RangeRead { range, limit, reverse: false, count_only: false }];
+        let operation = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
+        let result = self.call_requests(&[ShardRequest::new(CATALOG_ROUTE, &operation)]).await.remove(0);
+        let Response::Read(mut response) = result.map_err(build_catalog_error)? else {
+            return Err(build_response_type_error());
+        };
+        let range = response.ranges.pop().ok_or_else(build_response_type_error)?;
+        Ok(Page { sequence: response.sequence, entries: range.entries, remainder: range.remainder })
+    }
+
+    /// Commits independent bundles. A result is `Ok(None)` if a check failed.
+    async fn commit_bundles(&self, bundles: Vec<Bundle>) -> Vec<Result<Option<Commit>, Unknown>> {
+        let wall_ms = self.cluster.read_clock().wall_ms;
+        let requests: Vec<_> = bundles
+            .into_iter()
+            .map(|bundle| {
+                Operation::new_commit(RequestId::from_time(wall_ms, &self.generate_random_bytes()), bundle)
+            })
+            .map(|operation| ShardRequest::new(CATALOG_ROUTE, &operation))
+            .collect();
+        let results = self.call_requests(&requests).await.into_iter();
+        results
+            .map(|result| match result.map_err(build_catalog_error)? {
+                Response::Outcome(Outcome::Committed(commit)) => Ok(Some(commit)),
+                Response::Outcome(Outcome::NotCommitted(rejection)) => match rejection.reason {
+                    RejectionReason::CheckFailed => Ok(None),
+                    reason => Err(build_catalog_error(format_args!("it rejected a write with {reason:?}"))),
+                },
+                _ => Err(build_response_type_error()),
+            })
+            .collect()
+    }
+
+    /// Commits one bundle. The result is `Ok(None)` if a check failed.
+    pub(crate) async fn commit_bundle(&self, bundle: Bundle) -> Result<Option<Commit>, Unknown> {
+        self.commit_bundles(vec![bundle]).await.remove(0)
+    }
+
+    /// Writes each record if its key has the expected versionstamp, and returns the new versionstamps. Records
+    /// share bundles, so a result is `Ok(None)` also if only another record's check failed.
+    pub(crate) async fn swap_records(
+        &self,
+        writes: &[(Option<Versionstamp>, Record)],
+    ) -> Vec<Result<Option<Versionstamp>, Unknown>> {
+        let bundles = writes.chunks(MAX_CHECK_COUNT).map(|writes| Bundle {
+            checks: writes
+                .iter()
+                .map(|(expected, record)| Check::Versionstamp {
+                    key: record.build_key(),
+                    expected: *expected,
+                })
+                .collect(),
+            mutations: writes.iter().map(|(_, record)| record.build_mutation()).collect(),
+        });
+        let bundles = bundles.collect();
+        let results = self.commit_bundles(bundles).await.into_iter();
+        results
+            .map(|result| result.map(|commit| commit.map(|commit| commit.versionstamp)))
+            .flat_map(|result| std::iter::repeat_n(result, MAX_CHECK_COUNT))
+            .take(writes.len())
+            .collect()
+    }
+}
+
+struct ChannelSink(mpsc::UnboundedSender<Vec<(u64, Bytes)>>);
+
+impl ResultSink for ChannelSink {
+    fn deliver_results(&self, results: Vec<(u64, Bytes)>) {
+        // The caller may have been cancelled.
+        let _ = self.0.unbounded_send(results);
+    }
+}

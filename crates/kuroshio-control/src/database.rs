@@ -1,0 +1,272 @@
+//! The catalog's record of a database, and the rules by which a request changes it.
+//!
+//! A name is bound to its id forever: deletion leaves a tombstone. Each change raises `revision` and enters a
+//! pending state, which ends once the shard has confirmed that revision.
+
+use kuroshio_proto::limits::MAX_TTL_MS;
+use kuroshio_proto::{
+    DatabaseSettings, InvalidRequest, Operation, RegionId, RequestError, Route, Unknown, UnknownReason,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Survive;
+
+/// The length of a database name.
+pub const MAX_DATABASE_NAME_BYTES: usize = 128;
+/// The highest `initial_sequence`. It leaves room for 2^62 bundles below 2^63.
+pub const MAX_INITIAL_SEQUENCE: u64 = 1 << 62;
+
+/// Accepts 1 to 128 characters from `A-Z a-z 0-9 - _ .` that begin with a letter or digit. Such a name needs
+/// no escaping in a URL path.
+pub fn validate_database_name(name: &str) -> Result<(), InvalidRequest> {
+    if !(1..=MAX_DATABASE_NAME_BYTES).contains(&name.len()) {
+        return Err(InvalidRequest::new(format!(
+            "database name has {} bytes, expected 1..={MAX_DATABASE_NAME_BYTES}",
+            name.len()
+        )));
+    }
+    let is_valid = name.as_bytes()[0].is_ascii_alphanumeric()
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    if !is_valid {
+        return Err(InvalidRequest::new(format!(
+            "database name is {name:?}, expected an ASCII letter or digit followed by letters, digits, \
+             '-', '_' or '.'"
+        )));
+    }
+    Ok(())
+}
+
+/// The stage of a database's life. Add variants at the end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DatabaseState {
+    /// The shard may not have the database yet.
+    Creating,
+    /// The shard has the database at the record's revision.
+    Active,
+    /// The shard has the database, possibly with the previous settings.
+    Updating,
+    /// The shard may still have the database.
+    Deleting,
+    /// The shard has deleted the database. The record is a tombstone.
+    Deleted,
+}
+
+impl DatabaseState {
+    /// Returns whether clients see the database.
+    pub fn is_visible(self) -> bool {
+        matches!(self, Self::Active | Self::Updating)
+    }
+
+    /// Returns whether the shard has yet to confirm the record's revision.
+    pub fn is_pending(self) -> bool {
+        self != self.get_confirmed_state()
+    }
+
+    pub(crate) fn get_confirmed_state(self) -> Self {
+        match self {
+            Self::Creating | Self::Active | Self::Updating => Self::Active,
+            Self::Deleting | Self::Deleted => Self::Deleted,
+        }
+    }
+}
+
+/// What the catalog stores about one database name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseRecord {
+    /// The name that clients use.
+    pub name: String,
+    /// The shard and the permanent id.
+    pub route: Route,
+    /// The region of the shard's leader.
+    pub home_region: RegionId,
+    /// The failure that the database tolerates.
+    pub survive: Survive,
+    /// The quotas and retentions.
+    pub settings: DatabaseSettings,
+    /// Increases with every change. The shard ignores operations of earlier revisions.
+    pub revision: u64,
+    /// The stage of the database's life.
+    pub state: DatabaseState,
+}
+
+impl DatabaseRecord {
+    /// Returns a value that increases with every write of this name's record.
+    pub(crate) fn get_version(&self) -> (u64, bool) {
+        (self.revision, !self.state.is_pending())
+    }
+
+    /// Returns the operation that brings the shard to this record's revision.
+    pub(crate) fn build_shard_operation(&self) -> Operation {
+        let revision = self.revision;
+        if self.state.get_confirmed_state() == DatabaseState::Deleted {
+            Operation::Delete { revision }
+        } else {
+            Operation::Configure { revision, settings: self.settings.clone() }
+        }
+    }
+
+    pub(crate) fn build_next_revision(&self, state: DatabaseState, settings: DatabaseSettings) -> Self {
+        Self { revision: self.revision + 1, state, settings, ..self.clone() }
+    }
+}
+
+/// The settings that a request gives. An omitted one keeps its current value, or its default on creation.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct SettingsUpdate {
+    /// See [`DatabaseSettings::max_size_bytes`].
+    pub max_size_bytes: Option<u64>,
+    /// See [`DatabaseSettings::max_commits_per_s`]. `Some(None)` removes the quota.
+    pub max_commits_per_s: Option<Option<u32>>,
+    /// See [`DatabaseSettings::request_retention_ms`].
+    pub request_retention_ms: Option<u64>,
+    /// See [`DatabaseSettings::feed_retention_ms`].
+    pub feed_retention_ms: Option<u64>,
+    /// See [`DatabaseSettings::max_feed_bytes`].
+    pub max_feed_bytes: Option<u64>,
+    /// See [`DatabaseSettings::initial_sequence`]. It is ignored if the database exists.
+    pub initial_sequence: Option<u64>,
+}
+
+impl SettingsUpdate {
+    pub(crate) fn validate_ranges(&self) -> Result<(), InvalidRequest> {
+        let fields = [
+            ("max_size_bytes", self.max_size_bytes, 1..=u64::MAX),
+            ("max_commits_per_s", self.max_commits_per_s.flatten().map(u64::from), 1..=u64::from(u32::MAX)),
+            ("request_retention_ms", self.request_retention_ms, 1..=MAX_TTL_MS),
+            ("feed_retention_ms", self.feed_retention_ms, 1..=MAX_TTL_MS),
+            ("max_feed_bytes", self.max_feed_bytes, 1..=u64::MAX),
+            ("initial_sequence", self.initial_sequence, 0..=MAX_INITIAL_SEQUENCE),
+        ];
+        for (field, value, range) in fields {
+            if let Some(value) = value.filter(|value| !range.contains(value)) {
+                return Err(InvalidRequest::new(format!("{field} is {value}, expected {range:?}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn build_initial_settings(&self) -> DatabaseSettings {
+        let initial_sequence = self.initial_sequence.unwrap_or_default();
+        self.apply_update(&DatabaseSettings { initial_sequence, ..DatabaseSettings::default() })
+    }
+
+    fn apply_update(&self, current: &DatabaseSettings) -> DatabaseSettings {
+        DatabaseSettings {
+            max_size_bytes: self.max_size_bytes.unwrap_or(current.max_size_bytes),
+            max_commits_per_s: self.max_commits_per_s.unwrap_or(current.max_commits_per_s),
+            request_retention_ms: self.request_retention_ms.unwrap_or(current.request_retention_ms),
+            feed_retention_ms: self.feed_retention_ms.unwrap_or(current.feed_retention_ms),
+            max_feed_bytes: self.max_feed_bytes.unwrap_or(current.max_feed_bytes),
+            initial_sequence: current.initial_sequence,
+        }
+    }
+}
+
+/// A request that a database exist.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DatabaseDefinition {
+    /// See [`validate_database_name`].
+    pub name: String,
+    /// The name of the home region.
+    pub home_region: String,
+    /// If omitted, a new database survives the loss of a zone and an existing one keeps its value.
+    pub survive: Option<Survive>,
+    /// The quotas and retentions to set.
+    pub settings: SettingsUpdate,
+}
+
+/// The change that a request makes to a name whose record is not pending.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum PlannedChange {
+    /// The record already satisfies the request.
+    Keep,
+    /// The name is new and needs an id and a shard.
+    Insert { home_region: RegionId, survive: Survive, settings: DatabaseSettings },
+    /// The record is replaced by this pending one.
+    Replace(DatabaseRecord),
+}
+
+impl DatabaseDefinition {
+    /// Defines a database with default settings.
+    pub fn new(name: impl Into<String>, home_region: impl Into<String>) -> Self {
+        let (name, home_region) = (name.into(), home_region.into());
+        Self { name, home_region, survive: None, settings: SettingsUpdate::default() }
+    }
+
+    /// Plans the creation or update. `home_region` is the id of `self.home_region`.
+    pub(crate) fn plan_change(
+        &self,
+        home_region: RegionId,
+        current: Option<&DatabaseRecord>,
+    ) -> Result<PlannedChange, RequestError> {
+        let Some(current) = current else {
+            let (survive, settings) =
+                (self.survive.unwrap_or_default(), self.settings.build_initial_settings());
+            return Ok(PlannedChange::Insert { home_region, survive, settings });
+        };
+        if current.state == DatabaseState::Deleted {
+            return self.plan_recreation(home_region, current);
+        }
+        self.require_same_placement(home_region, current, "exists")?;
+        let settings = self.settings.apply_update(&current.settings);
+        Ok(if settings == current.settings {
+            PlannedChange::Keep
+        } else {
+            PlannedChange::Replace(current.build_next_revision(DatabaseState::Updating, settings))
+        })
+    }
+
+    /// Only the tombstone's shard knows the last sequence number, so the name is created there again. Another
+    /// placement requires a move of the empty database to follow, and is refused in this function alone.
+    fn plan_recreation(
+        &self,
+        home_region: RegionId,
+        tombstone: &DatabaseRecord,
+    ) -> Result<PlannedChange, RequestError> {
+        self.require_same_placement(
+            home_region,
+            tombstone,
+            "was deleted, and its name remains bound to a shard",
+        )?;
+        let settings = self.settings.build_initial_settings();
+        Ok(PlannedChange::Replace(tombstone.build_next_revision(DatabaseState::Creating, settings)))
+    }
+
+    fn require_same_placement(
+        &self,
+        home_region: RegionId,
+        current: &DatabaseRecord,
+        situation: &str,
+    ) -> Result<(), Unknown> {
+        let difference = if current.home_region != home_region {
+            format!("a home_region other than {:?}", self.home_region)
+        } else if self.survive.is_some_and(|survive| survive != current.survive) {
+            format!("survive \"{}\"", current.survive)
+        } else {
+            return Ok(());
+        };
+        let message = format!("database {:?} {situation} with {difference}", self.name);
+        Err(Unknown::new(UnknownReason::Conflict, message))
+    }
+}
+
+/// A database's record with the current state of its shard.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DatabaseDescription {
+    /// The name that clients use.
+    pub name: String,
+    /// The name of the home region.
+    pub home_region: String,
+    /// The failure that the database tolerates.
+    pub survive: Survive,
+    /// The quotas and retentions.
+    pub settings: DatabaseSettings,
+    /// The name of the leader's node, or `None` if no leader answered.
+    pub leader: Option<String>,
+    /// The names of the voters' nodes.
+    pub replicas: Vec<String>,
+    /// The latest durable sequence number, or `None` if no leader answered.
+    pub sequence: Option<u64>,
+    /// The size that counts toward the quota, or `None` if no leader answered.
+    pub size_bytes: Option<u64>,
+}

@@ -1,0 +1,116 @@
+//! The layout of the catalog database.
+//!
+//! A key is one byte that names its table, then a name or a big-endian id. A record's value is a format
+//! version, then the encoded [`Record`]. Counters are plain integer values, and nodes keep no copy of them.
+
+use std::sync::Arc;
+
+use kuroshio_proto::{Key, KeyRange, Mutation, RegionId, Unknown, UnknownReason, Value, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{DatabaseRecord, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The first byte of a key.
+#[derive(Debug, Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Table {
+    /// The progress of the bootstrap.
+    Bootstrap = b'b',
+    Database = b'd',
+    /// The number of database ids allocated.
+    IdCounter = b'i',
+    Node = b'n',
+    /// Per home region and `Survive`, the number of databases placed.
+    PlacementCounter = b'p',
+    Region = b'r',
+    Shard = b's',
+    Token = b't',
+}
+
+impl Table {
+    pub(crate) fn build_key(self, suffix: impl AsRef<[u8]>) -> Key {
+        Key([&[self as u8], suffix.as_ref()].concat().into())
+    }
+
+    pub(crate) fn get_range(self) -> KeyRange {
+        KeyRange { start: self.build_key([]), end: Key(vec![self as u8 + 1].into()) }
+    }
+
+    pub(crate) fn contains_key(self, key: &Key) -> bool {
+        key.first() == Some(&(self as u8))
+    }
+}
+
+pub(crate) fn build_placement_key(home_region: RegionId, survive: Survive) -> Key {
+    Table::PlacementCounter.build_key(codec::encode(&(home_region, survive)))
+}
+
+/// A value of the catalog. Add variants at the end.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Database(Arc<DatabaseRecord>),
+    Token(Arc<TokenRecord>),
+    Region(RegionId, RegionSpec),
+    Node(Box<NodeRecord>),
+    Shard(ShardRecord),
+}
+
+impl Record {
+    pub(crate) fn build_key(&self) -> Key {
+        match self {
+            Self::Database(database) => Table::Database.build_key(&database.name),
+            Self::Token(token) => Table::Token.build_key(&token.id),
+            Self::Region(id, _) => Table::Region.build_key(id.0.to_be_bytes()),
+            Self::Node(node) => Table::Node.build_key(node.spec.id.0.to_be_bytes()),
+            Self::Shard(shard) => Table::Shard.build_key(shard.id.0.to_be_bytes()),
+        }
+    }
+
+    pub(crate) fn build_mutation(&self) -> Mutation {
+        let value = Value::Bytes(codec::encode(&(FORMAT_VERSION, self)));
+        Mutation::Set { key: self.build_key(), value, expiry: None }
+    }
+
+    /// Decodes a stored value, or returns `None` for a counter.
+    pub(crate) fn decode_value(value: &Value) -> Result<Option<Self>, Unknown> {
+        let problem = match value {
+            Value::Int(_) => return Ok(None),
+            Value::Bytes(bytes) if bytes.first() == Some(&FORMAT_VERSION) => match codec::decode(&bytes[1..])
+            {
+                Ok(record) => return Ok(Some(record)),
+                Err(error) => error.to_string(),
+            },
+            _ => format!("expected format version {FORMAT_VERSION}"),
+        };
+        Err(Unknown::new(
+            UnknownReason::Unavailable,
+            format!("this node cannot decode a catalog record: {problem}"),
+        ))
+    }
+
+    pub(crate) fn into_database(self) -> Option<Arc<DatabaseRecord>> {
+        if let Self::Database(database) = self { Some(database) } else { None }
+    }
+
+    pub(crate) fn into_token(self) -> Option<Arc<TokenRecord>> {
+        if let Self::Token(token) = self { Some(token) } else { None }
+    }
+}
+
+/// One write to the catalog.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum RecordChange {
+    Put(Record),
+    Remove(Key),
+}
+
+/// Changes that bring a copy of the catalog to its state at `sequence`. It is the unit of persistence.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CatalogUpdate {
+    pub(crate) sequence: u64,
+    /// Whether the changes apply to an empty catalog and not to the previous update's state.
+    pub(crate) is_snapshot: bool,
+    pub(crate) changes: Vec<RecordChange>,
+}

@@ -1,0 +1,159 @@
+//! Keeps a node's copy of the catalog current and durable.
+//!
+//! A node without a copy, or with one that is older than the retained feed, reads the catalog in pages. The
+//! pages come from different sequence numbers, so it adds the feed from the first page's number to the last
+//! page's, and installs the result as a whole. Then it follows the feed. The copy therefore only passes through
+//! states that the catalog had, in order.
+
+use std::io;
+use std::sync::Arc;
+
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::{
+    ChangesRequest, Key, KeyRange, Operation, RequestError, Response, Unknown, UnknownReason, codec,
+};
+
+use crate::bootstrap::bootstrap_catalog;
+use crate::cache::CatalogCache;
+use crate::catalog_client::{
+    CATALOG_ROUTE, CatalogClient, LOOKUP_TIMEOUT, build_catalog_error, build_response_type_error,
+};
+use crate::record::{CatalogUpdate, Record, RecordChange};
+use crate::{ClusterSpec, ControlStorage};
+
+/// Short enough that a lost reply delays a revocation by much less than 10 s.
+const FEED_WAIT_MS: u32 = 3_000;
+const FEED_EVENT_LIMIT: u32 = 1_000;
+/// The stored copy is rewritten once the appended frames exceed both this size and that of the snapshot.
+const MIN_COMPACTION_BYTES: usize = 1 << 20;
+
+pub(crate) struct Replicator {
+    client: CatalogClient,
+    cache: Arc<CatalogCache>,
+    spec: Arc<ClusterSpec>,
+    storage: Arc<dyn ControlStorage>,
+    /// The bytes that may be appended before a rewrite, or `None` if the stored copy may differ from the cache.
+    append_budget_bytes: Option<usize>,
+}
+
+/// Fills `cache` from the stored copy. A damaged copy is ignored, and the first snapshot replaces it.
+pub(crate) fn load_stored_copy(storage: &dyn ControlStorage, cache: &CatalogCache) {
+    let updates = storage.load_frames().and_then(|frames| {
+        let updates = frames.iter().map(|frame| codec::decode(frame).map_err(io::Error::other));
+        updates.collect::<io::Result<Vec<CatalogUpdate>>>()
+    });
+    match updates {
+        Ok(updates) => updates.into_iter().for_each(|update| cache.apply_update(update)),
+        Err(error) => tracing::warn!(%error, "discarding the stored copy of the catalog"),
+    }
+}
+
+impl Replicator {
+    pub(crate) fn new(
+        client: CatalogClient,
+        cache: Arc<CatalogCache>,
+        spec: Arc<ClusterSpec>,
+        storage: Arc<dyn ControlStorage>,
+    ) -> Self {
+        Self { client, cache, spec, storage, append_budget_bytes: None }
+    }
+
+    pub(crate) async fn run_forever(mut self) {
+        let mut failure_count = 0u32;
+        loop {
+            match self.fetch_update().await {
+                Ok(update) => {
+                    if std::mem::take(&mut failure_count) > 0 {
+                        tracing::info!(sequence = update.sequence, "catalog replication resumed");
+                    }
+                    self.install_update(update).await;
+                }
+                Err(error) => {
+                    if failure_count == 0 {
+                        tracing::warn!(%error, "catalog replication is interrupted");
+                    }
+                    self.client.sleep_backoff(failure_count).await;
+                    failure_count = failure_count.saturating_add(1);
+                }
+            }
+        }
+    }
+
+    async fn fetch_update(&self) -> Result<CatalogUpdate, Unknown> {
+        let Some(sequence) = self.cache.get_sequence() else {
+            bootstrap_catalog(&self.client, &self.spec).await?;
+            return self.fetch_snapshot().await;
+        };
+        let mut update = CatalogUpdate { sequence, is_snapshot: false, changes: Vec::new() };
+        match self.extend_from_feed(&mut update).await {
+            Err(error) if error.reason == UnknownReason::FeedTrimmed => self.fetch_snapshot().await,
+            result => result.map(|()| update),
+        }
+    }
+
+    async fn fetch_snapshot(&self) -> Result<CatalogUpdate, Unknown> {
+        let all_keys = KeyRange { start: Key::default(), end: Key(vec![0xff].into()) };
+        let mut page = self.client.read_page(all_keys, MAX_READ_ENTRY_COUNT).await?;
+        let mut update = CatalogUpdate { sequence: page.sequence, is_snapshot: true, changes: Vec::new() };
+        loop {
+            for entry in &page.entries {
+                update.changes.extend(Record::decode_value(&entry.value)?.map(RecordChange::Put));
+            }
+            let Some(remainder) = page.remainder else { break };
+            page = self.client.read_page(remainder, MAX_READ_ENTRY_COUNT).await?;
+        }
+        while update.sequence < page.sequence {
+            self.extend_from_feed(&mut update).await?;
+        }
+        Ok(update)
+    }
+
+    /// Adds the next page of the feed to `update`.
+    async fn extend_from_feed(&self, update: &mut CatalogUpdate) -> Result<(), Unknown> {
+        let after = Some(update.sequence);
+        let request = ChangesRequest { after, limit: FEED_EVENT_LIMIT, wait_ms: FEED_WAIT_MS, prefix: None };
+        let operation = Operation::Changes(request);
+        let page = match self.client.cluster.call_operation(CATALOG_ROUTE, &operation, LOOKUP_TIMEOUT).await {
+            Ok(Response::Changes(page)) => page,
+            Ok(_) => return Err(build_response_type_error()),
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::FeedTrimmed => {
+                return Err(error);
+            }
+            Err(error) => return Err(build_catalog_error(error)),
+        };
+        for change in page.events.into_iter().flat_map(|event| event.changes) {
+            update.changes.extend(match change.value {
+                Some(value) => Record::decode_value(&value)?.map(RecordChange::Put),
+                None => Some(RecordChange::Remove(change.key)),
+            });
+        }
+        update.sequence = page.next_after;
+        Ok(())
+    }
+
+    /// Applies `update` in memory first, so that a slow or failed disk does not delay it.
+    async fn install_update(&mut self, update: CatalogUpdate) {
+        if update.is_snapshot {
+            self.append_budget_bytes = None;
+        } else if update.changes.is_empty() && self.append_budget_bytes.is_some() {
+            // The stored copy lacks only events without records, which it can read again after a restart.
+            return self.cache.apply_update(update);
+        }
+        let append = self.append_budget_bytes.take().and_then(|budget_bytes| {
+            let frame = codec::encode(&update);
+            Some((budget_bytes.checked_sub(frame.len())?, frame))
+        });
+        self.cache.apply_update(update);
+        let (budget_bytes, write) = match append {
+            Some((budget_bytes, frame)) => (budget_bytes, self.storage.append_frame(frame)),
+            None => {
+                let frame = codec::encode(&self.cache.export_snapshot().expect("an update was just applied"));
+                (frame.len().max(MIN_COMPACTION_BYTES), self.storage.replace_frames(frame))
+            }
+        };
+        match write.await {
+            Ok(()) => self.append_budget_bytes = Some(budget_bytes),
+            Err(error) => tracing::warn!(%error, "cannot store the copy of the catalog"),
+        }
+    }
+}

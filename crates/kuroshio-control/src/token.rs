@@ -1,0 +1,194 @@
+//! Tokens and what they permit.
+//!
+//! A token is `kuro_`, a public id of 16 hex digits, `_`, and 256 random bits in hex. The catalog stores the
+//! hash of the whole token under the id. Rotation keeps the id and replaces the random part.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use kuroshio_proto::InvalidRequest;
+use serde::{Deserialize, Serialize};
+
+use crate::{TokenHash, validate_database_name};
+
+/// The scopes of one token.
+pub const MAX_TOKEN_SCOPE_COUNT: usize = 100;
+/// The length of a token's description.
+pub const MAX_TOKEN_DESCRIPTION_BYTES: usize = 256;
+
+pub(crate) const TOKEN_ID_BYTES: usize = 8;
+pub(crate) const TOKEN_SECRET_BYTES: usize = 32;
+const TOKEN_PREFIX: &str = "kuro_";
+
+/// A level of access to a database. Each level includes the ones before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Access {
+    /// Reads, the change feed and the description.
+    Read,
+    /// Commits and cancellations.
+    Write,
+    /// Creation, settings and deletion.
+    Admin,
+}
+
+/// A set of database names. Its text form is a name, or a prefix followed by `*`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DatabaseScope {
+    /// One name.
+    Name(String),
+    /// Every name that begins with the prefix, which may be empty.
+    Prefix(String),
+}
+
+impl DatabaseScope {
+    /// Returns whether the scope contains `database_name`.
+    pub fn contains_name(&self, database_name: &str) -> bool {
+        match self {
+            Self::Name(name) => database_name == name,
+            Self::Prefix(prefix) => database_name.starts_with(prefix),
+        }
+    }
+
+    fn validate_scope(&self) -> Result<(), InvalidRequest> {
+        match self {
+            Self::Prefix(prefix) if prefix.is_empty() => Ok(()),
+            Self::Name(text) | Self::Prefix(text) => validate_database_name(text),
+        }
+    }
+}
+
+impl FromStr for DatabaseScope {
+    type Err = InvalidRequest;
+
+    fn from_str(text: &str) -> Result<Self, InvalidRequest> {
+        let scope = text
+            .strip_suffix('*')
+            .map_or_else(|| Self::Name(text.into()), |prefix| Self::Prefix(prefix.into()));
+        scope.validate_scope()?;
+        Ok(scope)
+    }
+}
+
+impl fmt::Display for DatabaseScope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Name(name) => formatter.write_str(name),
+            Self::Prefix(prefix) => write!(formatter, "{prefix}*"),
+        }
+    }
+}
+
+/// What a token permits.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenDefinition {
+    /// Free text for operators.
+    pub description: String,
+    /// The databases that the token reaches.
+    pub scopes: Vec<DatabaseScope>,
+    /// The highest level of access to them.
+    pub access: Access,
+}
+
+impl TokenDefinition {
+    pub(crate) fn validate_definition(&self) -> Result<(), InvalidRequest> {
+        if self.description.len() > MAX_TOKEN_DESCRIPTION_BYTES {
+            return Err(InvalidRequest::new(format!(
+                "description has {} bytes, expected at most {MAX_TOKEN_DESCRIPTION_BYTES}",
+                self.description.len()
+            )));
+        }
+        if !(1..=MAX_TOKEN_SCOPE_COUNT).contains(&self.scopes.len()) {
+            return Err(InvalidRequest::new(format!(
+                "the token has {} database scopes, expected 1..={MAX_TOKEN_SCOPE_COUNT}",
+                self.scopes.len()
+            )));
+        }
+        self.scopes.iter().try_for_each(DatabaseScope::validate_scope)
+    }
+}
+
+/// What the catalog stores about one token.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRecord {
+    /// The public id, by which the token is rotated and revoked.
+    pub id: String,
+    /// What the token permits.
+    pub definition: TokenDefinition,
+    /// The Unix time of the creation or the latest rotation.
+    pub issued_at_ms: u64,
+    pub(crate) hash: TokenHash,
+}
+
+/// A token that was just created or rotated. This is the only copy of its text.
+#[derive(Clone)]
+pub struct IssuedToken {
+    /// The bearer token.
+    pub token: String,
+    /// The stored record.
+    pub record: Arc<TokenRecord>,
+}
+
+impl IssuedToken {
+    pub(crate) fn new(
+        id: &str,
+        secret: &[u8; TOKEN_SECRET_BYTES],
+        definition: TokenDefinition,
+        issued_at_ms: u64,
+    ) -> Self {
+        let token = format!("{TOKEN_PREFIX}{id}_{}", hex::encode(secret));
+        let record =
+            TokenRecord { id: id.into(), definition, issued_at_ms, hash: TokenHash::from_token(&token) };
+        Self { token, record: Arc::new(record) }
+    }
+}
+
+fn is_lowercase_hex(text: &str, byte_count: usize) -> bool {
+    text.len() == 2 * byte_count && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+pub(crate) fn validate_token_id(id: &str) -> Result<(), InvalidRequest> {
+    if is_lowercase_hex(id, TOKEN_ID_BYTES) {
+        return Ok(());
+    }
+    // The value is not quoted, because a caller may have passed the token in place of its id.
+    Err(InvalidRequest::new(format!(
+        "the token id ({} bytes) is malformed, expected {} lowercase hex digits",
+        id.len(),
+        2 * TOKEN_ID_BYTES
+    )))
+}
+
+/// Returns the id within `token`, or `None` if the catalog cannot have issued it.
+pub(crate) fn parse_token_id(token: &str) -> Option<&str> {
+    let (id, secret) = token.strip_prefix(TOKEN_PREFIX)?.split_once('_')?;
+    (is_lowercase_hex(id, TOKEN_ID_BYTES) && is_lowercase_hex(secret, TOKEN_SECRET_BYTES)).then_some(id)
+}
+
+/// The permissions of an authenticated caller.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Grant {
+    /// The admin token, which is valid everywhere.
+    ClusterAdmin,
+    /// A token from the catalog.
+    Scoped(Arc<TokenRecord>),
+}
+
+impl Grant {
+    /// Returns whether the caller has `access` to the named database.
+    pub fn permits(&self, database_name: &str, access: Access) -> bool {
+        match self {
+            Self::ClusterAdmin => true,
+            Self::Scoped(record) => {
+                access <= record.definition.access
+                    && record.definition.scopes.iter().any(|scope| scope.contains_name(database_name))
+            }
+        }
+    }
+
+    /// Returns whether the caller may manage tokens and the cluster. No scoped token may.
+    pub fn is_cluster_admin(&self) -> bool {
+        matches!(self, Self::ClusterAdmin)
+    }
+}
