@@ -1,0 +1,158 @@
+//! Bundles: the request id, checks and mutations of a commit.
+
+use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
+use kuroshio_proto::{Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Mutation, RequestId};
+
+use crate::read::parse_opaque;
+use crate::{Element, FromJson, Object};
+
+/// The body of a commit. Parsing leaves `Bundle::validate_limits` to the caller.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CommitRequest {
+    /// The HTTP API requires it; the command-line program generates a missing one.
+    pub request_id: Option<RequestId>,
+    /// The transaction.
+    pub bundle: Bundle,
+}
+
+impl FromJson for CommitRequest {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        let object = element.parse_object(&["request_id", "checks", "mutations"])?;
+        Ok(Self {
+            request_id: object.parse_optional("request_id")?,
+            bundle: Bundle {
+                checks: object.parse_list("checks", MAX_CHECK_COUNT)?,
+                mutations: object.parse_list("mutations", MAX_MUTATION_COUNT)?,
+            },
+        })
+    }
+}
+
+impl FromJson for RequestId {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        element.parse_string()?.parse()
+    }
+}
+
+impl FromJson for Check {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        let object = element.parse_object(&[
+            "key",
+            "versionstamp",
+            "equals",
+            "at_least",
+            "at_most",
+            "range_token",
+            "range",
+            "count_at_most",
+        ])?;
+        let has_field = |name| object.find_nullable(name).is_some();
+        if has_field("range_token") {
+            object.check_field_names(&["range_token"])?;
+            return parse_opaque(object.get_field("range_token")?).map(Self::RangeUnchanged);
+        }
+        if has_field("range") || has_field("count_at_most") {
+            object.check_field_names(&["range", "count_at_most"])?;
+            let range = object.parse_required("range")?;
+            return Ok(Self::CountAtMost { range, count: object.parse_required("count_at_most")? });
+        }
+        let key = object.parse_required("key")?;
+        match (has_field("versionstamp"), has_field("equals"), has_field("at_least") || has_field("at_most"))
+        {
+            (true, false, false) => {
+                Ok(Self::Versionstamp { key, expected: object.parse_optional("versionstamp")? })
+            }
+            (false, true, false) => Ok(Self::Equals { key, expected: object.parse_required("equals")? }),
+            (false, false, true) => Ok(Self::Counter {
+                key,
+                at_least: parse_bound(&object, "at_least")?,
+                at_most: parse_bound(&object, "at_most")?,
+            }),
+            _ => Err(object.describe_error(
+                "needs exactly one of `versionstamp`, `equals`, or `at_least` and/or `at_most`",
+            )),
+        }
+    }
+}
+
+/// Refuses `null`, which is how JavaScript writes NaN: a miscomputed bound must not be ignored.
+fn parse_bound(object: &Object, name: &str) -> Result<Option<i64>, InvalidRequest> {
+    object.find_nullable(name).map(i64::from_json).transpose()
+}
+
+impl FromJson for Mutation {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        let object = element.parse_any_object()?;
+        let operation_name = object.get_field("op").or_else(|error| {
+            // A misspelt `op` is reported as an unknown field.
+            object.check_field_names(&[
+                "op",
+                "key",
+                "value",
+                "amount",
+                "min",
+                "max",
+                "clamp",
+                "ttl_ms",
+                "range",
+                "prefix",
+                "count",
+                "min_count",
+                "into",
+            ])?;
+            Err(error)
+        })?;
+        let parse_expiry = || Ok(object.parse_optional("ttl_ms")?.map(Expiry::AfterMs));
+        let build_counter = |operation| {
+            Ok(Self::Counter { key: object.parse_required("key")?, operation, expiry: parse_expiry()? })
+        };
+        match &*operation_name.parse_string()? {
+            "set" => {
+                object.check_field_names(&["op", "key", "value", "ttl_ms"])?;
+                let key = object.parse_required("key")?;
+                Ok(Self::Set { key, value: object.parse_required("value")?, expiry: parse_expiry()? })
+            }
+            "delete" => {
+                object.check_field_names(&["op", "key"])?;
+                Ok(Self::Delete { key: object.parse_required("key")? })
+            }
+            "delete_range" => {
+                object.check_field_names(&["op", "range"])?;
+                Ok(Self::DeleteRange { range: object.parse_required("range")? })
+            }
+            "add" => {
+                object.check_field_names(&["op", "key", "amount", "min", "max", "clamp", "ttl_ms"])?;
+                let bounds = Bounds {
+                    min: parse_bound(&object, "min")?,
+                    max: parse_bound(&object, "max")?,
+                    clamp: object.parse_optional("clamp")?.unwrap_or(false),
+                };
+                build_counter(CounterOperation::Add(object.parse_required("amount")?, bounds))
+            }
+            name @ ("min" | "max") => {
+                object.check_field_names(&["op", "key", "amount", "ttl_ms"])?;
+                let build_operation =
+                    if name == "min" { CounterOperation::Min } else { CounterOperation::Max };
+                build_counter(build_operation(object.parse_required("amount")?))
+            }
+            "push" => {
+                object.check_field_names(&["op", "prefix", "value", "ttl_ms"])?;
+                let prefix = object.parse_required("prefix")?;
+                Ok(Self::Push { prefix, value: object.parse_required("value")?, expiry: parse_expiry()? })
+            }
+            "pop" => {
+                object.check_field_names(&["op", "prefix", "count", "min_count", "into"])?;
+                let count = object.parse_required("count")?;
+                Ok(Self::Pop {
+                    prefix: object.parse_required("prefix")?,
+                    count,
+                    min_count: object.parse_optional("min_count")?.unwrap_or(count),
+                    into: object.parse_optional("into")?,
+                })
+            }
+            _ => {
+                Err(operation_name.describe_mismatch("set, delete, delete_range, add, min, max, push or pop"))
+            }
+        }
+    }
+}

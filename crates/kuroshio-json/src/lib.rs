@@ -1,0 +1,24 @@
+//! The JSON forms of the HTTP API (`docs/api.md`), for the gateway and the command-line program.
+//!
+//! Requests implement [`FromJson`], replies implement [`ToJson`], and keys and values implement both. Parsing
+//! is strict: an unknown or duplicate field is an error that names its path. It takes linear time, and stops at
+//! the first exceeded limit. Field order, whitespace and number spelling never change the result.
+
+mod bundle;
+mod error;
+mod feed;
+mod key;
+mod outcome;
+mod read;
+mod reader;
+mod value;
+mod writer;
+
+pub use bundle::CommitRequest;
+pub use error::ErrorReply;
+pub use read::{DEFAULT_RANGE_LIMIT, ReadReply};
+pub use reader::{Element, FromJson, Object, parse_json};
+pub use writer::{ObjectWriter, ToJson, format_json, write_array, write_object};
+
+/// The largest integer that every JSON implementation represents exactly: 2^53 - 1.
+const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;

@@ -1,0 +1,47 @@
+//! The recorded outcome of a bundle.
+
+use kuroshio_proto::{FailedCheck, MutationResult, Outcome};
+
+use crate::{ToJson, write_object};
+
+impl ToJson for Outcome {
+    fn write_json(&self, output: &mut Vec<u8>) {
+        write_object(output, |object| match self {
+            Self::Committed(commit) => {
+                object.add_field("status", "committed");
+                object.add_field("sequence", &commit.versionstamp.sequence);
+                object.add_field("versionstamp", &commit.versionstamp);
+                object.add_field("time_ms", &commit.time_ms);
+                object.add_field("results", &commit.results);
+            }
+            Self::NotCommitted(rejection) => {
+                object.add_field("status", "not_committed");
+                object.add_field("sequence", &rejection.sequence);
+                object.add_field("time_ms", &rejection.time_ms);
+                object.add_serialized_field("reason", &rejection.reason);
+                object.add_optional_field("mutation_index", &rejection.mutation_index);
+                object.add_field("failed_checks", &rejection.failed_checks);
+            }
+        });
+    }
+}
+
+impl ToJson for MutationResult {
+    fn write_json(&self, output: &mut Vec<u8>) {
+        write_object(output, |object| match self {
+            Self::Empty => {}
+            Self::Value(value) => object.add_field("value", value),
+            Self::Key(key) => object.add_field("key", key),
+            Self::Entries(entries) => object.add_field("entries", entries),
+        });
+    }
+}
+
+impl ToJson for FailedCheck {
+    fn write_json(&self, output: &mut Vec<u8>) {
+        write_object(output, |object| {
+            object.add_field("index", &self.index);
+            object.add_field("entry", &self.entry);
+        });
+    }
+}

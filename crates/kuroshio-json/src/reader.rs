@@ -1,0 +1,285 @@
+//! Strict access to a JSON document, one level at a time.
+//!
+//! `serde_json` splits an object or array into the unparsed text of its members, without recursion and without
+//! rounding numbers. Each member carries its path, so that every error names the field that caused it.
+
+use std::borrow::Cow;
+use std::fmt::{self, Display};
+
+use kuroshio_proto::{InvalidRequest, canonicalize_json_number};
+use serde::Deserializer as _;
+use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
+
+/// More fields than any object of the API has.
+const MAX_FIELD_COUNT: usize = 16;
+
+/// A type that has a JSON form in requests.
+pub trait FromJson: Sized {
+    /// Converts `element`, or describes why it is invalid.
+    fn from_json(element: Element) -> Result<Self, InvalidRequest>;
+}
+
+/// Parses a whole UTF-8 document, which may start with a byte-order mark.
+pub fn parse_json<T: FromJson>(document: &[u8]) -> Result<T, InvalidRequest> {
+    let text = str::from_utf8(document)
+        .map_err(|error| InvalidRequest::new(format!("the document is not UTF-8: {error}")))?;
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text).trim_ascii();
+    T::from_json(Element { text, path: Path::Root })
+}
+
+#[derive(Clone, Copy)]
+enum Path<'a> {
+    Root,
+    Field(&'a Path<'a>, &'a str),
+    Index(&'a Path<'a>, usize),
+}
+
+impl Display for Path<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Root => formatter.write_str("the document"),
+            Self::Field(Self::Root, name) => formatter.write_str(name),
+            Self::Field(parent, name) => write!(formatter, "{parent}.{name}"),
+            Self::Index(Self::Root, index) => write!(formatter, "[{index}]"),
+            Self::Index(parent, index) => write!(formatter, "{parent}[{index}]"),
+        }
+    }
+}
+
+/// An unparsed JSON value and its position in the document.
+#[derive(Clone, Copy)]
+pub struct Element<'a> {
+    pub(crate) text: &'a str,
+    path: Path<'a>,
+}
+
+/// A string that borrows from the document unless it contains an escape.
+#[derive(serde::Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl<'a> Element<'a> {
+    /// Builds the error "PATH is VALUE, expected `expected`".
+    pub fn describe_mismatch(&self, expected: impl Display) -> InvalidRequest {
+        let ellipsis = if self.text.chars().nth(48).is_some() { "..." } else { "" };
+        let text = if self.text.is_empty() { "empty" } else { self.text };
+        InvalidRequest::new(format!("{} is {text:.48}{ellipsis}, expected {expected}", self.path))
+    }
+
+    /// Prepends the path to the message of `error`.
+    pub(crate) fn locate_error(&self, error: InvalidRequest) -> InvalidRequest {
+        InvalidRequest { message: format!("{}: {}", self.path, error.message), ..error }
+    }
+
+    fn describe_syntax_error(&self, error: serde_json::Error) -> InvalidRequest {
+        InvalidRequest::new(format!("{} is not valid JSON: {error}", self.path))
+    }
+
+    pub(crate) fn is_number(&self) -> bool {
+        self.text.starts_with(|first: char| first == '-' || first.is_ascii_digit())
+    }
+
+    /// Returns the content of a string.
+    pub fn parse_string(&self) -> Result<Cow<'a, str>, InvalidRequest> {
+        if !self.text.starts_with('"') {
+            return Err(self.describe_mismatch("a string"));
+        }
+        serde_json::from_str(self.text)
+            .map(|Text(text)| text)
+            .map_err(|error| self.describe_syntax_error(error))
+    }
+
+    /// Returns the fields of an object, all of which must be among `field_names`.
+    pub fn parse_object(&self, field_names: &[&str]) -> Result<Object<'a>, InvalidRequest> {
+        let object = self.parse_any_object()?;
+        object.check_field_names(field_names)?;
+        Ok(object)
+    }
+
+    /// Returns the fields of an object. The caller must call [`Object::check_field_names`].
+    pub(crate) fn parse_any_object(&self) -> Result<Object<'a>, InvalidRequest> {
+        if !self.text.starts_with('{') {
+            return Err(self.describe_mismatch("a JSON object"));
+        }
+        let mut deserializer = serde_json::Deserializer::from_str(self.text);
+        let fields = deserializer
+            .deserialize_map(FieldCollector)
+            .and_then(|fields| deserializer.end().map(|()| fields));
+        Ok(Object { fields: fields.map_err(|error| self.describe_syntax_error(error))?, path: self.path })
+    }
+
+    /// Calls `visit_element` for each element of an array of at most `max_count` elements.
+    pub(crate) fn visit_elements(
+        &self,
+        max_count: usize,
+        mut visit_element: impl FnMut(Element) -> Result<(), InvalidRequest>,
+    ) -> Result<(), InvalidRequest> {
+        if !self.text.starts_with('[') {
+            return Err(self.describe_mismatch("an array"));
+        }
+        let mut element_result = Ok(());
+        let visitor = ElementVisitor(|index, text| {
+            element_result = if index < max_count {
+                visit_element(Element { text, path: Path::Index(&self.path, index) })
+            } else {
+                Err(InvalidRequest::new_too_large(format!(
+                    "{} has more than {max_count} elements",
+                    self.path
+                )))
+            };
+            element_result.is_ok()
+        });
+        let mut deserializer = serde_json::Deserializer::from_str(self.text);
+        let syntax_result = deserializer.deserialize_seq(visitor).and_then(|()| deserializer.end());
+        element_result?;
+        syntax_result.map_err(|error| self.describe_syntax_error(error))
+    }
+
+    /// Converts each element of an array of at most `max_count` elements.
+    pub fn parse_array<T: FromJson>(&self, max_count: usize) -> Result<Vec<T>, InvalidRequest> {
+        let mut elements = Vec::new();
+        self.visit_elements(max_count, |element| T::from_json(element).map(|value| elements.push(value)))?;
+        Ok(elements)
+    }
+}
+
+/// The fields of a JSON object. A field that is `null` counts as absent, except in [`Object::find_nullable`].
+pub struct Object<'a> {
+    fields: Vec<(Cow<'a, str>, &'a str)>,
+    path: Path<'a>,
+}
+
+impl Object<'_> {
+    /// Refuses a duplicate field and a field that is not among `field_names`.
+    pub(crate) fn check_field_names(&self, field_names: &[&str]) -> Result<(), InvalidRequest> {
+        for (index, (name, _)) in self.fields.iter().enumerate() {
+            if !field_names.contains(&&**name) {
+                let expected = field_names.join(", ");
+                return Err(
+                    self.describe_error(format!("has the unknown field `{name:.64}`, expected: {expected}"))
+                );
+            }
+            if self.fields[..index].iter().any(|(earlier_name, _)| earlier_name == name) {
+                return Err(self.describe_error(format!("has the duplicate field `{name}`")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Builds the error "PATH `predicate`".
+    pub(crate) fn describe_error(&self, predicate: impl Display) -> InvalidRequest {
+        InvalidRequest::new(format!("{} {predicate}", self.path))
+    }
+
+    /// Returns the name and value of the only field.
+    pub(crate) fn get_only_field(&self) -> Result<(&str, Element<'_>), InvalidRequest> {
+        match &self.fields[..] {
+            [(name, text)] => Ok((name, Element { text, path: Path::Field(&self.path, name) })),
+            fields => Err(self.describe_error(format!("has {} fields, expected exactly 1", fields.len()))),
+        }
+    }
+
+    /// Returns the field `name`, even if it is `null`.
+    pub fn find_nullable(&self, name: &str) -> Option<Element<'_>> {
+        let (name, text) = self.fields.iter().find(|(field_name, _)| field_name == name)?;
+        Some(Element { text, path: Path::Field(&self.path, name) })
+    }
+
+    /// Returns the field `name`.
+    pub fn find_field(&self, name: &str) -> Option<Element<'_>> {
+        self.find_nullable(name).filter(|element| element.text != "null")
+    }
+
+    /// Returns the field `name`, which is required.
+    pub fn get_field(&self, name: &str) -> Result<Element<'_>, InvalidRequest> {
+        self.find_nullable(name)
+            .ok_or_else(|| self.describe_error(format!("lacks the required field `{name}`")))
+    }
+
+    /// Converts the field `name`, which is required.
+    pub fn parse_required<T: FromJson>(&self, name: &str) -> Result<T, InvalidRequest> {
+        T::from_json(self.get_field(name)?)
+    }
+
+    /// Converts the field `name` if it is present.
+    pub fn parse_optional<T: FromJson>(&self, name: &str) -> Result<Option<T>, InvalidRequest> {
+        self.find_field(name).map(T::from_json).transpose()
+    }
+
+    /// Converts the array `name`, which is empty if it is absent.
+    pub fn parse_list<T: FromJson>(&self, name: &str, max_count: usize) -> Result<Vec<T>, InvalidRequest> {
+        self.find_field(name).map_or(Ok(Vec::new()), |element| element.parse_array(max_count))
+    }
+}
+
+struct FieldCollector;
+
+impl<'a> Visitor<'a> for FieldCollector {
+    type Value = Vec<(Cow<'a, str>, &'a str)>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        let mut fields = Vec::new();
+        while let Some((Text(name), value)) = map.next_entry::<Text, &RawValue>()? {
+            // So many fields include an unknown or duplicate one, which `check_field_names` reports.
+            if fields.len() < MAX_FIELD_COUNT {
+                fields.push((name, value.get()));
+            }
+        }
+        Ok(fields)
+    }
+}
+
+/// Passes each index and element text to a function, until it returns false.
+struct ElementVisitor<F>(F);
+
+impl<'a, F: FnMut(usize, &'a str) -> bool> Visitor<'a> for ElementVisitor<F> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'a>>(mut self, mut sequence: A) -> Result<(), A::Error> {
+        let mut index = 0;
+        while let Some(element) = sequence.next_element::<&RawValue>()? {
+            if !self.0(index, element.get()) {
+                return Err(de::Error::custom("an element is invalid"));
+            }
+            index += 1;
+        }
+        Ok(())
+    }
+}
+
+impl FromJson for String {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        element.parse_string().map(Cow::into_owned)
+    }
+}
+
+impl FromJson for bool {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        element.text.parse().map_err(|_| element.describe_mismatch("true or false"))
+    }
+}
+
+macro_rules! implement_integer_parsing {
+    ($($integer:ty),*) => {$(
+        /// Accepts any spelling of a number whose value is an integer, and a decimal string.
+        impl FromJson for $integer {
+            fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+                let digits =
+                    if element.is_number() { canonicalize_json_number(element.text) } else { element.parse_string() };
+                digits.ok().and_then(|digits| digits.parse().ok()).ok_or_else(|| {
+                    element.describe_mismatch(format_args!("an integer in {}..={}", Self::MIN, Self::MAX))
+                })
+            }
+        }
+    )*};
+}
+
+implement_integer_parsing!(i64, u64, u32);
