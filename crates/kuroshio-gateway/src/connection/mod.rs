@@ -1,0 +1,114 @@
+//! Accepts client connections, and serves each with HTTP/1.1 or HTTP/2 according to its first bytes.
+//!
+//! HTTP/1.1 uses `hyper`. HTTP/2 uses `h2` directly, because KV Connect needs stream ids and PING frames (see
+//! [`header_receipt`]), which `hyper` does not expose.
+
+mod header_receipt;
+mod http1;
+mod http2;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+pub use self::header_receipt::HeaderReceipt;
+
+/// The time that a new connection may take for each of its TLS and HTTP/2 handshakes.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after which a connection that sends no request head is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The idle time after which the kernel probes whether the client still exists.
+const TCP_KEEP_ALIVE_TIME: Duration = Duration::from_secs(60);
+/// The pause after a failed accept, which usually means that file descriptors are exhausted.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The start of the HTTP/2 connection preface. No HTTP/1.1 method starts with it.
+const HTTP2_PREFACE_START: [u8; 3] = *b"PRI";
+
+/// Serves `router` until `shutdown` is cancelled, and then for at most `shutdown_timeout` on open connections.
+pub async fn serve_connections(
+    listener: TcpListener,
+    router: Router,
+    tls: Option<Arc<rustls::ServerConfig>>,
+    shutdown: &CancellationToken,
+    shutdown_timeout: Duration,
+) {
+    let tls_acceptor = tls.map(|config| {
+        let mut config = Arc::unwrap_or_clone(config);
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        TlsAcceptor::from(Arc::new(config))
+    });
+    // This converts the handlers to routes once, instead of once per request.
+    let router = router.with_state(());
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            () = shutdown.cancelled() => break,
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept() => match accepted {
+                Ok((stream, address)) => {
+                    let connection = serve_tcp_stream(stream, tls_acceptor.clone(), router.clone(), shutdown.child_token());
+                    connections.spawn(async move {
+                        if let Err(error) = connection.await {
+                            tracing::debug!(%address, %error, "a client connection failed");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "accepting a client connection failed");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+        }
+    }
+    drop(listener);
+    if timeout(shutdown_timeout, async { while connections.join_next().await.is_some() {} }).await.is_err() {
+        tracing::debug!(
+            connection_count = connections.len(),
+            "closing client connections after shutdown_timeout"
+        );
+    }
+}
+
+async fn serve_tcp_stream(
+    stream: TcpStream,
+    tls_acceptor: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: CancellationToken,
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TCP_KEEP_ALIVE_TIME))?;
+    match tls_acceptor {
+        Some(acceptor) => {
+            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+            Box::pin(serve_http(stream, router, shutdown)).await
+        }
+        None => Box::pin(serve_http(stream, router, shutdown)).await,
+    }
+}
+
+async fn serve_http(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    shutdown: CancellationToken,
+) -> io::Result<()> {
+    let mut first_bytes = [0; HTTP2_PREFACE_START.len()];
+    let read_first_bytes = timeout(IDLE_TIMEOUT, stream.read_exact(&mut first_bytes));
+    let Some(read_result) = shutdown.run_until_cancelled(read_first_bytes).await else { return Ok(()) };
+    read_result??;
+    let (reader, writer) = tokio::io::split(stream);
+    let reader = io::Cursor::new(first_bytes).chain(reader);
+    if first_bytes == HTTP2_PREFACE_START {
+        Box::pin(http2::serve_http2(reader, writer, router, shutdown)).await.map_err(io::Error::other)
+    } else {
+        http1::serve_http1(tokio::io::join(reader, writer), router, shutdown).await.map_err(io::Error::other)
+    }
+}

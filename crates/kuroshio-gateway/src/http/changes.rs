@@ -1,0 +1,115 @@
+//! The change feed, as pages and as server-sent events.
+//!
+//! A stream has one message per event, whose `id` is its sequence number, so that a client resumes with
+//! `Last-Event-ID` on any node. A final error is the last message, with the type `error`.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::IntoResponse;
+use futures::{StreamExt, stream};
+use kuroshio_json::{ErrorReply, ToJson, parse_json, write_array};
+use kuroshio_proto::{ChangesRequest, InvalidRequest, Key, RequestError};
+use serde::Deserialize;
+
+use super::extract::{PathParameters, QueryParameters};
+use super::reply::{HttpResult, reply_with_object};
+use crate::service::{FeedPage, Service, Session, Subscription};
+
+const DEFAULT_EVENT_LIMIT: u32 = 1000;
+const EVENT_STREAM_TYPE: &str = "text/event-stream";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangesParameters {
+    after: Option<String>,
+    limit: Option<u32>,
+    wait_ms: Option<u32>,
+    prefix: Option<String>,
+}
+
+pub async fn get_changes(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+    QueryParameters(parameters): QueryParameters<ChangesParameters>,
+    headers: HeaderMap,
+) -> HttpResult {
+    let get_header = |name: &str| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
+    let is_stream = get_header(ACCEPT.as_str()).is_some_and(|types| types.contains(EVENT_STREAM_TYPE));
+    let after = match get_header("last-event-id").filter(|id| is_stream && !id.is_empty()) {
+        Some(id) => parse_position("Last-Event-ID", &id)?,
+        None => parse_position("after", parameters.after.as_deref().unwrap_or("missing"))?,
+    };
+    let prefix = parameters.prefix.as_deref().map(parse_prefix).transpose()?;
+    if is_stream {
+        let (first_page, subscription) = service.open_subscription(session, &name, after, prefix).await?;
+        let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache")];
+        return Ok((headers, stream_events(&first_page, subscription)).into_response());
+    }
+    let limit = parameters.limit.unwrap_or(DEFAULT_EVENT_LIMIT);
+    let mut request = ChangesRequest { after, limit, wait_ms: parameters.wait_ms.unwrap_or(0), prefix };
+    if after.is_none() && request.wait_ms > 0 {
+        request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);
+    }
+    let page = service.poll_changes(session, &name, request).await?;
+    Ok(reply_with_object(|object| {
+        write_array(object.begin_field("events"), &page.events, |event, output| {
+            output.extend_from_slice(event.get_json_text());
+        });
+        object.add_field("next_after", &page.next_after);
+    }))
+}
+
+/// Returns `None` for `now`.
+fn parse_position(field: &str, text: &str) -> Result<Option<u64>, InvalidRequest> {
+    let sequence = (text != "now").then(|| text.parse()).transpose();
+    sequence.map_err(|_| {
+        InvalidRequest::new(format!("{field} is {text:.32}, expected a sequence number or `now`"))
+    })
+}
+
+fn parse_prefix(text: &str) -> Result<Key, InvalidRequest> {
+    parse_json(text.as_bytes()).map_err(|error| InvalidRequest {
+        message: format!("prefix is not a key in JSON form: {error}"),
+        ..error
+    })
+}
+
+fn stream_events(first_page: &FeedPage, subscription: Subscription) -> Body {
+    let later_chunks = stream::unfold(Some(subscription), |subscription| async {
+        let mut subscription = subscription?;
+        Some(match subscription.receive_page().await? {
+            Ok(page) => (format_page(&page), Some(subscription)),
+            Err(error) => (format_error(error), None),
+        })
+    });
+    Body::from_stream(stream::iter([format_page(first_page)]).chain(later_chunks).map(Ok::<_, Infallible>))
+}
+
+fn format_page(page: &FeedPage) -> Vec<u8> {
+    if page.events.is_empty() {
+        return format!(": after {}\n\n", page.next_after).into();
+    }
+    let size_bytes = page.events.iter().map(|event| event.get_json_text().len() + 40).sum();
+    let mut chunk = Vec::with_capacity(size_bytes);
+    for event in &page.events {
+        write!(chunk, "id: {}\ndata: ", event.event.versionstamp.sequence)
+            .expect("writing to a Vec cannot fail");
+        chunk.extend_from_slice(event.get_json_text());
+        chunk.extend_from_slice(b"\n\n");
+    }
+    chunk
+}
+
+fn format_error(error: RequestError) -> Vec<u8> {
+    let mut chunk = b"event: error\ndata: ".to_vec();
+    ErrorReply::from(error).write_json(&mut chunk);
+    chunk.extend_from_slice(b"\n\n");
+    chunk
+}

@@ -1,0 +1,72 @@
+//! Commits, their recorded outcomes, and reads.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use kuroshio_control::Access;
+use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply};
+use kuroshio_proto::{InvalidRequest, Operation, ReadRequest};
+
+use super::extract::{PathParameters, read_json};
+use super::reply::{HttpError, HttpResult, reply_with_json};
+use crate::service::{Service, Session};
+
+pub async fn commit_bundle(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+    body: Body,
+) -> HttpResult {
+    let route = service.resolve_route(&session, &name, Access::Write).await?;
+    let (CommitRequest { request_id, bundle }, _reservation) = read_json(&service, body).await?;
+    let request_id = request_id
+        .ok_or_else(|| InvalidRequest::new("the document lacks the required field `request_id`"))?;
+    Ok(reply_with_json(&service.commit_bundle(route, request_id, bundle).await?))
+}
+
+struct CancelRequest {
+    request_id: String,
+}
+
+impl FromJson for CancelRequest {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        Ok(Self { request_id: element.parse_object(&["request_id"])?.parse_required("request_id")? })
+    }
+}
+
+pub async fn cancel_request(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+    body: Body,
+) -> HttpResult {
+    let route = service.resolve_route(&session, &name, Access::Write).await?;
+    let (CancelRequest { request_id }, _reservation) =
+        read_json(&service, body).await.map_err(HttpError::into_unknown)?;
+    Ok(reply_with_json(&service.fetch_outcome(route, &Operation::Cancel(request_id.parse()?)).await?))
+}
+
+pub async fn look_up_request(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters((name, request_id)): PathParameters<(String, String)>,
+) -> HttpResult {
+    let route = service.resolve_route(&session, &name, Access::Read).await?;
+    Ok(reply_with_json(&service.fetch_outcome(route, &Operation::Lookup(request_id.parse()?)).await?))
+}
+
+pub async fn read_entries(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+    body: Body,
+) -> HttpResult {
+    let route = service.resolve_route(&session, &name, Access::Read).await?;
+    let (request, _reservation) = read_json::<ReadRequest>(&service, body).await?;
+    let ranges = request.ranges.clone();
+    Ok(reply_with_json(&ReadReply {
+        ranges: &ranges,
+        response: &service.read_entries(route, request).await?,
+    }))
+}

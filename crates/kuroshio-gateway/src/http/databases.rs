@@ -1,0 +1,182 @@
+//! Creation, description, listing and deletion of databases.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use kuroshio_control::{DatabaseDefinition, MAX_BULK_DATABASE_COUNT, SettingsUpdate, Survive};
+use kuroshio_json::{Element, FromJson, Object, ObjectWriter, write_array, write_object};
+use kuroshio_proto::{DatabaseSettings, InvalidRequest};
+use serde::Deserialize;
+
+use super::extract::{PathParameters, QueryParameters, read_json};
+use super::reply::{HttpResult, reply_with_object};
+use crate::service::{Service, Session};
+
+const DEFAULT_LIST_LIMIT: usize = 1000;
+/// The fields of a definition. The body of a `PUT` has all but the first.
+const DEFINITION_FIELDS: &[&str] = &[
+    "name",
+    "home_region",
+    "survive",
+    "max_size_bytes",
+    "max_commits_per_s",
+    "request_retention_ms",
+    "feed_retention_ms",
+    "max_feed_bytes",
+    "initial_sequence",
+];
+
+fn parse_definition(name: String, object: &Object) -> Result<DatabaseDefinition, InvalidRequest> {
+    let parse_survive = |element: Element| match &*element.parse_string()? {
+        "zone" => Ok(Survive::Zone),
+        "region" => Ok(Survive::Region),
+        _ => Err(element.describe_mismatch("zone or region")),
+    };
+    let has_rate_field = object.find_nullable("max_commits_per_s").is_some();
+    Ok(DatabaseDefinition {
+        name,
+        home_region: object.parse_required("home_region")?,
+        survive: object.find_field("survive").map(parse_survive).transpose()?,
+        settings: SettingsUpdate {
+            max_size_bytes: object.parse_optional("max_size_bytes")?,
+            max_commits_per_s: has_rate_field.then_some(object.parse_optional("max_commits_per_s")?),
+            request_retention_ms: object.parse_optional("request_retention_ms")?,
+            feed_retention_ms: object.parse_optional("feed_retention_ms")?,
+            max_feed_bytes: object.parse_optional("max_feed_bytes")?,
+            initial_sequence: object.parse_optional("initial_sequence")?,
+        },
+    })
+}
+
+/// The body of a `PUT`, which takes the name from its path.
+struct UnnamedDefinition(DatabaseDefinition);
+
+impl FromJson for UnnamedDefinition {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        parse_definition(String::new(), &element.parse_object(&DEFINITION_FIELDS[1..])?).map(Self)
+    }
+}
+
+struct NamedDefinition(DatabaseDefinition);
+
+impl FromJson for NamedDefinition {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        let object = element.parse_object(DEFINITION_FIELDS)?;
+        parse_definition(object.parse_required("name")?, &object).map(Self)
+    }
+}
+
+struct BulkDefinition(Vec<NamedDefinition>);
+
+impl FromJson for BulkDefinition {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        element
+            .parse_object(&["databases"])?
+            .get_field("databases")?
+            .parse_array(MAX_BULK_DATABASE_COUNT)
+            .map(Self)
+    }
+}
+
+fn add_definition_fields(
+    object: &mut ObjectWriter,
+    name: &str,
+    home_region: &str,
+    survive: Survive,
+    settings: &DatabaseSettings,
+) {
+    object.add_field("name", name);
+    object.add_field("home_region", home_region);
+    object.add_field("survive", &survive.to_string());
+    object.add_field("max_size_bytes", &settings.max_size_bytes);
+    object.add_field("max_commits_per_s", &settings.max_commits_per_s);
+    object.add_field("request_retention_ms", &settings.request_retention_ms);
+    object.add_field("feed_retention_ms", &settings.feed_retention_ms);
+    object.add_field("max_feed_bytes", &settings.max_feed_bytes);
+}
+
+pub async fn put_database(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+    body: Body,
+) -> HttpResult {
+    let (UnnamedDefinition(definition), _reservation) = read_json(&service, body).await?;
+    let definition = DatabaseDefinition { name, ..definition };
+    let is_created = service.create_databases(&session, vec![definition.clone()]).await? == [true];
+    let response = reply_with_object(|object| {
+        object.add_field("name", &definition.name);
+        object.add_field("home_region", &definition.home_region);
+        object.add_field("created", &is_created);
+    });
+    Ok((if is_created { StatusCode::CREATED } else { StatusCode::OK }, response).into_response())
+}
+
+pub async fn create_databases(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    body: Body,
+) -> HttpResult {
+    let (BulkDefinition(definitions), _reservation) = read_json(&service, body).await?;
+    let created =
+        service.create_databases(&session, definitions.into_iter().map(|named| named.0).collect()).await?;
+    Ok(reply_with_object(|object| object.add_field("created", &created)))
+}
+
+pub async fn describe_database(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+) -> HttpResult {
+    let database = service.describe_database(&session, &name).await?;
+    Ok(reply_with_object(|object| {
+        add_definition_fields(
+            object,
+            &database.name,
+            &database.home_region,
+            database.survive,
+            &database.settings,
+        );
+        object.add_field("leader", &database.leader);
+        object.add_field("replicas", &database.replicas);
+        object.add_field("sequence", &database.sequence);
+        object.add_field("size_bytes", &database.size_bytes);
+    }))
+}
+
+pub async fn delete_database(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+) -> HttpResult {
+    service.delete_database(&session, &name).await?;
+    Ok(reply_with_object(|object| object.add_field("deleted", &true)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListParameters {
+    after: Option<String>,
+    limit: Option<usize>,
+}
+
+pub async fn list_databases(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    QueryParameters(ListParameters { after, limit }): QueryParameters<ListParameters>,
+) -> HttpResult {
+    let (records, next_after) =
+        service.list_databases(&session, after.as_deref(), limit.unwrap_or(DEFAULT_LIST_LIMIT)).await?;
+    Ok(reply_with_object(|object| {
+        write_array(object.begin_field("databases"), &records, |record, output| {
+            let home_region = service.catalog.get_region_name(record.home_region);
+            write_object(output, |object| {
+                add_definition_fields(object, &record.name, &home_region, record.survive, &record.settings);
+            });
+        });
+        object.add_field("next_after", &next_after);
+    }))
+}

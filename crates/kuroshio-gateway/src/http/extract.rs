@@ -1,0 +1,52 @@
+//! The inputs of handlers. Their refusals have the JSON form of errors, unlike those of `axum`.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use kuroshio_json::{FromJson, parse_json};
+use kuroshio_proto::InvalidRequest;
+use serde::de::DeserializeOwned;
+
+use super::reply::HttpError;
+use crate::service::{Reservation, Service, Session};
+
+impl FromRequestParts<Arc<Service>> for Session {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, HttpError> {
+        Ok(service.open_session(&parts.headers).await?)
+    }
+}
+
+/// The percent-decoded parameters of the path.
+pub struct PathParameters<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for PathParameters<T> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HttpError> {
+        let path = Path::from_request_parts(parts, state).await;
+        Ok(Self(
+            path.map_err(|error| HttpError::from(InvalidRequest::new(error.body_text())).into_unknown())?.0,
+        ))
+    }
+}
+
+/// The parameters of the query string.
+pub struct QueryParameters<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for QueryParameters<T> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        Ok(Self(Query::try_from_uri(&parts.uri).map_err(|error| InvalidRequest::new(error.body_text()))?.0))
+    }
+}
+
+/// Reads and parses `body`, whatever its content type. The caller holds the reservation until it has answered.
+pub async fn read_json<T: FromJson>(service: &Service, body: Body) -> Result<(T, Reservation), HttpError> {
+    let (content, reservation) = service.read_body(body).await?;
+    Ok((parse_json(&content)?, reservation))
+}

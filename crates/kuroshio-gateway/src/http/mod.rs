@@ -1,0 +1,70 @@
+//! The HTTP/JSON API (`docs/api.md`). Every reply under `/v1`, and every error, is a JSON object.
+
+mod changes;
+mod data;
+mod databases;
+mod extract;
+mod reply;
+mod tokens;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method, Uri};
+use axum::response::IntoResponse;
+use axum::routing::{delete, get, post};
+use kuroshio_json::ErrorReply;
+use kuroshio_proto::{Unknown, UnknownReason};
+
+use self::reply::{HttpError, HttpResult, reply_with_object};
+use crate::NodeInspector;
+use crate::service::Service;
+
+/// Builds the routes of the API and of the node's probes.
+pub fn build_router(service: Arc<Service>, inspector: Arc<dyn NodeInspector>) -> Router {
+    let probes = Router::new()
+        .route("/healthz", get(async || reply_with_object(|object| object.add_field("status", "ok"))))
+        .route("/readyz", get(get_readiness))
+        .route("/metrics", get(get_metrics))
+        .with_state(inspector);
+    Router::new()
+        .route("/v1/databases", get(databases::list_databases).post(databases::create_databases))
+        .route(
+            "/v1/databases/{name}",
+            get(databases::describe_database).put(databases::put_database).delete(databases::delete_database),
+        )
+        .route("/v1/databases/{name}/commit", post(data::commit_bundle))
+        .route("/v1/databases/{name}/cancel", post(data::cancel_request))
+        .route("/v1/databases/{name}/requests/{*request_id}", get(data::look_up_request))
+        .route("/v1/databases/{name}/read", post(data::read_entries))
+        .route("/v1/databases/{name}/changes", get(changes::get_changes))
+        .route("/v1/tokens", get(tokens::list_tokens).post(tokens::create_token))
+        .route("/v1/tokens/{id}", delete(tokens::revoke_token))
+        .route("/v1/tokens/{id}/rotate", post(tokens::rotate_token))
+        .with_state(service)
+        .merge(probes)
+}
+
+/// Answers unknown paths and methods of `router` in the JSON form of errors.
+pub fn add_error_fallbacks(router: Router) -> Router {
+    let refuse_with = |status_code, reason| {
+        move |method: Method, uri: Uri| async move {
+            let message = format!("the API has no operation {method} {:.256}", uri.path());
+            HttpError(ErrorReply::Misdirected { status_code, reason, message })
+        }
+    };
+    router
+        .method_not_allowed_fallback(refuse_with(405, "method_not_allowed"))
+        .fallback(refuse_with(404, "route_not_found"))
+}
+
+async fn get_readiness(State(inspector): State<Arc<dyn NodeInspector>>) -> HttpResult {
+    inspector.get_readiness().map_err(|cause| Unknown::new(UnknownReason::Unavailable, cause))?;
+    Ok(reply_with_object(|object| object.add_field("status", "ready")))
+}
+
+async fn get_metrics(State(inspector): State<Arc<dyn NodeInspector>>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], inspector.render_metrics())
+}

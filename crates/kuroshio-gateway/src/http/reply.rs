@@ -1,0 +1,68 @@
+//! JSON responses and error responses.
+
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use kuroshio_json::{ErrorReply, ObjectWriter, ToJson, format_json, write_object};
+use kuroshio_proto::RequestError;
+
+/// The result of a handler.
+pub type HttpResult = Result<Response, HttpError>;
+
+/// An error in its JSON form.
+pub struct HttpError(pub ErrorReply);
+
+impl<E: Into<RequestError>> From<E> for HttpError {
+    fn from(error: E) -> Self {
+        Self(error.into().into())
+    }
+}
+
+impl HttpError {
+    /// Replaces `not_committed` with `unknown`, for a malformed request that asks about another request's
+    /// outcome: that other request may well have committed.
+    pub fn into_unknown(self) -> Self {
+        let status_code = self.0.get_status_code();
+        match self.0 {
+            ErrorReply::Invalid(invalid) => Self(ErrorReply::Misdirected {
+                status_code,
+                reason: "invalid_request",
+                message: invalid.message,
+            }),
+            _ => self,
+        }
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let mut response = reply_with_json(&self.0);
+        *response.status_mut() =
+            StatusCode::from_u16(self.0.get_status_code()).expect("the status code is valid");
+        if self.0.is_retryable() {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if response.status() == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+/// Answers 200 with `value`.
+pub fn reply_with_json(value: &impl ToJson) -> Response {
+    reply_with_text(format_json(value))
+}
+
+/// Answers 200 with an object that has the fields that `write_fields` adds.
+pub fn reply_with_object(write_fields: impl FnOnce(&mut ObjectWriter)) -> Response {
+    let mut json_text = Vec::new();
+    write_object(&mut json_text, write_fields);
+    reply_with_text(json_text)
+}
+
+fn reply_with_text(mut json_text: Vec<u8>) -> Response {
+    json_text.push(b'\n');
+    let mut response = Response::new(json_text.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}

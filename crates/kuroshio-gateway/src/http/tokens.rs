@@ -1,0 +1,98 @@
+//! The administration of tokens, which requires the admin token.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use kuroshio_control::{Access, IssuedToken, MAX_TOKEN_SCOPE_COUNT, TokenDefinition, TokenRecord};
+use kuroshio_json::{Element, ErrorReply, FromJson, ObjectWriter, write_array, write_object};
+use kuroshio_proto::InvalidRequest;
+
+use super::extract::{PathParameters, read_json};
+use super::reply::{HttpError, HttpResult, reply_with_object};
+use crate::service::{Service, Session};
+
+struct TokenRequest(TokenDefinition);
+
+impl FromJson for TokenRequest {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        let object = element.parse_object(&["databases", "access", "description"])?;
+        let scopes: Vec<String> = object.get_field("databases")?.parse_array(MAX_TOKEN_SCOPE_COUNT)?;
+        let access = object.get_field("access")?;
+        Ok(Self(TokenDefinition {
+            description: object.parse_optional("description")?.unwrap_or_default(),
+            scopes: scopes.iter().map(|scope| scope.parse()).collect::<Result<_, _>>()?,
+            access: match &*access.parse_string()? {
+                "read" => Access::Read,
+                "write" => Access::Write,
+                "admin" => Access::Admin,
+                _ => return Err(access.describe_mismatch("read, write or admin")),
+            },
+        }))
+    }
+}
+
+fn add_token_fields(object: &mut ObjectWriter, record: &TokenRecord) {
+    object.add_field("id", &record.id);
+    object.add_field(
+        "databases",
+        &record.definition.scopes.iter().map(ToString::to_string).collect::<Vec<_>>(),
+    );
+    object.add_serialized_field("access", &record.definition.access);
+    object.add_field("description", &record.definition.description);
+    object.add_field("issued_at_ms", &record.issued_at_ms);
+}
+
+fn reply_with_token(issued: &IssuedToken) -> Response {
+    reply_with_object(|object| {
+        object.add_field("token", &issued.token);
+        add_token_fields(object, &issued.record);
+    })
+}
+
+fn describe_missing_token(id: &str) -> HttpError {
+    let message = format!("no token has the id {id}");
+    HttpError(ErrorReply::Misdirected { status_code: 404, reason: "token_not_found", message })
+}
+
+pub async fn create_token(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
+    session.authorize_cluster_admin()?;
+    let (TokenRequest(definition), _reservation) = read_json(&service, body).await?;
+    Ok((StatusCode::CREATED, reply_with_token(&service.catalog.create_token(definition).await?))
+        .into_response())
+}
+
+pub async fn list_tokens(State(service): State<Arc<Service>>, session: Session) -> HttpResult {
+    session.authorize_cluster_admin()?;
+    let records = service.catalog.list_tokens().await?;
+    Ok(reply_with_object(|object| {
+        write_array(object.begin_field("tokens"), &records, |record, output| {
+            write_object(output, |object| add_token_fields(object, record));
+        });
+    }))
+}
+
+pub async fn rotate_token(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(id): PathParameters<String>,
+) -> HttpResult {
+    session.authorize_cluster_admin()?;
+    Ok(reply_with_token(
+        &service.catalog.rotate_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?,
+    ))
+}
+
+pub async fn revoke_token(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(id): PathParameters<String>,
+) -> HttpResult {
+    session.authorize_cluster_admin()?;
+    if !service.catalog.revoke_token(&id).await? {
+        return Err(describe_missing_token(&id));
+    }
+    Ok(reply_with_object(|object| object.add_field("revoked", &true)))
+}

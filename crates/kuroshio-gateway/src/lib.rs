@@ -1,0 +1,84 @@
+//! The client-facing side of a node: HTTP/JSON, gRPC and Deno KV Connect on one port.
+//!
+//! `connection` terminates TLS, HTTP/1.1 and HTTP/2. Each protocol module translates its requests into calls
+//! of [`service`], which authenticates, admits, validates and routes them. The gateway stores nothing durable,
+//! so a client may send any request, and any retry, to any node.
+
+mod connection;
+mod http;
+pub mod service;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kuroshio_control::Catalog;
+use kuroshio_routing::ClusterClient;
+use tokio::net::TcpListener;
+
+use crate::service::Service;
+
+/// The node's view of itself, for `/readyz` and `/metrics`.
+pub trait NodeInspector: Send + Sync {
+    /// Returns the cause if the node is not ready to serve.
+    fn get_readiness(&self) -> Result<(), String>;
+
+    /// Returns the node's metrics in the Prometheus text format.
+    fn render_metrics(&self) -> String;
+}
+
+/// The resource limits of one gateway.
+#[derive(Debug, Clone)]
+pub struct GatewayLimits {
+    /// The size of the requests in flight above which new ones are refused with `overloaded`.
+    pub max_in_flight_bytes: usize,
+    /// The time after which a request that no shard has answered is `unknown`.
+    pub request_timeout: Duration,
+    /// The time for which a shutdown waits for requests in flight.
+    pub shutdown_timeout: Duration,
+}
+
+impl Default for GatewayLimits {
+    fn default() -> Self {
+        Self {
+            max_in_flight_bytes: 256 << 20,
+            request_timeout: Duration::from_secs(10),
+            shutdown_timeout: Duration::from_secs(3),
+        }
+    }
+}
+
+/// What a gateway needs from its node.
+pub struct GatewayContext {
+    /// Routes requests to shards.
+    pub cluster: Arc<dyn ClusterClient>,
+    /// Maps names to databases and tokens to grants.
+    pub catalog: Arc<Catalog>,
+    /// Answers `/readyz` and `/metrics`.
+    pub inspector: Arc<dyn NodeInspector>,
+    /// If set, clients must use TLS. The gateway sets the ALPN protocols.
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+    /// More routes for the same port. They do their own authentication.
+    pub extra_routes: axum::Router,
+    /// The resource limits.
+    pub limits: GatewayLimits,
+}
+
+/// Serves clients on `listener` until `shutdown` completes. It then stops accepting, ends open streams cleanly,
+/// and returns once the requests in flight are answered or `shutdown_timeout` has passed.
+pub async fn serve_clients(
+    listener: TcpListener,
+    context: GatewayContext,
+    shutdown: impl Future<Output = ()>,
+) {
+    let GatewayContext { cluster, catalog, inspector, tls, extra_routes, limits } = context;
+    let service = Arc::new(Service::new(cluster, catalog, &limits));
+    let router = http::build_router(service.clone(), inspector).merge(extra_routes);
+    let router = http::add_error_fallbacks(router);
+    let server =
+        connection::serve_connections(listener, router, tls, &service.shutdown, limits.shutdown_timeout);
+    let signal_shutdown = async {
+        shutdown.await;
+        service.shutdown.cancel();
+    };
+    tokio::join!(server, signal_shutdown);
+}

@@ -1,0 +1,98 @@
+//! The administration of databases, within the scopes of the caller's token.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kuroshio_control::{
+    Access, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant,
+    MAX_LIST_DATABASE_COUNT,
+};
+use kuroshio_proto::{InvalidRequest, RequestError, UnknownReason};
+
+use super::{Service, Session};
+
+/// Databases in name order, and the `after` of the next page if there is one.
+type DatabasePage = (Vec<Arc<DatabaseRecord>>, Option<String>);
+
+impl Service {
+    /// Creates or updates databases, and returns for each whether it was created.
+    pub async fn create_databases(
+        &self,
+        session: &Session,
+        definitions: Vec<DatabaseDefinition>,
+    ) -> Result<Vec<bool>, RequestError> {
+        definitions
+            .iter()
+            .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
+        self.catalog.create_databases(definitions).await
+    }
+
+    /// Returns the definition, placement and size of the database `name`.
+    pub async fn describe_database(
+        &self,
+        session: &Session,
+        name: &str,
+    ) -> Result<DatabaseDescription, RequestError> {
+        session.authorize_access(name, Access::Read)?;
+        self.catalog.describe_database(name).await
+    }
+
+    /// Deletes the database `name`.
+    pub async fn delete_database(&self, session: &Session, name: &str) -> Result<(), RequestError> {
+        session.authorize_access(name, Access::Admin)?;
+        self.catalog.delete_database(name).await
+    }
+
+    /// Lists the databases that the token reaches. Neither the page nor its continuation names any other.
+    pub async fn list_databases(
+        &self,
+        session: &Session,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<DatabasePage, RequestError> {
+        let Grant::Scoped(token) = &session.grant else {
+            return self.catalog.list_databases(after, limit).await;
+        };
+        if !(1..=MAX_LIST_DATABASE_COUNT).contains(&limit) {
+            return Err(InvalidRequest::new(format!(
+                "limit is {limit}, expected 1..={MAX_LIST_DATABASE_COUNT}"
+            ))
+            .into());
+        }
+        let (mut records, mut has_more) = (BTreeMap::new(), false);
+        for scope in &token.definition.scopes {
+            let (scope_records, next_after) =
+                self.list_scope(scope, after.unwrap_or_default(), limit).await?;
+            records.extend(scope_records.into_iter().map(|record| (record.name.clone(), record)));
+            has_more |= next_after.is_some() || records.len() > limit;
+            while records.len() > limit {
+                records.pop_last();
+            }
+        }
+        let next_after = records.keys().next_back().filter(|_| has_more).cloned();
+        Ok((records.into_values().collect(), next_after))
+    }
+
+    /// Returns the first `limit` or `limit + 1` databases of `scope` that follow `after`.
+    async fn list_scope(
+        &self,
+        scope: &DatabaseScope,
+        after: &str,
+        limit: usize,
+    ) -> Result<DatabasePage, RequestError> {
+        let (DatabaseScope::Name(first_name) | DatabaseScope::Prefix(first_name)) = scope;
+        let (mut records, mut next_after) = (Vec::new(), None);
+        if matches!(scope, DatabaseScope::Prefix(_)) {
+            (records, next_after) = self.catalog.list_databases(Some(after.max(first_name)), limit).await?;
+            records.retain(|record| scope.contains_name(&record.name));
+        }
+        if after < first_name.as_str() {
+            match self.catalog.resolve_database(first_name).await {
+                Ok(record) => records.insert(0, record),
+                Err(RequestError::Unknown(unknown)) if unknown.reason == UnknownReason::DatabaseNotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((records, next_after.filter(|name| scope.contains_name(name))))
+    }
+}

@@ -1,0 +1,58 @@
+//! Reads a request body within the limits on its size, its duration and the bytes in flight.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use http_body_util::BodyExt;
+use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
+
+use super::{Reservation, Service};
+
+/// The size of a request body. The largest bundle fits with every byte of its values escaped in JSON.
+pub const MAX_BODY_BYTES: usize = 8 << 20;
+/// The time in which a request body must arrive.
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The memory that a request holds besides its body.
+const REQUEST_OVERHEAD_BYTES: usize = 4096;
+
+impl Service {
+    /// Returns all of `body`, and the reservation to hold until the request is answered. Bytes are reserved as
+    /// they arrive. An incomplete body is `Unknown`, because a complete copy of the request may be valid.
+    pub async fn read_body(&self, mut body: Body) -> Result<(Vec<u8>, Reservation), RequestError> {
+        let mut reservation = self.reserve_bytes(REQUEST_OVERHEAD_BYTES)?;
+        let mut content = Vec::new();
+        let read_frames = async {
+            check_body_size(body.size_hint().lower())?;
+            while let Some(frame) = body.frame().await {
+                let frame = frame.map_err(|error| {
+                    Unknown::new(
+                        UnknownReason::Unavailable,
+                        format!("the request body is incomplete: {error}"),
+                    )
+                })?;
+                if let Some(data) = frame.data_ref() {
+                    check_body_size((content.len() + data.len()) as u64)?;
+                    reservation.add_bytes(data.len())?;
+                    content.extend_from_slice(data);
+                }
+            }
+            Ok::<(), RequestError>(())
+        };
+        tokio::time::timeout(BODY_TIMEOUT, read_frames).await.map_err(|_| {
+            Unknown::new(
+                UnknownReason::Timeout,
+                format!("the request body is incomplete after {BODY_TIMEOUT:?}"),
+            )
+        })??;
+        Ok((content, reservation))
+    }
+}
+
+fn check_body_size(size_bytes: u64) -> Result<(), InvalidRequest> {
+    if size_bytes > MAX_BODY_BYTES as u64 {
+        let message =
+            format!("the request body has at least {size_bytes} bytes, expected at most {MAX_BODY_BYTES}");
+        return Err(InvalidRequest::new_too_large(message));
+    }
+    Ok(())
+}

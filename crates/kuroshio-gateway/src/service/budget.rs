@@ -1,0 +1,56 @@
+//! The bound on the memory that requests in flight hold on one gateway.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use kuroshio_proto::{Unknown, UnknownReason};
+
+/// The bytes that are reserved, and their limit.
+pub struct ByteBudget {
+    reserved_bytes: AtomicUsize,
+    max_bytes: usize,
+}
+
+impl ByteBudget {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { reserved_bytes: AtomicUsize::new(0), max_bytes }
+    }
+}
+
+/// A part of the gateway's in-flight bytes, which is released on drop.
+pub struct Reservation {
+    budget: Arc<ByteBudget>,
+    size_bytes: usize,
+}
+
+impl Reservation {
+    pub(super) fn new(budget: Arc<ByteBudget>, size_bytes: usize) -> Result<Self, Unknown> {
+        let mut reservation = Self { budget, size_bytes: 0 };
+        reservation.add_bytes(size_bytes)?;
+        Ok(reservation)
+    }
+
+    /// Grows the reservation by `size_bytes`, or refuses with `Overloaded` and leaves it unchanged.
+    pub fn add_bytes(&mut self, size_bytes: usize) -> Result<(), Unknown> {
+        let ByteBudget { reserved_bytes, max_bytes } = &*self.budget;
+        let add_within_limit =
+            |total: usize| total.checked_add(size_bytes).filter(|total| total <= max_bytes);
+        reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_within_limit).map_err(
+            |total| {
+                let message = format!(
+                    "the gateway has {total} request bytes in flight, and {size_bytes} more exceed \
+                 max_in_flight_bytes {max_bytes}"
+                );
+                Unknown::new(UnknownReason::Overloaded, message)
+            },
+        )?;
+        self.size_bytes += size_bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budget.reserved_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,126 @@
+//! One upstream poll per database, shared by all subscribers that have caught up.
+//!
+//! A tail is a task that long-polls a database's feed and keeps a bounded window of the newest events. The
+//! window is gapless. A subscriber whose position lies outside it reads from the shard itself, so a slow
+//! subscriber costs the others nothing. The task ends when it has no subscriber or when a poll fails.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+
+use kuroshio_proto::{ChangesRequest, FeedEvent, RequestError};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::Service;
+
+/// The size above which a window drops events that precede its newest page.
+const WINDOW_BYTES: usize = 2 * 1024 * 1024;
+/// The `wait_ms` of a tail's poll, which is also the time for which a tail outlives its last subscriber.
+const POLL_WAIT_MS: u32 = 10_000;
+/// The `limit` of a stream's polls.
+pub const STREAM_PAGE_EVENT_COUNT: u32 = 10_000;
+
+/// A feed event that many subscribers deliver.
+pub struct SharedEvent {
+    /// The event.
+    pub event: FeedEvent,
+    json_text: OnceLock<Vec<u8>>,
+}
+
+impl SharedEvent {
+    pub(super) fn new(event: FeedEvent) -> Arc<Self> {
+        Arc::new(Self { event, json_text: OnceLock::new() })
+    }
+
+    /// Returns the JSON form of the event, which is rendered once for all subscribers.
+    pub fn get_json_text(&self) -> &[u8] {
+        self.json_text.get_or_init(|| kuroshio_json::format_json(&self.event))
+    }
+
+    pub(super) fn get_size_bytes(&self) -> usize {
+        let change_bytes = self.event.changes.iter().map(|change| {
+            size_of_val(change)
+                + change.key.len()
+                + change.value.as_ref().map_or(0, |value| value.get_size_bytes())
+        });
+        size_of::<Self>() + change_bytes.sum::<usize>()
+    }
+}
+
+/// The events with the sequence numbers `start_after + 1 ..= get_last_sequence()`.
+pub struct Window {
+    start_after: u64,
+    events: VecDeque<Arc<SharedEvent>>,
+    size_bytes: usize,
+    /// The failure that ended the tail.
+    pub error: Option<RequestError>,
+}
+
+impl Window {
+    pub fn get_last_sequence(&self) -> u64 {
+        self.start_after + self.events.len() as u64
+    }
+
+    /// Returns the events that follow `after`, or `None` if `after` lies outside the window.
+    pub fn get_events_after(&self, after: u64) -> Option<impl Iterator<Item = &Arc<SharedEvent>>> {
+        let is_inside = (self.start_after..=self.get_last_sequence()).contains(&after);
+        is_inside.then(|| self.events.range((after - self.start_after) as usize..))
+    }
+
+    fn append_events(&mut self, events: Vec<FeedEvent>) {
+        let page_event_count = events.len();
+        for event in events.into_iter().map(SharedEvent::new) {
+            self.size_bytes += event.get_size_bytes();
+            self.events.push_back(event);
+        }
+        while self.size_bytes > WINDOW_BYTES && self.events.len() > page_event_count {
+            let oldest = self.events.pop_front().expect("events is not empty");
+            self.size_bytes -= oldest.get_size_bytes();
+            self.start_after += 1;
+        }
+    }
+}
+
+/// The running tails, by database name.
+#[derive(Default)]
+pub struct FeedTails(Mutex<HashMap<Arc<str>, watch::Sender<Window>>>);
+
+impl Service {
+    /// Returns the tail of the database `name` if it has one.
+    pub(super) fn find_tail(&self, name: &str) -> Option<watch::Receiver<Window>> {
+        self.feed_tails.0.lock().get(name).map(watch::Sender::subscribe)
+    }
+
+    /// Returns the tail of the database `name`, and starts one at `after` if it has none.
+    pub(super) fn join_tail(self: &Arc<Self>, name: &Arc<str>, after: u64) -> watch::Receiver<Window> {
+        let mut tails = self.feed_tails.0.lock();
+        let start_tail = || {
+            let window = Window { start_after: after, events: VecDeque::new(), size_bytes: 0, error: None };
+            let sender = watch::Sender::new(window);
+            tokio::spawn(self.clone().run_tail(name.clone(), sender.clone()));
+            sender
+        };
+        tails.entry(name.clone()).or_insert_with(start_tail).subscribe()
+    }
+
+    async fn run_tail(self: Arc<Self>, name: Arc<str>, window: watch::Sender<Window>) {
+        loop {
+            let after = Some(window.borrow().get_last_sequence());
+            let request =
+                ChangesRequest { after, limit: STREAM_PAGE_EVENT_COUNT, wait_ms: POLL_WAIT_MS, prefix: None };
+            let result = self.fetch_changes(&name, request).await;
+            {
+                // Subscribers join under this lock, so none can join a tail that has decided to end.
+                let mut tails = self.feed_tails.0.lock();
+                if result.is_err() || window.is_closed() {
+                    tails.remove(&name);
+                    drop(tails);
+                    return window.send_modify(|window| window.error = result.err());
+                }
+            }
+            if let Some(page) = result.ok().filter(|page| !page.events.is_empty()) {
+                window.send_modify(|window| window.append_events(page.events));
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Authentication of a request or stream, and authorization of its operations.
+
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
+use kuroshio_control::{Access, Grant};
+use kuroshio_proto::{Unknown, UnknownReason};
+
+use super::Service;
+
+/// An authenticated token.
+#[derive(Clone)]
+pub struct Session {
+    token: Box<str>,
+    pub(super) grant: Grant,
+    /// The catalog's token revision, read before `grant` was.
+    token_revision: u64,
+}
+
+impl Service {
+    /// Authenticates the bearer token in `headers`. It waits only if this node does not know the token.
+    pub async fn open_session(&self, headers: &HeaderMap) -> Result<Session, Unknown> {
+        let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+            let message = "the authorization header is missing or malformed, expected `Bearer TOKEN`";
+            return Err(Unknown::new(UnknownReason::Unauthenticated, message));
+        };
+        let token = token.trim();
+        match self.authenticate_token(token) {
+            Ok(session) => Ok(session),
+            // Boxed, so that the future of every request stays small.
+            Err(_) => {
+                Box::pin(self.catalog.resolve_token(token)).await.and_then(|_| self.authenticate_token(token))
+            }
+        }
+    }
+
+    /// Authenticates the token of an open stream again if any token has changed. It is cheap otherwise.
+    pub fn refresh_session(&self, session: &mut Session) -> Result<(), Unknown> {
+        if self.catalog.get_token_revision() != session.token_revision {
+            *session = self.authenticate_token(&session.token)?;
+        }
+        Ok(())
+    }
+
+    fn authenticate_token(&self, token: &str) -> Result<Session, Unknown> {
+        let token_revision = self.catalog.get_token_revision();
+        Ok(Session { grant: self.catalog.authenticate_token(token)?, token: token.into(), token_revision })
+    }
+}
+
+impl Session {
+    /// Returns the token that the client presented.
+    pub fn get_token(&self) -> &str {
+        &self.token
+    }
+
+    /// Refuses with `PermissionDenied` unless the token permits `access` to the database `name`.
+    pub fn authorize_access(&self, name: &str, access: Access) -> Result<(), Unknown> {
+        if self.grant.permits(name, access) {
+            return Ok(());
+        }
+        let access = format!("{access:?}").to_lowercase();
+        let message = format!("the token does not permit {access} access to the database `{name:.128}`");
+        Err(Unknown::new(UnknownReason::PermissionDenied, message))
+    }
+
+    /// Refuses with `PermissionDenied` unless the token is the admin token.
+    pub fn authorize_cluster_admin(&self) -> Result<(), Unknown> {
+        if self.grant.is_cluster_admin() {
+            return Ok(());
+        }
+        Err(Unknown::new(UnknownReason::PermissionDenied, "the operation requires the admin token"))
+    }
+}

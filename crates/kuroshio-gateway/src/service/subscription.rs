@@ -1,0 +1,198 @@
+//! Long polls and streams of the change feed.
+//!
+//! A subscriber reads from the shard until it has caught up, and then from the database's shared tail. Both
+//! sources deliver consecutive events from the subscriber's own position, so switching between them neither
+//! skips nor repeats one. The token is authenticated again before each page is delivered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kuroshio_control::Access;
+use kuroshio_proto::limits::FEED_PAGE_BYTES;
+use kuroshio_proto::{ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, RequestError};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::feed_tail::{STREAM_PAGE_EVENT_COUNT, SharedEvent, Window};
+use super::{Service, Session};
+
+/// The time after which an idle stream yields an empty page and authenticates its token again.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The pause of a stream after a retryable failure.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A poll that waits less reads from the shard: the tail lags by up to a round trip, so a short wait on it
+/// could miss an event that was acknowledged before the poll began.
+const MIN_SHARED_WAIT_MS: u32 = 1000;
+
+/// Consecutive events of one database.
+pub struct FeedPage {
+    /// The events, without the changes that the subscriber's prefix excludes.
+    pub events: Vec<Arc<SharedEvent>>,
+    /// The position after the last event.
+    pub next_after: u64,
+}
+
+impl From<ChangesResponse> for FeedPage {
+    fn from(response: ChangesResponse) -> Self {
+        let events = response.events.into_iter().map(SharedEvent::new).collect();
+        Self { events, next_after: response.next_after }
+    }
+}
+
+impl From<FeedPage> for ChangesResponse {
+    fn from(page: FeedPage) -> Self {
+        let unshare_event = |shared| match Arc::<SharedEvent>::try_unwrap(shared) {
+            Ok(unique) => unique.event,
+            Err(shared) => shared.event.clone(),
+        };
+        Self { events: page.events.into_iter().map(unshare_event).collect(), next_after: page.next_after }
+    }
+}
+
+/// One reader of a database's change feed.
+pub struct Subscription {
+    service: Arc<Service>,
+    session: Session,
+    name: Arc<str>,
+    after: u64,
+    limit: u32,
+    prefix: Option<Key>,
+    tail: Option<watch::Receiver<Window>>,
+}
+
+impl Service {
+    /// Authorizes and validates `request`, and returns one page of the feed of the database `name`.
+    pub async fn poll_changes(
+        self: &Arc<Self>,
+        session: Session,
+        name: &str,
+        request: ChangesRequest,
+    ) -> Result<FeedPage, RequestError> {
+        session.authorize_access(name, Access::Read)?;
+        request.validate_limits()?;
+        let Some(after) = request.after.filter(|_| request.wait_ms >= MIN_SHARED_WAIT_MS) else {
+            return Ok(self.fetch_changes(name, request).await?.into());
+        };
+        let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
+        let mut subscription = Subscription::new(self, session, name, after, request.limit, request.prefix);
+        let page = self.shutdown.run_until_cancelled(subscription.wait_for_page(deadline)).await;
+        page.unwrap_or(Ok(FeedPage { events: Vec::new(), next_after: after }))
+    }
+
+    /// Starts a stream of the feed of the database `name` at `after`, or at the latest sequence number. It
+    /// returns the first page without waiting, so that a trimmed position is refused before the stream starts.
+    pub async fn open_subscription(
+        self: &Arc<Self>,
+        session: Session,
+        name: &str,
+        after: Option<u64>,
+        prefix: Option<Key>,
+    ) -> Result<(FeedPage, Subscription), RequestError> {
+        let limit = STREAM_PAGE_EVENT_COUNT;
+        let request = ChangesRequest { after, limit, wait_ms: 0, prefix: prefix.clone() };
+        let page = self.poll_changes(session.clone(), name, request).await?;
+        let subscription = Subscription::new(self, session, name, page.next_after, limit, prefix);
+        Ok((page, subscription))
+    }
+}
+
+impl Subscription {
+    fn new(
+        service: &Arc<Service>,
+        session: Session,
+        name: &str,
+        after: u64,
+        limit: u32,
+        prefix: Option<Key>,
+    ) -> Self {
+        let tail = service.find_tail(name);
+        Self { service: service.clone(), session, name: name.into(), after, limit, prefix, tail }
+    }
+
+    /// Returns the next page. It is empty after `KEEP_ALIVE_INTERVAL` without an event and after a retryable
+    /// failure. An error is final, and `None` means that the node is shutting down.
+    pub async fn receive_page(&mut self) -> Option<Result<FeedPage, RequestError>> {
+        let service = self.service.clone();
+        let page = async {
+            match self.wait_for_page(Instant::now() + KEEP_ALIVE_INTERVAL).await {
+                Err(RequestError::Unknown(unknown)) if unknown.reason.is_retryable() => {
+                    sleep(RETRY_DELAY).await;
+                    Ok(self.build_empty_page())
+                }
+                result => result,
+            }
+        };
+        service.shutdown.run_until_cancelled(page).await
+    }
+
+    async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
+        let result = self.read_page(deadline).await;
+        self.service.refresh_session(&mut self.session)?;
+        self.session.authorize_access(&self.name, Access::Read)?;
+        result.inspect(|page| self.after = page.next_after)
+    }
+
+    async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
+        let after = self.after;
+        let is_usable = |window: &Window| window.error.is_none() && window.get_events_after(after).is_some();
+        if !self.tail.as_ref().is_some_and(|tail| is_usable(&tail.borrow())) {
+            let page = self.fetch_page(0).await?;
+            if !page.events.is_empty() {
+                // A subscriber of a busy database never gets an empty page, so it also joins after a short one.
+                let size_bytes: usize = page.events.iter().map(|event| event.get_size_bytes()).sum();
+                let is_short = page.events.len() < self.limit as usize && size_bytes < FEED_PAGE_BYTES;
+                self.tail = is_short.then(|| self.service.join_tail(&self.name, page.next_after));
+                return Ok(page);
+            }
+            self.tail = Some(self.service.join_tail(&self.name, after));
+        }
+        let mut tail = self.tail.take().expect("the tail was usable or has been joined");
+        let has_news = |window: &Window| window.error.is_some() || window.get_last_sequence() > after;
+        let result = match timeout_at(deadline, tail.wait_for(has_news)).await {
+            Ok(Ok(window)) => window.error.clone().map_or_else(|| Ok(self.copy_page(&window)), Err),
+            Ok(Err(_)) | Err(_) => Ok(Some(self.build_empty_page())),
+        };
+        self.tail = Some(tail);
+        match result {
+            Ok(Some(page)) => Ok(page),
+            Err(RequestError::Unknown(unknown)) if unknown.reason.is_retryable() => Err(unknown.into()),
+            // The window has passed `after`, or the tail's own position was refused.
+            Ok(None) | Err(_) => {
+                self.fetch_page(deadline.saturating_duration_since(Instant::now()).as_millis() as u32).await
+            }
+        }
+    }
+
+    async fn fetch_page(&self, wait_ms: u32) -> Result<FeedPage, RequestError> {
+        let request = ChangesRequest {
+            after: Some(self.after),
+            limit: self.limit,
+            wait_ms,
+            prefix: self.prefix.clone(),
+        };
+        Ok(self.service.fetch_changes(&self.name, request).await?.into())
+    }
+
+    fn copy_page(&self, window: &Window) -> Option<FeedPage> {
+        let range = self.prefix.as_ref().map(KeyRange::from_prefix);
+        let events = window.get_events_after(self.after)?.take(self.limit as usize);
+        let events: Vec<_> = events.map(|event| filter_changes(event, range.as_ref())).collect();
+        Some(FeedPage { next_after: self.after + events.len() as u64, events })
+    }
+
+    fn build_empty_page(&self) -> FeedPage {
+        FeedPage { events: Vec::new(), next_after: self.after }
+    }
+}
+
+/// Returns `shared` with only the changes inside `range`.
+fn filter_changes(shared: &Arc<SharedEvent>, range: Option<&KeyRange>) -> Arc<SharedEvent> {
+    let FeedEvent { versionstamp, time_ms, changes } = &shared.event;
+    match range {
+        Some(range) if !changes.iter().all(|change| range.contains_key(&change.key)) => {
+            let changes = changes.iter().filter(|change| range.contains_key(&change.key)).cloned().collect();
+            SharedEvent::new(FeedEvent { versionstamp: *versionstamp, time_ms: *time_ms, changes })
+        }
+        _ => shared.clone(),
+    }
+}
