@@ -1,0 +1,151 @@
+//! Administration, through unary calls that are retried on the next gateway until `total_timeout`.
+
+use kuroshio_grpc::{parse_status, v1};
+use kuroshio_proto::{DatabaseSettings, RequestError, Unknown, UnknownReason};
+use tokio::time::{sleep, timeout};
+use tonic::{Response, Status};
+
+pub use kuroshio_grpc::v1::Survive;
+
+use crate::Client;
+use crate::connection::GatewayStub;
+use crate::retry::draw_backoff;
+
+const CREATION_CHUNK_LENGTH: usize = 1000;
+
+/// What an administrator specifies about a database.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DatabaseDefinition {
+    /// The name.
+    pub name: String,
+    /// The name of the region in which the database commits.
+    pub home_region: String,
+    /// The replica placement.
+    pub survive: Survive,
+    /// The quotas and retentions.
+    pub settings: DatabaseSettings,
+}
+
+/// The current state of a database.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DatabaseDescription {
+    /// The definition.
+    pub definition: DatabaseDefinition,
+    /// The name of the leader's node, if there is a leader.
+    pub leader: Option<String>,
+    /// The names of the nodes that hold a replica.
+    pub replicas: Vec<String>,
+    /// The latest durable sequence number.
+    pub sequence: u64,
+    /// The size that counts toward `max_size_bytes`.
+    pub size_bytes: u64,
+}
+
+impl DatabaseDefinition {
+    /// Defines a database with the default placement and settings.
+    pub fn new(name: impl Into<String>, home_region: impl Into<String>) -> Self {
+        let settings = DatabaseSettings::default();
+        Self { name: name.into(), home_region: home_region.into(), survive: Survive::Zone, settings }
+    }
+}
+
+impl From<DatabaseDefinition> for v1::DatabaseDefinition {
+    fn from(DatabaseDefinition { name, home_region, survive, settings }: DatabaseDefinition) -> Self {
+        Self { name, home_region, survive: survive.into(), settings: Some(settings.into()) }
+    }
+}
+
+impl From<v1::DatabaseDefinition> for DatabaseDefinition {
+    fn from(definition: v1::DatabaseDefinition) -> Self {
+        Self {
+            survive: definition.survive(),
+            name: definition.name,
+            home_region: definition.home_region,
+            settings: definition.settings.unwrap_or_default().into(),
+        }
+    }
+}
+
+impl Client {
+    /// Creates a database, or replaces the settings of an existing one. Returns false if it existed, which
+    /// includes its creation by an earlier attempt of this call.
+    pub async fn create_database(&self, definition: DatabaseDefinition) -> Result<bool, RequestError> {
+        let request = v1::DatabaseDefinition::from(definition);
+        let send = |mut stub: GatewayStub, request| async move { stub.create_database(request).await };
+        Ok(self.call_unary(request, send).await?.created)
+    }
+
+    /// Like [`Client::create_database`], for any number of databases, 1,000 per request. After an error some
+    /// may exist; repeating the call is safe.
+    pub async fn create_databases(
+        &self,
+        definitions: Vec<DatabaseDefinition>,
+    ) -> Result<Vec<bool>, RequestError> {
+        let mut created_flags = Vec::with_capacity(definitions.len());
+        for chunk in definitions.chunks(CREATION_CHUNK_LENGTH) {
+            let request =
+                v1::CreateDatabasesRequest { databases: chunk.iter().cloned().map(Into::into).collect() };
+            let send = |mut stub: GatewayStub, request| async move { stub.create_databases(request).await };
+            created_flags.extend(self.call_unary(request, send).await?.created);
+        }
+        Ok(created_flags)
+    }
+
+    /// Returns the definition, placement and size of a database.
+    pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
+        let send = |mut stub: GatewayStub, request| async move { stub.describe_database(request).await };
+        let v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes } =
+            self.call_unary(v1::DatabaseName { name: name.into() }, send).await?;
+        let definition = definition.unwrap_or_default().into();
+        Ok(DatabaseDescription { definition, leader, replicas, sequence, size_bytes })
+    }
+
+    /// Returns up to `limit` databases whose names follow `after`, and the `after` of the next page if there is one.
+    pub async fn list_databases(
+        &self,
+        after: Option<&str>,
+        limit: u32,
+    ) -> Result<(Vec<DatabaseDefinition>, Option<String>), RequestError> {
+        let request = v1::ListDatabasesRequest { after: after.map(Into::into), limit: Some(limit) };
+        let send = |mut stub: GatewayStub, request| async move { stub.list_databases(request).await };
+        let page = self.call_unary(request, send).await?;
+        Ok((page.databases.into_iter().map(Into::into).collect(), page.next_after))
+    }
+
+    /// Deletes a database with all its keys. `DatabaseNotFound` includes its deletion by an earlier attempt of
+    /// this call.
+    pub async fn delete_database(&self, name: &str) -> Result<(), RequestError> {
+        let send = |mut stub: GatewayStub, request| async move { stub.delete_database(request).await };
+        self.call_unary(v1::DatabaseName { name: name.into() }, send).await.map(drop)
+    }
+
+    pub(crate) async fn call_unary<Request: Clone, Reply, Call>(
+        &self,
+        request: Request,
+        send: impl Fn(GatewayStub, Request) -> Call,
+    ) -> Result<Reply, RequestError>
+    where
+        Call: Future<Output = Result<Response<Reply>, Status>>,
+    {
+        let (stubs, total_timeout) = (&self.0.stubs, self.0.config.total_timeout);
+        let message = format!("no reply within the total_timeout of {total_timeout:?}");
+        let mut last_failure = Unknown::new(UnknownReason::Timeout, message);
+        let attempts = async {
+            let (mut index, mut failure_count) = (rand::random_range(0..stubs.len()), 0);
+            loop {
+                let connected_index = self.0.shared.dispatcher.lock().choose_gateway(index + 1);
+                index = connected_index.unwrap_or((index + 1) % stubs.len());
+                match send(stubs[index].clone(), request.clone())
+                    .await
+                    .map_err(|status| parse_status(&status))
+                {
+                    Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => last_failure = cause,
+                    result => return result.map(Response::into_inner),
+                }
+                sleep(draw_backoff(failure_count)).await;
+                failure_count += 1;
+            }
+        };
+        timeout(total_timeout, attempts).await.unwrap_or_else(|_| Err(last_failure.into()))
+    }
+}

@@ -1,0 +1,117 @@
+//! A builder for bundles. The rarer forms go through `append_check` and `append_mutation`.
+
+use std::time::Duration;
+
+use kuroshio_proto::{
+    Bounds, Bundle, Check, CounterOperation, Expiry, Key, KeyRange, Mutation, RangeToken, Value, Versionstamp,
+};
+
+/// Builds a [`Bundle`]. All checks are judged first, then the mutations apply in order.
+#[must_use]
+#[derive(Debug, Clone, Default)]
+pub struct BundleBuilder(Bundle);
+
+impl From<BundleBuilder> for Bundle {
+    fn from(builder: BundleBuilder) -> Self {
+        builder.0
+    }
+}
+
+/// Rounds `ttl` up to milliseconds.
+pub(crate) fn convert_to_expiry(ttl: Duration) -> Expiry {
+    Expiry::AfterMs(ttl.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX))
+}
+
+impl BundleBuilder {
+    /// Starts an empty bundle.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Appends any check.
+    pub fn append_check(mut self, check: Check) -> Self {
+        self.0.checks.push(check);
+        self
+    }
+
+    /// Appends any mutation.
+    pub fn append_mutation(mut self, mutation: Mutation) -> Self {
+        self.0.mutations.push(mutation);
+        self
+    }
+
+    /// Requires `key` to have the version `expected`, or to be absent if that is `None`.
+    pub fn check_versionstamp(self, key: Key, expected: impl Into<Option<Versionstamp>>) -> Self {
+        self.append_check(Check::Versionstamp { key, expected: expected.into() })
+    }
+
+    /// Requires `key` to be absent.
+    pub fn check_absent(self, key: Key) -> Self {
+        self.check_versionstamp(key, None)
+    }
+
+    /// Requires `key` to hold `expected`.
+    pub fn check_equals(self, key: Key, expected: impl Into<Value>) -> Self {
+        self.append_check(Check::Equals { key, expected: expected.into() })
+    }
+
+    /// Requires the counter at `key` to be at least `bound`. A missing counter is 0.
+    pub fn check_at_least(self, key: Key, bound: i64) -> Self {
+        self.append_check(Check::Counter { key, at_least: Some(bound), at_most: None })
+    }
+
+    /// Requires the counter at `key` to be at most `bound`. A missing counter is 0.
+    pub fn check_at_most(self, key: Key, bound: i64) -> Self {
+        self.append_check(Check::Counter { key, at_least: None, at_most: Some(bound) })
+    }
+
+    /// Requires the keys that the read of `token` covered to be unchanged.
+    pub fn check_range_unchanged(self, token: RangeToken) -> Self {
+        self.append_check(Check::RangeUnchanged(token))
+    }
+
+    /// Requires `range` to hold at most `count` keys.
+    pub fn check_count_at_most(self, range: KeyRange, count: u32) -> Self {
+        self.append_check(Check::CountAtMost { range, count })
+    }
+
+    /// Writes `value` without an expiry.
+    pub fn set_value(self, key: Key, value: impl Into<Value>) -> Self {
+        self.append_mutation(Mutation::Set { key, value: value.into(), expiry: None })
+    }
+
+    /// Writes `value`, which becomes absent `ttl` after the commit.
+    pub fn set_value_with_ttl(self, key: Key, value: impl Into<Value>, ttl: Duration) -> Self {
+        self.append_mutation(Mutation::Set { key, value: value.into(), expiry: Some(convert_to_expiry(ttl)) })
+    }
+
+    /// Removes `key` if it exists.
+    pub fn delete_key(self, key: Key) -> Self {
+        self.append_mutation(Mutation::Delete { key })
+    }
+
+    /// Removes every key in `range`.
+    pub fn delete_range(self, range: KeyRange) -> Self {
+        self.append_mutation(Mutation::DeleteRange { range })
+    }
+
+    /// Adds `amount` to a counter. The result is its new value.
+    pub fn add_to_counter(self, key: Key, amount: i64) -> Self {
+        self.update_counter(key, CounterOperation::Add(amount, Bounds::default()), None)
+    }
+
+    /// Applies a bounded addition, a minimum or a maximum. `ttl` applies only if this creates the key.
+    pub fn update_counter(self, key: Key, operation: CounterOperation, ttl: Option<Duration>) -> Self {
+        self.append_mutation(Mutation::Counter { key, operation, expiry: ttl.map(convert_to_expiry) })
+    }
+
+    /// Appends `value` to the queue under `prefix`. The result is its key.
+    pub fn push_value(self, prefix: Key, value: impl Into<Value>) -> Self {
+        self.append_mutation(Mutation::Push { prefix, value: value.into(), expiry: None })
+    }
+
+    /// Removes the first `count` entries under `prefix`, which are the result. Fewer reject the bundle.
+    pub fn pop_entries(self, prefix: Key, count: u32) -> Self {
+        self.append_mutation(Mutation::Pop { prefix, count, min_count: count, into: None })
+    }
+}

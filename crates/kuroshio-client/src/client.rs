@@ -1,0 +1,120 @@
+//! The handle to a cluster.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use kuroshio_grpc::MAX_REQUEST_MESSAGE_BYTES;
+use kuroshio_grpc::v1::{StreamRequest, stream_request};
+use kuroshio_proto::{InvalidRequest, OperationResult, RequestError, Unknown};
+use prost::Message;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use crate::connection::{Connection, GatewayStub, SharedState, build_stub, run_timers};
+use crate::transaction::ValueCache;
+use crate::{ClientConfig, ClientMetrics, Database};
+
+/// The field number and length that precede a request in a batch.
+const BATCH_FRAMING_BYTES: usize = 5;
+
+/// The reason that [`Client::connect`] failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ConnectError {
+    /// A URL, the token or the certificate authority is malformed.
+    #[error("{0}")]
+    InvalidConfig(String),
+    /// Each gateway was unreachable or refused the token. The list has one cause per gateway.
+    #[error("no gateway accepted a connection: {}", .0.iter().map(Unknown::to_string).collect::<Vec<_>>().join("; "))]
+    NoGateway(Vec<Unknown>),
+}
+
+/// A connection to a cluster. Clones share it, and it closes when the last clone and [`Database`] is dropped.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<ClientState>);
+
+pub(crate) struct ClientState {
+    pub(crate) config: ClientConfig,
+    pub(crate) shared: Arc<SharedState>,
+    pub(crate) stubs: Vec<GatewayStub>,
+    pub(crate) cache: ValueCache,
+    next_tag: AtomicU64,
+    /// Dropping the set aborts the tasks.
+    _background_tasks: JoinSet<()>,
+}
+
+impl Client {
+    /// Connects to all gateways, and returns once one has accepted the token. The others connect in the
+    /// background. The client's tasks run on the current Tokio runtime, which must outlive its calls.
+    pub async fn connect(config: ClientConfig) -> Result<Self, ConnectError> {
+        if config.gateway_urls.is_empty() {
+            return Err(ConnectError::InvalidConfig("gateway_urls is empty, expected at least 1 URL".into()));
+        }
+        let stubs: Vec<_> =
+            config.gateway_urls.iter().map(|url| build_stub(url, &config)).collect::<Result<_, _>>()?;
+        let shared = Arc::new(SharedState::new(config.clone()));
+        let mut background_tasks = JoinSet::new();
+        background_tasks.spawn(run_timers(shared.clone()));
+        for (gateway_index, stub) in stubs.iter().cloned().enumerate() {
+            let (url, connect_timeout) = (config.gateway_urls[gateway_index].clone(), config.connect_timeout);
+            let connection = Connection { shared: shared.clone(), gateway_index, url, stub, connect_timeout };
+            background_tasks.spawn(connection.maintain_stream());
+        }
+        loop {
+            shared.connection_signal.notified().await;
+            let dispatcher = shared.dispatcher.lock();
+            if let Some(failures) = dispatcher.get_total_failure() {
+                return Err(ConnectError::NoGateway(failures));
+            }
+            if dispatcher.choose_gateway(0).is_some() {
+                break;
+            }
+        }
+        let cache = ValueCache::new(config.transaction_cache_bytes);
+        let next_tag = AtomicU64::new(0);
+        Ok(Self(Arc::new(ClientState {
+            config,
+            shared,
+            stubs,
+            cache,
+            next_tag,
+            _background_tasks: background_tasks,
+        })))
+    }
+
+    /// Returns a handle to the database `name`. It sends no request.
+    pub fn get_database(&self, name: impl AsRef<str>) -> Database {
+        Database { client: self.clone(), name: name.as_ref().into() }
+    }
+
+    /// Returns the counters of the data operations.
+    pub fn get_metrics(&self) -> ClientMetrics {
+        self.0.shared.dispatcher.lock().get_metrics()
+    }
+
+    /// Sends `operation` until it is answered or its deadline passes. The returned future does not hold
+    /// `operation`, which keeps the future of a call small.
+    pub(crate) fn start_call(
+        &self,
+        operation: stream_request::Operation,
+    ) -> Result<impl Future<Output = OperationResult> + use<>, RequestError> {
+        let wait_ms =
+            if let stream_request::Operation::Changes(request) = &operation { request.wait_ms } else { 0 };
+        let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
+        let request = StreamRequest { tag, operation: Some(operation) }.encode_to_vec();
+        let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
+        if request.len() > max_bytes {
+            let message = format!("the request has {} bytes, expected at most {max_bytes}", request.len());
+            return Err(InvalidRequest::new_too_large(message).into());
+        }
+        let (sender, receiver) = oneshot::channel();
+        let shared = &self.0.shared;
+        let now_ms = shared.read_clock_ms();
+        let was_idle = shared.dispatcher.lock().start_call(now_ms, tag, request.into(), wait_ms, sender)?;
+        if was_idle {
+            shared.timer_signal.notify_one();
+        }
+        Ok(async {
+            receiver.await.expect("the dispatcher answers each call, and outlives it")?.parse_result()
+        })
+    }
+}

@@ -1,0 +1,65 @@
+//! The file `cluster.json`, which describes a running cluster to its clients.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// The content of `cluster.json`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// The token that is valid for every operation.
+    pub admin_token: String,
+    /// The names of the regions.
+    pub regions: Vec<String>,
+    /// The round-trip time between each pair of `regions`.
+    pub rtt_ms: Vec<Vec<f64>>,
+    /// The nodes of all regions.
+    pub nodes: Vec<ClusterNode>,
+}
+
+/// One node of a [`ClusterFile`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterNode {
+    /// The node's name.
+    pub name: String,
+    /// The name of its region.
+    pub region: String,
+    /// The URL of its gateway.
+    pub url: String,
+    /// Its process id, if it runs on this machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid: Option<u32>,
+    /// Its data directory, if it runs on this machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_directory: Option<PathBuf>,
+    /// The argument vector that starts it again, if it runs on this machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub command: Option<Vec<String>>,
+}
+
+/// The reason that a cluster file cannot be loaded.
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterFileError {
+    /// The file at the path cannot be read as text.
+    #[error("cannot read the cluster file {0}: {1}")]
+    Unreadable(PathBuf, std::io::Error),
+    /// The file at the path does not have the expected form.
+    #[error("the cluster file {0} is malformed: {1}")]
+    Malformed(PathBuf, serde_json::Error),
+}
+
+impl ClusterFile {
+    /// Reads the file at `path`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ClusterFileError> {
+        let path = path.as_ref();
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| ClusterFileError::Unreadable(path.into(), error))?;
+        serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| ClusterFileError::Malformed(path.into(), error))
+    }
+
+    /// Returns the URLs of the nodes in `region`.
+    pub fn get_gateway_urls(&self, region: &str) -> Vec<String> {
+        self.nodes.iter().filter(|node| node.region == region).map(|node| node.url.clone()).collect()
+    }
+}

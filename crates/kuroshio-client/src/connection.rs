@@ -1,0 +1,190 @@
+//! The I/O around the [`Dispatcher`]: one task per gateway, which keeps its stream open, and one timer task.
+//!
+//! Callers put requests into the dispatcher directly. The HTTP/2 connection takes whatever is queued whenever
+//! it can write, so batches grow with load and no request waits for a batching timer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream;
+use kuroshio_grpc::{KuroshioClient, MAX_REPLY_MESSAGE_BYTES, parse_status};
+use kuroshio_proto::{RequestError, Unknown, UnknownReason};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::{Request, Status};
+
+use crate::dispatcher::{Dispatcher, convert_to_ms};
+use crate::retry::draw_backoff;
+use crate::{ClientConfig, ConnectError};
+
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+const MAX_FRAME_BYTES: u32 = 256 << 10;
+/// Closes a dead connection. Calls leave it much earlier, after `silence_timeout`.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// A stream that lasted this long resets the backoff between connection attempts.
+const STABLE_STREAM_DURATION: Duration = Duration::from_secs(1);
+
+/// The generated client of one gateway. It connects on first use, and again after a failure.
+pub(crate) type GatewayStub = KuroshioClient<InterceptedService<Channel, TokenInterceptor>>;
+
+/// Adds the bearer token to each call.
+#[derive(Clone)]
+pub(crate) struct TokenInterceptor(AsciiMetadataValue);
+
+impl Interceptor for TokenInterceptor {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        request.metadata_mut().insert("authorization", self.0.clone());
+        Ok(request)
+    }
+}
+
+pub(crate) fn build_stub(url: &str, config: &ClientConfig) -> Result<GatewayStub, ConnectError> {
+    let describe_error = |error: tonic::transport::Error| {
+        let cause = std::error::Error::source(&error).map_or_else(|| error.to_string(), ToString::to_string);
+        ConnectError::InvalidConfig(format!("cannot use the gateway URL {url:?}: {cause}"))
+    };
+    let mut endpoint = Endpoint::from_shared(url.to_owned())
+        .map_err(describe_error)?
+        .tcp_nodelay(true)
+        .connect_timeout(config.connect_timeout)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_INTERVAL)
+        .keep_alive_while_idle(true);
+    match endpoint.uri().scheme_str() {
+        Some("http") => {}
+        Some("https") => {
+            let tls_config = match &config.authority_pem {
+                Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
+                None => ClientTlsConfig::new().with_native_roots(),
+            };
+            endpoint = endpoint.tls_config(tls_config).map_err(describe_error)?;
+        }
+        _ => {
+            let message = format!("the gateway URL is {url:?}, expected the scheme http or https");
+            return Err(ConnectError::InvalidConfig(message));
+        }
+    }
+    let mut authorization = AsciiMetadataValue::try_from(format!("Bearer {}", config.token.trim()))
+        .map_err(|_| ConnectError::InvalidConfig("token has a control character".into()))?;
+    authorization.set_sensitive(true);
+    Ok(KuroshioClient::with_interceptor(endpoint.connect_lazy(), TokenInterceptor(authorization))
+        .max_decoding_message_size(MAX_REPLY_MESSAGE_BYTES))
+}
+
+/// The state that callers and background tasks share.
+pub(crate) struct SharedState {
+    pub(crate) dispatcher: Mutex<Dispatcher>,
+    /// Notified when a call starts on an idle client.
+    pub(crate) timer_signal: Notify,
+    /// Notified when a stream opens, ends or fails to open.
+    pub(crate) connection_signal: Notify,
+    start_time: Instant,
+}
+
+impl SharedState {
+    pub(crate) fn new(config: ClientConfig) -> Self {
+        Self {
+            dispatcher: Mutex::new(Dispatcher::new(config)),
+            timer_signal: Notify::new(),
+            connection_signal: Notify::new(),
+            start_time: Instant::now(),
+        }
+    }
+
+    pub(crate) fn read_clock_ms(&self) -> u64 {
+        convert_to_ms(self.start_time.elapsed())
+    }
+}
+
+pub(crate) async fn run_timers(shared: Arc<SharedState>) {
+    loop {
+        let delay = shared.dispatcher.lock().handle_timers(shared.read_clock_ms());
+        match delay {
+            Some(delay) => sleep(delay).await,
+            None => shared.timer_signal.notified().await,
+        }
+    }
+}
+
+/// The stream to one gateway.
+pub(crate) struct Connection {
+    pub(crate) shared: Arc<SharedState>,
+    pub(crate) gateway_index: usize,
+    pub(crate) url: String,
+    pub(crate) stub: GatewayStub,
+    pub(crate) connect_timeout: Duration,
+}
+
+impl Connection {
+    /// Opens the stream again whenever it ends.
+    pub(crate) async fn maintain_stream(mut self) {
+        let mut failure_count = 0;
+        loop {
+            let start_time = Instant::now();
+            let status =
+                self.run_stream().await.err().unwrap_or_else(|| Status::unavailable("the stream ended"));
+            let mut failure = match parse_status(&status) {
+                RequestError::Unknown(cause) => cause,
+                // The error concerns the stream, and says nothing about the calls on it.
+                RequestError::Invalid(error) => Unknown::new(UnknownReason::Unavailable, error.message),
+            };
+            failure.message = format!("{}: {}", self.url, failure.message);
+            self.report_failure(failure);
+            failure_count =
+                if start_time.elapsed() >= STABLE_STREAM_DURATION { 0 } else { failure_count + 1 };
+            sleep(draw_backoff(failure_count)).await;
+        }
+    }
+
+    async fn run_stream(&mut self) -> Result<(), Status> {
+        let (shared, index) = (&self.shared, self.gateway_index);
+        let stream_number = shared.dispatcher.lock().get_stream_number(index);
+        let sender_state = shared.clone();
+        let requests = stream::poll_fn(move |context| {
+            let now_ms = sender_state.read_clock_ms();
+            sender_state.dispatcher.lock().poll_batch(now_ms, index, stream_number, context.waker())
+        });
+        let start_ms = shared.read_clock_ms();
+        let response = timeout(self.connect_timeout, self.stub.exchange(requests)).await.map_err(|_| {
+            Status::deadline_exceeded(format!(
+                "no reply within the connect_timeout of {:?}",
+                self.connect_timeout
+            ))
+        })?;
+        let mut batches = response?.into_inner();
+        let now_ms = shared.read_clock_ms();
+        shared.dispatcher.lock().handle_connected(now_ms, index, now_ms - start_ms);
+        shared.connection_signal.notify_one();
+        while let Some(batch) = batches.message().await? {
+            let now_ms = shared.read_clock_ms();
+            let completions = shared.dispatcher.lock().handle_replies(now_ms, index, batch.replies);
+            for (sender, reply) in completions {
+                // The caller may have dropped its future.
+                let _ = sender.send(Ok(reply));
+            }
+        }
+        Ok(())
+    }
+
+    fn report_failure(&self, failure: Unknown) {
+        let now_ms = self.shared.read_clock_ms();
+        self.shared.dispatcher.lock().handle_disconnected(now_ms, self.gateway_index, failure);
+        self.shared.connection_signal.notify_one();
+    }
+}
+
+/// Ends the request stream, which the HTTP/2 connection owns and which would keep that connection open.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.report_failure(Unknown::new(UnknownReason::Unavailable, "the client was shut down"));
+    }
+}

@@ -1,0 +1,214 @@
+//! The operations on one database.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use kuroshio_grpc::v1::{self, stream_request::Operation};
+use kuroshio_proto::{
+    Bundle, ChangesRequest, ChangesResponse, Check, Entry, FeedEvent, InvalidRequest, Key, KeyRange,
+    Mutation, Outcome, RangeRead, RangeResult, ReadRequest, ReadResponse, RequestError, RequestId, Response,
+    Unknown, UnknownReason, Value, limits,
+};
+use tokio::time::sleep;
+
+use crate::retry::draw_backoff;
+use crate::{Client, CommitOutcome};
+
+const LIST_PAGE_ENTRY_COUNT: u32 = 1000;
+const WATCH_PAGE_EVENT_COUNT: u32 = limits::MAX_FEED_EVENT_COUNT;
+const WATCH_WAIT_MS: u32 = 20_000;
+
+/// A handle to one database. It is cheap to clone. Dropping the future of a call stops its retries, but a
+/// commit that was already sent can still take effect.
+#[derive(Clone)]
+pub struct Database {
+    pub(crate) client: Client,
+    pub(crate) name: Arc<str>,
+}
+
+/// Returns a new UUIDv7.
+pub fn generate_request_id() -> RequestId {
+    let unix_time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    RequestId::from_time(unix_time.as_millis() as u64, &rand::random())
+}
+
+impl Database {
+    /// Returns the name of the database.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Commits `bundle` under a new request id.
+    pub async fn commit(&self, bundle: impl Into<Bundle>) -> CommitOutcome {
+        self.commit_with_id(generate_request_id(), bundle).await
+    }
+
+    /// Commits `bundle`, or returns the recorded outcome of `request_id`.
+    pub async fn commit_with_id(&self, request_id: RequestId, bundle: impl Into<Bundle>) -> CommitOutcome {
+        let result = match self.start_commit(&request_id, bundle.into()) {
+            Ok(call) => call.await.and_then(extract_outcome),
+            Err(error) => Err(error),
+        };
+        CommitOutcome::from_result(request_id, result)
+    }
+
+    fn start_commit(
+        &self,
+        request_id: &RequestId,
+        bundle: Bundle,
+    ) -> Result<impl Future<Output = Result<Response, RequestError>> + use<>, RequestError> {
+        bundle.validate_limits()?;
+        validate_text_values(&bundle)?;
+        self.client.start_call(Operation::Commit(v1::CommitRequest::new(
+            self.name.to_string(),
+            request_id,
+            bundle,
+        )))
+    }
+
+    /// Returns the recorded outcome of `request_id`. If there is none, records a cancellation, after which no
+    /// copy of that request can commit.
+    pub async fn cancel(&self, request_id: RequestId) -> CommitOutcome {
+        self.request_outcome(request_id, Operation::Cancel).await
+    }
+
+    /// Returns the recorded outcome of `request_id`, or `Unknown` with the reason `NotSeen`. Changes nothing.
+    pub async fn lookup(&self, request_id: RequestId) -> CommitOutcome {
+        self.request_outcome(request_id, Operation::Lookup).await
+    }
+
+    async fn request_outcome(
+        &self,
+        request_id: RequestId,
+        build_operation: fn(v1::OutcomeRequest) -> Operation,
+    ) -> CommitOutcome {
+        let request =
+            v1::OutcomeRequest { database: self.name.to_string(), request_id: request_id.to_string() };
+        let result =
+            async { extract_outcome(self.client.start_call(build_operation(request))?.await?) }.await;
+        // An invalid cancellation or lookup proves nothing about the commit that it asks about.
+        let result = result.map_err(|error| match error {
+            RequestError::Invalid(error) => Unknown::new(UnknownReason::Conflict, error.message).into(),
+            unknown => unknown,
+        });
+        CommitOutcome::from_result(request_id, result)
+    }
+
+    /// Reads keys and one page of each range, from one snapshot.
+    pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
+        request.validate_limits()?;
+        let expected_lengths = (request.keys.len(), request.ranges.len());
+        let call =
+            self.client.start_call(Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)))?;
+        match call.await? {
+            Response::Read(response)
+                if (response.entries.len(), response.ranges.len()) == expected_lengths =>
+            {
+                Ok(response)
+            }
+            _ => Err(describe_mismatched_reply()),
+        }
+    }
+
+    /// Reads one key, with strong consistency.
+    pub async fn get_entry(&self, key: Key) -> Result<Option<Entry>, RequestError> {
+        Ok(self.read(ReadRequest { keys: vec![key], ..ReadRequest::default() }).await?.entries.remove(0))
+    }
+
+    /// Reads one page of one range with strong consistency, and returns it with the snapshot's sequence number.
+    pub(crate) async fn read_page(&self, read: RangeRead) -> Result<(RangeResult, u64), RequestError> {
+        let mut response = self.read(ReadRequest { ranges: vec![read], ..ReadRequest::default() }).await?;
+        Ok((response.ranges.remove(0), response.sequence))
+    }
+
+    /// Streams all entries of `range`, in descending order if `reverse`. Each page of 1,000 entries is a strong
+    /// read of its own snapshot. The stream ends after an error.
+    pub fn list_entries(
+        &self,
+        range: KeyRange,
+        reverse: bool,
+    ) -> impl Stream<Item = Result<Entry, RequestError>> + Send + Unpin + use<> {
+        let pages = stream::try_unfold((self.clone(), Some(range)), move |(database, range)| async move {
+            let Some(range) = range else { return Ok::<_, RequestError>(None) };
+            let read = RangeRead { range, limit: LIST_PAGE_ENTRY_COUNT, reverse, count_only: false };
+            let (page, _) = database.read_page(read).await?;
+            Ok(Some((stream::iter(page.entries).map(Ok), (database, page.remainder))))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    /// Reads one page of the change feed.
+    pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse, RequestError> {
+        request.validate_limits()?;
+        let call = self
+            .client
+            .start_call(Operation::Changes(v1::ChangesRequest::new(self.name.to_string(), request)))?;
+        match call.await? {
+            Response::Changes(response) => Ok(response),
+            _ => Err(describe_mismatched_reply()),
+        }
+    }
+
+    /// Streams every event after the sequence number `after`, once each and in order. `None` starts at the
+    /// latest sequence number at the time of the first poll. `prefix` omits the changes of other keys.
+    ///
+    /// The stream resumes through any outage. It ends only after an error that is not retryable, such as
+    /// `FeedTrimmed`.
+    pub fn watch_changes(
+        &self,
+        after: Option<u64>,
+        prefix: Option<Key>,
+    ) -> impl Stream<Item = Result<FeedEvent, RequestError>> + Send + Unpin + use<> {
+        let request = ChangesRequest { after, limit: WATCH_PAGE_EVENT_COUNT, wait_ms: WATCH_WAIT_MS, prefix };
+        let pages = stream::try_unfold((self.clone(), request), |(database, mut request)| async move {
+            let page = loop {
+                match database.get_changes(request.clone()).await {
+                    // The call has already backed off, unless the client itself refused it.
+                    Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
+                        sleep(draw_backoff(2)).await
+                    }
+                    result => break result?,
+                }
+            };
+            request.after = Some(page.next_after);
+            Ok::<_, RequestError>(Some((stream::iter(page.events).map(Ok), (database, request))))
+        });
+        pages.try_flatten().boxed()
+    }
+}
+
+fn extract_outcome(response: Response) -> Result<Outcome, RequestError> {
+    match response {
+        Response::Outcome(outcome) => Ok(outcome),
+        _ => Err(describe_mismatched_reply()),
+    }
+}
+
+fn describe_mismatched_reply() -> RequestError {
+    Unknown::new(UnknownReason::Unavailable, "the gateway's reply does not match the request").into()
+}
+
+/// Refuses text that a protobuf string cannot carry unchanged.
+fn validate_text_values(bundle: &Bundle) -> Result<(), InvalidRequest> {
+    let validate_text = |list_name: &str, index: usize, value: &Value| match value {
+        Value::String(text) | Value::Json(text) => str::from_utf8(text).map(drop).map_err(|error| {
+            InvalidRequest::new(format!("{list_name}[{index}].value is not UTF-8: {error}"))
+        }),
+        _ => Ok(()),
+    };
+    for (index, check) in bundle.checks.iter().enumerate() {
+        if let Check::Equals { expected, .. } = check {
+            validate_text("checks", index, expected)?;
+        }
+    }
+    for (index, mutation) in bundle.mutations.iter().enumerate() {
+        if let Mutation::Set { value, .. }
+        | Mutation::Push { value, .. }
+        | Mutation::SetVersionstamped { value, .. } = mutation
+        {
+            validate_text("mutations", index, value)?;
+        }
+    }
+    Ok(())
+}

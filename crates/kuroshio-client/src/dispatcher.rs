@@ -1,0 +1,417 @@
+//! The state machine of a client's unfinished calls. It performs no I/O and takes the time as a parameter.
+//!
+//! A call keeps one tag and one encoded request for all its attempts, so a reply to any attempt, through any
+//! gateway, completes it. It is sent again:
+//! - at once, if its gateway disconnects or falls silent;
+//! - after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits.
+//!
+//! Every call ends by its deadline. Timers are entries in per-millisecond buckets, and are never removed: an
+//! entry counts only if its call still exists and still names that bucket.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use kuroshio_grpc::RequestBatch;
+use kuroshio_grpc::v1::{StreamReply, stream_reply};
+use kuroshio_proto::{RequestError, Unknown, UnknownReason};
+use tokio::sync::oneshot;
+
+use crate::ClientConfig;
+use crate::retry::{RetryBudget, draw_backoff};
+
+/// A batch holds one request of any size, or several within this size.
+const MAX_BATCH_BYTES: usize = 256 * 1024;
+const MAX_BATCH_REQUEST_COUNT: usize = 1024;
+/// New calls go to one gateway until its queue is sent or has this length, which keeps batches large.
+const ROTATION_QUEUE_LENGTH: usize = 256;
+/// The interval of the test for silent gateways, and the shortest backoff.
+const MAX_TIMER_DELAY_MS: u64 = 10;
+
+/// Receives the reply that completes a call, or the reason that there is none.
+pub(crate) type CallSender = oneshot::Sender<Result<StreamReply, Unknown>>;
+
+/// The counters of a client's data operations.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ClientMetrics {
+    /// The calls that were started.
+    pub call_count: u64,
+    /// The requests that were sent, retries included.
+    pub attempt_count: u64,
+    /// The retryable refusals that were received for unfinished calls.
+    pub refusal_count: u64,
+    /// The times that a call left a disconnected or silent gateway.
+    pub failover_count: u64,
+    /// The gateways that are connected now.
+    pub connected_gateway_count: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CallState {
+    /// No gateway is connected.
+    Unassigned,
+    /// The tag is in the queue of this gateway.
+    Queued(usize),
+    /// The latest attempt went to this gateway.
+    Sent(usize),
+    /// This gateway refused the latest attempt.
+    Refused(usize),
+}
+
+struct Call {
+    request: Bytes,
+    sender: CallSender,
+    state: CallState,
+    /// The client's attempt timeout plus the time for which the request asks to be held.
+    attempt_timeout_ms: u64,
+    deadline_ms: u64,
+    /// The bucket of the call's one valid timer. It is at most `deadline_ms`.
+    timer_ms: u64,
+    attempt_count: u32,
+    backoff_count: u32,
+    last_refusal: Option<Box<Unknown>>,
+}
+
+#[derive(Default)]
+struct Gateway {
+    /// Identifies the current stream, so that the request stream of an earlier one ends.
+    stream_number: u64,
+    is_connected: bool,
+    /// Whether it exceeded `silence_limit_ms`. The next batch from it clears this.
+    is_silent: bool,
+    /// The reason that the latest stream ended or did not open.
+    last_failure: Option<Unknown>,
+    /// May hold tags of calls that ended or moved, which are skipped.
+    queue: VecDeque<u64>,
+    queue_waker: Option<Waker>,
+    unanswered_count: usize,
+    /// The later of the latest batch from the gateway and the time at which `unanswered_count` left zero.
+    silence_start_ms: u64,
+    silence_limit_ms: u64,
+}
+
+impl Gateway {
+    fn is_responsive(&self) -> bool {
+        self.is_connected && !self.is_silent
+    }
+
+    fn wake_sender(&mut self) {
+        if let Some(waker) = self.queue_waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+pub(crate) struct Dispatcher {
+    config: ClientConfig,
+    calls: HashMap<u64, Call>,
+    gateways: Vec<Gateway>,
+    /// The first choice for the next new call.
+    next_gateway: usize,
+    timers: BTreeMap<u64, Vec<u64>>,
+    retry_budget: RetryBudget,
+    metrics: ClientMetrics,
+}
+
+/// Converts to milliseconds, capped so that no sum of a few times overflows.
+pub(crate) fn convert_to_ms(duration: Duration) -> u64 {
+    duration.as_millis().min(1 << 40) as u64
+}
+
+impl Dispatcher {
+    /// `config.gateway_urls` must not be empty.
+    pub(crate) fn new(config: ClientConfig) -> Self {
+        Self {
+            calls: HashMap::default(),
+            gateways: config.gateway_urls.iter().map(|_| Gateway::default()).collect(),
+            next_gateway: rand::random_range(0..config.gateway_urls.len()),
+            timers: BTreeMap::new(),
+            retry_budget: RetryBudget::new(config.min_retries_per_s),
+            metrics: ClientMetrics::default(),
+            config,
+        }
+    }
+
+    pub(crate) fn get_metrics(&self) -> ClientMetrics {
+        let connected_gateway_count = self.gateways.iter().filter(|gateway| gateway.is_connected).count();
+        ClientMetrics { connected_gateway_count, ..self.metrics }
+    }
+
+    /// Returns the failure of each gateway, if none is connected and each has failed.
+    pub(crate) fn get_total_failure(&self) -> Option<Vec<Unknown>> {
+        self.gateways.iter().map(|gateway| gateway.last_failure.clone()).collect()
+    }
+
+    /// Returns the first responsive gateway from `first_index` on, or else the first connected one.
+    pub(crate) fn choose_gateway(&self, first_index: usize) -> Option<usize> {
+        let mut indexes =
+            (first_index..first_index + self.gateways.len()).map(|index| index % self.gateways.len());
+        let responsive_index = indexes.clone().find(|&index| self.gateways[index].is_responsive());
+        responsive_index.or_else(|| indexes.find(|&index| self.gateways[index].is_connected))
+    }
+
+    /// Starts the call with `tag`, which the gateway may hold for `wait_ms` by design. Returns whether the
+    /// client was idle, in which case no call of `handle_timers` is scheduled.
+    pub(crate) fn start_call(
+        &mut self,
+        now_ms: u64,
+        tag: u64,
+        request: Bytes,
+        wait_ms: u32,
+        sender: CallSender,
+    ) -> Result<bool, Unknown> {
+        let max_count = self.config.max_pending_call_count;
+        if self.calls.len() >= max_count {
+            let message = format!("the client has reached its max_pending_call_count of {max_count}");
+            return Err(Unknown::new(UnknownReason::Overloaded, message));
+        }
+        let was_idle = self.timers.is_empty();
+        let call = Call {
+            request,
+            sender,
+            state: CallState::Unassigned,
+            attempt_timeout_ms: convert_to_ms(self.config.attempt_timeout).max(1) + u64::from(wait_ms),
+            deadline_ms: now_ms + convert_to_ms(self.config.total_timeout) + u64::from(wait_ms),
+            timer_ms: 0,
+            attempt_count: 0,
+            backoff_count: 0,
+            last_refusal: None,
+        };
+        self.calls.insert(tag, call);
+        self.metrics.call_count += 1;
+        if let Some(index) = self.assign_call(now_ms, tag, self.next_gateway) {
+            self.next_gateway =
+                index + usize::from(self.gateways[index].queue.len() >= ROTATION_QUEUE_LENGTH);
+        }
+        Ok(was_idle)
+    }
+
+    /// Queues an attempt on the gateway that `choose_gateway(first_index)` returns, and returns that gateway.
+    fn assign_call(&mut self, now_ms: u64, tag: u64, first_index: usize) -> Option<usize> {
+        let index = self.choose_gateway(first_index);
+        let call = self.calls.get_mut(&tag).expect("the caller found the call");
+        call.state = index.map_or(CallState::Unassigned, CallState::Queued);
+        set_timer(&mut self.timers, tag, call, now_ms + call.attempt_timeout_ms);
+        let gateway = &mut self.gateways[index?];
+        gateway.queue.push_back(tag);
+        gateway.wake_sender();
+        index
+    }
+
+    /// Assigns again, in the order of their start, the calls whose state satisfies `predicate`.
+    fn reassign_calls(&mut self, now_ms: u64, predicate: impl Fn(CallState) -> bool) -> u64 {
+        let mut tags: Vec<u64> =
+            self.calls.iter().filter(|(_, call)| predicate(call.state)).map(|(&tag, _)| tag).collect();
+        tags.sort_unstable();
+        for (position, &tag) in tags.iter().enumerate() {
+            self.assign_call(now_ms, tag, self.next_gateway + position / ROTATION_QUEUE_LENGTH);
+        }
+        tags.len() as u64
+    }
+
+    fn fail_over_from(&mut self, now_ms: u64, index: usize) {
+        self.gateways[index].queue.clear();
+        self.metrics.failover_count += self.reassign_calls(now_ms, |state| {
+            state == CallState::Queued(index) || state == CallState::Sent(index)
+        });
+    }
+
+    pub(crate) fn get_stream_number(&self, index: usize) -> u64 {
+        self.gateways[index].stream_number
+    }
+
+    /// Returns the next batch for gateway `index`, or `None` if its stream `stream_number` has ended.
+    pub(crate) fn poll_batch(
+        &mut self,
+        now_ms: u64,
+        index: usize,
+        stream_number: u64,
+        waker: &Waker,
+    ) -> Poll<Option<RequestBatch>> {
+        let gateway_count = self.gateways.len();
+        let gateway = &mut self.gateways[index];
+        if gateway.stream_number != stream_number {
+            return Poll::Ready(None);
+        }
+        let mut requests = Vec::with_capacity(gateway.queue.len().min(MAX_BATCH_REQUEST_COUNT));
+        let mut batch_bytes = 0;
+        while let Some(tag) = gateway.queue.front() {
+            if let Some(call) = self.calls.get_mut(tag).filter(|call| call.state == CallState::Queued(index))
+            {
+                batch_bytes += call.request.len();
+                if requests.len() == MAX_BATCH_REQUEST_COUNT
+                    || (batch_bytes > MAX_BATCH_BYTES && !requests.is_empty())
+                {
+                    break;
+                }
+                call.state = CallState::Sent(index);
+                call.attempt_count += 1;
+                requests.push(call.request.clone());
+            }
+            gateway.queue.pop_front();
+        }
+        if requests.is_empty() {
+            gateway.queue_waker = Some(waker.clone());
+            return Poll::Pending;
+        }
+        if gateway.unanswered_count == 0 {
+            gateway.silence_start_ms = now_ms;
+        }
+        gateway.unanswered_count += requests.len();
+        self.metrics.attempt_count += requests.len() as u64;
+        if self.next_gateway % gateway_count == index {
+            self.next_gateway = index + 1;
+        }
+        Poll::Ready(Some(RequestBatch { requests }))
+    }
+
+    /// Records that the stream of gateway `index` opened after `opening_ms`, which bounds its round-trip time.
+    pub(crate) fn handle_connected(&mut self, now_ms: u64, index: usize, opening_ms: u64) {
+        let gateway = &mut self.gateways[index];
+        gateway.is_connected = true;
+        gateway.last_failure = None;
+        gateway.silence_limit_ms = convert_to_ms(self.config.silence_timeout) + opening_ms.min(1000);
+        self.reassign_calls(now_ms, |state| state == CallState::Unassigned);
+    }
+
+    /// Records that the stream of gateway `index` ended or did not open.
+    pub(crate) fn handle_disconnected(&mut self, now_ms: u64, index: usize, failure: Unknown) {
+        let gateway = &mut self.gateways[index];
+        gateway.wake_sender();
+        let (was_connected, stream_number) = (gateway.is_connected, gateway.stream_number + 1);
+        *gateway = Gateway { stream_number, last_failure: Some(failure.clone()), ..Gateway::default() };
+        if !failure.reason.is_retryable() && self.get_total_failure().is_some() {
+            for (_, call) in self.calls.drain() {
+                let _ = call.sender.send(Err(failure.clone()));
+            }
+        } else if was_connected {
+            self.fail_over_from(now_ms, index);
+        }
+    }
+
+    /// Returns the calls that `replies` complete. The caller delivers them after releasing its lock.
+    pub(crate) fn handle_replies(
+        &mut self,
+        now_ms: u64,
+        index: usize,
+        replies: Vec<StreamReply>,
+    ) -> Vec<(CallSender, StreamReply)> {
+        let gateway = &mut self.gateways[index];
+        gateway.is_silent = false;
+        gateway.silence_start_ms = now_ms;
+        gateway.unanswered_count = gateway.unanswered_count.saturating_sub(replies.len());
+        let mut completions = Vec::with_capacity(replies.len());
+        for reply in replies {
+            if let Some(refusal) = get_refusal(&reply) {
+                self.handle_refusal(now_ms, index, reply.tag, refusal);
+            } else if let Some(call) = self.calls.remove(&reply.tag) {
+                self.retry_budget.record_answer(call.attempt_count > 1);
+                completions.push((call.sender, reply));
+            }
+        }
+        completions
+    }
+
+    fn handle_refusal(&mut self, now_ms: u64, index: usize, tag: u64, refusal: Unknown) {
+        let Some(call) = self.calls.get_mut(&tag) else { return };
+        self.metrics.refusal_count += 1;
+        call.last_refusal = Some(Box::new(refusal));
+        // In any other state, a later attempt is already under way.
+        if call.state == CallState::Sent(index) {
+            call.state = CallState::Refused(index);
+            start_backoff(&mut self.timers, now_ms, tag, call);
+        }
+    }
+
+    /// Runs the timers that are due, and returns the delay until the next call, or `None` if the client is idle.
+    /// The delay is short enough for every timer that can be set in the meantime.
+    pub(crate) fn handle_timers(&mut self, now_ms: u64) -> Option<Duration> {
+        self.detect_silent_gateways(now_ms);
+        while let Some(bucket) = self.timers.first_entry().filter(|bucket| *bucket.key() <= now_ms) {
+            let (timer_ms, tags) = bucket.remove_entry();
+            for tag in tags {
+                self.handle_call_timer(now_ms, tag, timer_ms);
+            }
+        }
+        if self.calls.is_empty() {
+            self.timers.clear();
+        }
+        let next_timer_ms = *self.timers.first_key_value()?.0;
+        let max_delay_ms = convert_to_ms(self.config.attempt_timeout).clamp(1, MAX_TIMER_DELAY_MS);
+        Some(Duration::from_millis((next_timer_ms - now_ms).min(max_delay_ms)))
+    }
+
+    fn detect_silent_gateways(&mut self, now_ms: u64) {
+        let is_overdue = |gateway: &Gateway| {
+            gateway.unanswered_count > 0 && now_ms >= gateway.silence_start_ms + gateway.silence_limit_ms
+        };
+        // If every gateway is overdue, the cause is probably this process or its network, and moving is useless.
+        if !self.gateways.iter().any(|gateway| gateway.is_responsive() && !is_overdue(gateway)) {
+            return;
+        }
+        let is_newly_silent =
+            |&index: &usize| self.gateways[index].is_responsive() && is_overdue(&self.gateways[index]);
+        let silent_indexes: Vec<usize> = (0..self.gateways.len()).filter(is_newly_silent).collect();
+        for &index in &silent_indexes {
+            self.gateways[index].is_silent = true;
+        }
+        for index in silent_indexes {
+            self.fail_over_from(now_ms, index);
+        }
+    }
+
+    fn handle_call_timer(&mut self, now_ms: u64, tag: u64, timer_ms: u64) {
+        let Some(call) = self.calls.get_mut(&tag).filter(|call| call.timer_ms == timer_ms) else { return };
+        if now_ms >= call.deadline_ms || call.sender.is_closed() {
+            let call = self.calls.remove(&tag).expect("found above");
+            let cause = call
+                .last_refusal
+                .map_or_else(|| self.describe_timeout(call.attempt_count), |refusal| *refusal);
+            let _ = call.sender.send(Err(cause));
+            return;
+        }
+        match call.state {
+            CallState::Sent(index) | CallState::Refused(index) if self.retry_budget.take_token(now_ms) => {
+                self.assign_call(now_ms, tag, index + 1);
+            }
+            CallState::Refused(_) => start_backoff(&mut self.timers, now_ms, tag, call),
+            _ => set_timer(&mut self.timers, tag, call, now_ms + call.attempt_timeout_ms),
+        }
+    }
+
+    fn describe_timeout(&self, attempt_count: u32) -> Unknown {
+        let total_timeout = self.config.total_timeout;
+        let mut message =
+            format!("no reply to {attempt_count} attempts within the total_timeout of {total_timeout:?}");
+        if let Some(failures) = self.get_total_failure() {
+            message += &format!("; no gateway is connected: {}", failures[0]);
+        }
+        Unknown::new(UnknownReason::Timeout, message)
+    }
+}
+
+fn set_timer(timers: &mut BTreeMap<u64, Vec<u64>>, tag: u64, call: &mut Call, time_ms: u64) {
+    call.timer_ms = time_ms.min(call.deadline_ms);
+    timers.entry(call.timer_ms).or_default().push(tag);
+}
+
+fn start_backoff(timers: &mut BTreeMap<u64, Vec<u64>>, now_ms: u64, tag: u64, call: &mut Call) {
+    let backoff = draw_backoff(call.backoff_count);
+    call.backoff_count += 1;
+    set_timer(timers, tag, call, now_ms + convert_to_ms(backoff));
+}
+
+/// Returns the error in `reply` if it calls for a retry. `NotSeen` does not: it is the answer to a lookup.
+fn get_refusal(reply: &StreamReply) -> Option<Unknown> {
+    let Some(stream_reply::Result::Error(error)) = &reply.result else { return None };
+    match error.clone().into() {
+        RequestError::Unknown(cause)
+            if cause.reason.is_retryable() && cause.reason != UnknownReason::NotSeen =>
+        {
+            Some(cause)
+        }
+        _ => None,
+    }
+}

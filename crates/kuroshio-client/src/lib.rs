@@ -1,0 +1,51 @@
+//! The asynchronous Rust SDK of Kuroshio.
+//!
+//! A [`Client`] keeps one batching gRPC stream to each of its gateways. It retries a commit under the same
+//! request id, through any gateway, so the commit takes effect at most once and has one of three outcomes.
+//!
+//! ```no_run
+//! use kuroshio_client::{BundleBuilder, Client, ClientConfig, CommitOutcome, key};
+//!
+//! # async fn buy_sword() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(ClientConfig::new(["http://127.0.0.1:4500"], "TOKEN")).await?;
+//! let purchase = BundleBuilder::new()
+//!     .check_at_least(key!["gold", 42], 100)
+//!     .add_to_counter(key!["gold", 42], -100)
+//!     .set_value(key!["item", 42, "sword"], "level 1");
+//! match client.get_database("shop").commit(purchase).await {
+//!     CommitOutcome::Committed(commit) => println!("bought at {}", commit.versionstamp),
+//!     CommitOutcome::NotCommitted(cause) => println!("not bought: {cause}"),
+//!     CommitOutcome::Unknown { request_id, cause } => println!("resolve {request_id} later: {cause}"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod admin;
+mod builder;
+mod client;
+mod cluster_file;
+mod config;
+mod connection;
+mod database;
+mod dispatcher;
+mod outcome;
+mod retry;
+mod transaction;
+
+pub use admin::*;
+pub use builder::BundleBuilder;
+pub use client::{Client, ConnectError};
+pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
+pub use config::ClientConfig;
+pub use database::{Database, generate_request_id};
+pub use dispatcher::ClientMetrics;
+pub use kuroshio_proto::{
+    BigInt, Bounds, Bundle, Change, ChangesRequest, ChangesResponse, Check, Commit, Consistency,
+    CounterOperation, DatabaseSettings, Entry, Expiry, FailedCheck, FeedEvent, InvalidRequest, Key, KeyPart,
+    KeyRange, Mutation, MutationResult, Outcome, RangeRead, RangeResult, RangeToken, ReadRequest,
+    ReadResponse, Rejection, RejectionReason, RequestError, RequestId, Unknown, UnknownReason, Value,
+    Versionstamp, key, limits,
+};
+pub use outcome::{CommitOutcome, NotCommitted};
+pub use transaction::{Transaction, TransactionError, TransactionOutput};

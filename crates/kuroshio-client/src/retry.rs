@@ -1,0 +1,55 @@
+//! The delay and the rate of retries.
+
+use std::time::Duration;
+
+const FIRST_BACKOFF_MS: u64 = 20;
+const MAX_BACKOFF_MS: u64 = 1000;
+/// The burst of retries that a full budget permits.
+const MIN_BUDGET_CAPACITY: f64 = 10_000.0;
+/// The retries that each answered call adds to the budget.
+const RETRIES_PER_ANSWER: f64 = 0.1;
+
+/// Returns the delay after `failure_count` earlier failures: a random time between half of and all of a limit
+/// that doubles with each failure.
+pub(crate) fn draw_backoff(failure_count: u32) -> Duration {
+    let limit_ms = (FIRST_BACKOFF_MS << failure_count.min(16)).min(MAX_BACKOFF_MS);
+    Duration::from_millis(rand::random_range(limit_ms / 2..=limit_ms))
+}
+
+/// A token bucket that bounds the retries of a client.
+///
+/// Backoff alone does not prevent a retry storm: under sustained overload the backlog of refused calls grows
+/// for `total_timeout`, and each of them would retry every second. The budget limits unsuccessful retries to a
+/// tenth of the goodput plus a fixed rate. A retried call that is answered returns its token, so a backlog
+/// drains at full speed once the cluster has recovered.
+pub(crate) struct RetryBudget {
+    token_count: f64,
+    capacity: f64,
+    tokens_per_ms: f64,
+    refill_time_ms: u64,
+}
+
+impl RetryBudget {
+    pub(crate) fn new(min_retries_per_s: u32) -> Self {
+        let tokens_per_s = f64::from(min_retries_per_s);
+        let capacity = tokens_per_s.max(MIN_BUDGET_CAPACITY);
+        Self { token_count: capacity, capacity, tokens_per_ms: tokens_per_s / 1000.0, refill_time_ms: 0 }
+    }
+
+    pub(crate) fn record_answer(&mut self, was_retried: bool) {
+        self.add_tokens(RETRIES_PER_ANSWER + f64::from(was_retried));
+    }
+
+    /// Takes the token for one retry, or returns false if there is none.
+    pub(crate) fn take_token(&mut self, now_ms: u64) -> bool {
+        self.add_tokens(now_ms.saturating_sub(self.refill_time_ms) as f64 * self.tokens_per_ms);
+        self.refill_time_ms = self.refill_time_ms.max(now_ms);
+        let has_token = self.token_count >= 1.0;
+        self.token_count -= f64::from(has_token);
+        has_token
+    }
+
+    fn add_tokens(&mut self, token_count: f64) {
+        self.token_count = (self.token_count + token_count).min(self.capacity);
+    }
+}

@@ -1,0 +1,257 @@
+//! Optimistic read-then-write transactions on top of one-shot bundles.
+//!
+//! A run of the caller's function reads from the client's cache where it can, and buffers its writes. It then
+//! commits once, with a check for everything that it read. A failed check carries the key's current value, so
+//! the next run needs no read. A run that has nothing to commit validates its reads instead. Hence every result
+//! that the caller sees, errors included, comes from a run whose reads were one snapshot that was current
+//! during the call.
+
+mod cache;
+mod read_set;
+mod write_set;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::{
+    Bounds, Bundle, Commit, CounterOperation, Expiry, Key, KeyRange, Mutation, MutationResult, RangeRead,
+    RejectionReason, RequestError, RequestId, Unknown, Value,
+};
+use tokio::time::sleep;
+
+pub(crate) use cache::ValueCache;
+use read_set::ReadSet;
+use write_set::WriteSet;
+
+use crate::builder::convert_to_expiry;
+use crate::retry::draw_backoff;
+use crate::{CommitOutcome, Database, NotCommitted};
+
+/// A stale cache explains the first conflict. Later ones mean contention, which a random delay reduces.
+const UNDELAYED_RUN_COUNT: u32 = 3;
+
+/// The result of a successful [`Database::transact`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TransactionOutput<T> {
+    /// What the last run returned.
+    pub value: T,
+    /// The commit of its writes, or `None` if it wrote nothing.
+    pub commit: Option<Commit>,
+}
+
+/// The reason that [`Database::transact`] failed. Only after `Unknown` can its writes have taken effect.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum TransactionError<E> {
+    /// The function returned this error, from reads that were current.
+    #[error("{0}")]
+    Aborted(E),
+    /// A read failed.
+    #[error("a read of the transaction failed: {0}")]
+    Read(RequestError),
+    /// The writes are invalid, or were rejected for a reason other than a conflict.
+    #[error("the transaction was not committed: {0}")]
+    NotCommitted(NotCommitted),
+    /// Each of the `max_transaction_run_count` runs met a conflict.
+    #[error("the transaction met a conflict in each of its {0} runs")]
+    TooManyConflicts(u32),
+    /// The writes may have committed, or may still commit. Resolve this with [`Database::cancel`].
+    #[error("the outcome of request {request_id} is unknown: {cause}")]
+    Unknown {
+        /// The id of the commit.
+        request_id: RequestId,
+        /// The reason that there is no final answer.
+        cause: Unknown,
+    },
+}
+
+/// One run of a transaction. Its reads see its own writes, except those of [`Transaction::push_value`].
+pub struct Transaction {
+    reads: ReadSet,
+    writes: WriteSet,
+    /// Ends the transaction even if the function ignores the error.
+    read_error: Option<RequestError>,
+}
+
+impl Transaction {
+    /// Returns the value of `key`.
+    pub async fn get_value(&mut self, key: Key) -> Result<Option<Value>, RequestError> {
+        Ok(self.get_values(&[key]).await?.remove(0))
+    }
+
+    /// Returns the values of `keys`, in at most one round trip.
+    pub async fn get_values(&mut self, keys: &[Key]) -> Result<Vec<Option<Value>>, RequestError> {
+        let stored_keys = keys.iter().filter(|key| !self.writes.is_replaced(key)).cloned().collect();
+        self.reads.load_keys(stored_keys).await.inspect_err(|error| self.read_error = Some(error.clone()))?;
+        Ok(keys.iter().map(|key| self.writes.apply_to_value(key, self.reads.get_value(key))).collect())
+    }
+
+    /// Returns the first `limit` entries of `range`, or the last ones in descending order if `reverse`. A
+    /// concurrent insertion, change or removal in the part that was read is a conflict.
+    pub async fn list_values(
+        &mut self,
+        range: KeyRange,
+        limit: usize,
+        reverse: bool,
+    ) -> Result<Vec<(Key, Value)>, RequestError> {
+        let mut values = Vec::new();
+        let mut remainder = Some(range);
+        while let Some(mut range) = remainder.filter(|_| values.len() < limit) {
+            let deleted_count = self.writes.count_deleted_keys(&range).unwrap_or(usize::MAX);
+            let page_limit =
+                (limit - values.len()).saturating_add(deleted_count).min(MAX_READ_ENTRY_COUNT as usize);
+            let read =
+                RangeRead { range: range.clone(), limit: page_limit as u32, reverse, count_only: false };
+            let page = self
+                .reads
+                .load_page(read)
+                .await
+                .inspect_err(|error| self.read_error = Some(error.clone()))?;
+            remainder = page.remainder;
+            match &remainder {
+                Some(remainder) if reverse => range.start = remainder.end.clone(),
+                Some(remainder) => range.end = remainder.start.clone(),
+                None => {}
+            }
+            let mut page_values = self.writes.apply_to_range(&range, page.entries);
+            if reverse {
+                page_values.reverse();
+            }
+            values.extend(page_values);
+        }
+        values.truncate(limit);
+        Ok(values)
+    }
+
+    /// Writes `value` without an expiry.
+    pub fn set_value(&mut self, key: Key, value: impl Into<Value>) {
+        self.append_set(key, value.into(), None);
+    }
+
+    /// Writes `value`, which becomes absent `ttl` after the commit.
+    pub fn set_value_with_ttl(&mut self, key: Key, value: impl Into<Value>, ttl: Duration) {
+        self.append_set(key, value.into(), Some(convert_to_expiry(ttl)));
+    }
+
+    fn append_set(&mut self, key: Key, mut value: Value, expiry: Option<Expiry>) {
+        // The cache must hold what the gateway stores. Invalid JSON stays as it is, and the commit refuses it.
+        if let Value::Json(text) = &value
+            && let Ok(Ok(canonical_value)) = str::from_utf8(text).map(Value::from_json_text)
+        {
+            value = canonical_value;
+        }
+        self.writes.append_mutation(Mutation::Set { key, value, expiry });
+    }
+
+    /// Removes `key` if it exists.
+    pub fn delete_key(&mut self, key: Key) {
+        self.writes.append_mutation(Mutation::Delete { key });
+    }
+
+    /// Removes every key in `range`.
+    pub fn delete_range(&mut self, range: KeyRange) {
+        self.writes.append_mutation(Mutation::DeleteRange { range });
+    }
+
+    /// Adds `amount` to a counter. This causes no conflict unless the run also reads the counter.
+    pub fn add_to_counter(&mut self, key: Key, amount: i64) {
+        let operation = CounterOperation::Add(amount, Bounds::default());
+        self.writes.append_mutation(Mutation::Counter { key, operation, expiry: None });
+    }
+
+    /// Appends `value` to the queue under `prefix`. The commit generates its key, so the run cannot read it.
+    pub fn push_value(&mut self, prefix: Key, value: impl Into<Value>) {
+        self.writes.append_mutation(Mutation::Push { prefix, value: value.into(), expiry: None });
+    }
+
+    /// Caches the state in which `commit` left the keys that the run read or wrote.
+    fn record_commit(&mut self, commit: &Commit) {
+        let sequence = commit.versionstamp.sequence;
+        let mut final_values = BTreeMap::new();
+        for key in self.reads.list_used_keys().into_iter().filter(|key| self.writes.is_replaced(key)) {
+            final_values.insert(key.clone(), self.writes.apply_to_value(&key, None));
+        }
+        for (mutation, result) in self.writes.mutations.iter().zip(&commit.results) {
+            match (mutation, result) {
+                (Mutation::Counter { key, .. }, MutationResult::Value(value))
+                    if !self.writes.is_replaced(key) =>
+                {
+                    final_values.insert(key.clone(), Some(value.clone()));
+                }
+                (Mutation::Set { key, .. } | Mutation::Delete { key } | Mutation::Counter { key, .. }, _) => {
+                    final_values.insert(key.clone(), self.writes.apply_to_value(key, None));
+                }
+                _ => {}
+            }
+        }
+        for (key, value) in final_values {
+            self.reads.record_state(key, value.map(|value| (value, commit.versionstamp)), sequence);
+        }
+    }
+}
+
+impl Database {
+    /// Runs `function` as a strictly serializable transaction, and runs it again after a conflict.
+    ///
+    /// It costs one round trip if the client's cache holds the current value of each key that it reads, and two
+    /// if the cache is cold or stale. A run may see stale or mutually inconsistent values, and is then discarded,
+    /// so `function` must have no other effects. It is never run again after a commit with an unknown outcome.
+    /// A run that writes may read at most 100 keys and range pages.
+    pub async fn transact<T, E>(
+        &self,
+        mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
+    ) -> Result<TransactionOutput<T>, TransactionError<E>> {
+        let max_run_count = self.client.0.config.max_transaction_run_count.max(1);
+        let mut transaction =
+            Transaction { reads: ReadSet::new(self.clone()), writes: WriteSet::default(), read_error: None };
+        for run_index in 0..max_run_count {
+            if let Some(failure_count) = run_index.checked_sub(UNDELAYED_RUN_COUNT) {
+                sleep(draw_backoff(failure_count)).await;
+                // What the last rejection carried is stale after the delay.
+                transaction.reads.refresh_reads().await.map_err(TransactionError::Read)?;
+            }
+            transaction.reads.start_run();
+            transaction.writes = WriteSet::default();
+            let result = function(&mut transaction).await;
+            let unvalidated_result = match (transaction.read_error.take(), result) {
+                // A stale value can lead to an invalid key.
+                (Some(error @ RequestError::Invalid(_)), _) => Err(TransactionError::Read(error)),
+                (Some(error), _) => return Err(TransactionError::Read(error)),
+                (None, Err(error)) => Err(TransactionError::Aborted(error)),
+                (None, Ok(value)) if transaction.writes.mutations.is_empty() => {
+                    Ok(TransactionOutput { value, commit: None })
+                }
+                (None, Ok(value)) => {
+                    let mutations = transaction.writes.mutations.clone();
+                    match self.commit(Bundle { checks: transaction.reads.build_checks(), mutations }).await {
+                        CommitOutcome::Committed(commit) => {
+                            transaction.record_commit(&commit);
+                            return Ok(TransactionOutput { value, commit: Some(commit) });
+                        }
+                        CommitOutcome::Unknown { request_id, cause } => {
+                            return Err(TransactionError::Unknown { request_id, cause });
+                        }
+                        CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
+                            if rejection.reason == RejectionReason::CheckFailed =>
+                        {
+                            transaction.reads.apply_rejection(&rejection);
+                            continue;
+                        }
+                        CommitOutcome::NotCommitted(cause) => {
+                            // A mutation is evaluated only after all checks have held.
+                            if matches!(&cause, NotCommitted::Rejected(rejection) if rejection.mutation_index.is_some())
+                            {
+                                return Err(TransactionError::NotCommitted(cause));
+                            }
+                            Err(TransactionError::NotCommitted(cause))
+                        }
+                    }
+                }
+            };
+            if transaction.reads.validate_reads().await.map_err(TransactionError::Read)? {
+                return unvalidated_result;
+            }
+        }
+        Err(TransactionError::TooManyConflicts(max_run_count))
+    }
+}

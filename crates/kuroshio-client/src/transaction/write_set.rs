@@ -1,0 +1,98 @@
+//! The mutations of one run, with an index that lets the run read its own writes.
+
+use std::collections::BTreeMap;
+
+use kuroshio_proto::{CounterOperation, Entry, Key, KeyRange, Mutation, Value};
+
+/// The combined effect of a run's mutations on one key.
+#[derive(Clone)]
+enum PendingWrite {
+    Replace(Option<Value>),
+    /// Depends on the stored value.
+    Add(i64),
+}
+
+#[derive(Default)]
+pub(super) struct WriteSet {
+    pub(super) mutations: Vec<Mutation>,
+    /// Takes precedence over `deleted_ranges`.
+    writes: BTreeMap<Key, PendingWrite>,
+    deleted_ranges: Vec<KeyRange>,
+}
+
+/// An overflow or a value of another type rejects the bundle, so the result for those is never committed.
+fn add_to_value(value: Option<Value>, amount: i64) -> Option<Value> {
+    match value {
+        None => Some(Value::Int(amount)),
+        Some(Value::Int(counter)) => Some(Value::Int(counter.wrapping_add(amount))),
+        other_type => other_type,
+    }
+}
+
+impl WriteSet {
+    pub(super) fn append_mutation(&mut self, mutation: Mutation) {
+        match &mutation {
+            Mutation::Set { key, value, .. } => {
+                self.writes.insert(key.clone(), PendingWrite::Replace(Some(value.clone())));
+            }
+            Mutation::Delete { key } => {
+                self.writes.insert(key.clone(), PendingWrite::Replace(None));
+            }
+            Mutation::DeleteRange { range } => {
+                self.writes.retain(|key, _| !range.contains_key(key));
+                self.deleted_ranges.push(range.clone());
+            }
+            Mutation::Counter { key, operation: CounterOperation::Add(amount, _), .. } => {
+                let write = match self.find_write(key).unwrap_or(PendingWrite::Add(0)) {
+                    PendingWrite::Replace(value) => PendingWrite::Replace(add_to_value(value, *amount)),
+                    PendingWrite::Add(earlier_amount) => {
+                        PendingWrite::Add(earlier_amount.wrapping_add(*amount))
+                    }
+                };
+                self.writes.insert(key.clone(), write);
+            }
+            // The key of a push does not exist before the commit.
+            _ => {}
+        }
+        self.mutations.push(mutation);
+    }
+
+    fn find_write(&self, key: &Key) -> Option<PendingWrite> {
+        let is_deleted = || self.deleted_ranges.iter().any(|range| range.contains_key(key));
+        self.writes.get(key).cloned().or_else(|| is_deleted().then_some(PendingWrite::Replace(None)))
+    }
+
+    /// Returns whether the run's view of `key` is independent of the stored value.
+    pub(super) fn is_replaced(&self, key: &Key) -> bool {
+        matches!(self.find_write(key), Some(PendingWrite::Replace(_)))
+    }
+
+    /// Returns the run's view of `key`, given its `stored_value`.
+    pub(super) fn apply_to_value(&self, key: &Key, stored_value: Option<Value>) -> Option<Value> {
+        match self.find_write(key) {
+            None => stored_value,
+            Some(PendingWrite::Replace(value)) => value,
+            Some(PendingWrite::Add(amount)) => add_to_value(stored_value, amount),
+        }
+    }
+
+    /// Returns the run's view of `range` in ascending order, given all its `stored_entries`.
+    pub(super) fn apply_to_range(&self, range: &KeyRange, stored_entries: Vec<Entry>) -> Vec<(Key, Value)> {
+        let written_keys = self.writes.keys().filter(|key| range.contains_key(key));
+        let mut stored_values: BTreeMap<_, _> = written_keys.map(|key| (key.clone(), None)).collect();
+        stored_values.extend(stored_entries.into_iter().map(|entry| (entry.key, Some(entry.value))));
+        let apply_writes =
+            |(key, stored_value)| self.apply_to_value(&key, stored_value).map(|value| (key, value));
+        stored_values.into_iter().filter_map(apply_writes).collect()
+    }
+
+    /// Returns the number of keys in `range` that the run has deleted, or `None` if a range deletion overlaps it.
+    pub(super) fn count_deleted_keys(&self, range: &KeyRange) -> Option<usize> {
+        let overlaps_range = |deleted: &KeyRange| deleted.start < range.end && range.start < deleted.end;
+        let is_deletion = |(key, write): &(&Key, &PendingWrite)| {
+            range.contains_key(key) && matches!(write, PendingWrite::Replace(None))
+        };
+        (!self.deleted_ranges.iter().any(overlaps_range))
+            .then(|| self.writes.iter().filter(is_deletion).count())
+    }
+}

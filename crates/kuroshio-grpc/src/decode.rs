@@ -1,0 +1,74 @@
+//! Decoding of client messages in bounded memory.
+//!
+//! An empty element of a repeated field takes 2 bytes on the wire and up to 200 in memory, so a limit on the
+//! message size is not enough. The decoder first counts the top-level fields without allocating. That
+//! suffices because no request has a repeated field below its top level, and the elements of a
+//! [`RequestBatch`](crate::RequestBatch) are decoded one at a time.
+
+use std::marker::PhantomData;
+
+use bytes::{Buf, Bytes};
+use kuroshio_proto::InvalidRequest;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
+use prost::{DecodeError, Message};
+use tonic::Status;
+use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder};
+use tonic_prost::ProstEncoder;
+
+use crate::{MAX_FIELD_COUNT, convert_to_status};
+
+/// Decodes a message that has at most [`MAX_FIELD_COUNT`] top-level fields.
+pub(crate) fn decode_bounded<M: Message + Default>(encoded_message: Bytes) -> Result<M, InvalidRequest> {
+    let describe_error = |error: DecodeError| InvalidRequest::new(error.to_string());
+    // Every field takes at least 2 bytes.
+    if encoded_message.len() > 2 * MAX_FIELD_COUNT {
+        let field_count = count_fields(&encoded_message).map_err(describe_error)?;
+        if field_count > MAX_FIELD_COUNT {
+            return Err(InvalidRequest::new_too_large(format!(
+                "the message has {field_count} fields and list elements, expected at most {MAX_FIELD_COUNT}"
+            )));
+        }
+    }
+    M::decode(encoded_message).map_err(describe_error)
+}
+
+fn count_fields(mut input: &[u8]) -> Result<usize, DecodeError> {
+    let mut field_count = 0;
+    while !input.is_empty() {
+        let (field_number, wire_type) = decode_key(&mut input)?;
+        skip_field(wire_type, field_number, &mut input, DecodeContext::default())?;
+        field_count += 1;
+    }
+    Ok(field_count)
+}
+
+/// The codec of the generated server.
+#[derive(Default)]
+pub(crate) struct ServerCodec<Reply, Request>(PhantomData<(Reply, Request)>);
+
+impl<Reply: Message + 'static, Request: Message + Default + 'static> Codec for ServerCodec<Reply, Request> {
+    type Encode = Reply;
+    type Decode = Request;
+    type Encoder = ProstEncoder<Reply>;
+    type Decoder = BoundedDecoder<Request>;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::new(BufferSettings::default())
+    }
+
+    fn decoder(&mut self) -> Self::Decoder {
+        BoundedDecoder(PhantomData)
+    }
+}
+
+/// Applies [`decode_bounded`] to each message of a call.
+pub(crate) struct BoundedDecoder<Request>(PhantomData<Request>);
+
+impl<Request: Message + Default> Decoder for BoundedDecoder<Request> {
+    type Item = Request;
+    type Error = Status;
+
+    fn decode(&mut self, input: &mut DecodeBuf<'_>) -> Result<Option<Request>, Status> {
+        decode_bounded(input.copy_to_bytes(input.remaining())).map(Some).map_err(convert_to_status)
+    }
+}

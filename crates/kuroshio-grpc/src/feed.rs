@@ -1,0 +1,85 @@
+//! Conversions of the change feed.
+
+use kuroshio_proto::{
+    Change, ChangesRequest, ChangesResponse, FeedEvent, InvalidRequest, Key, Operation, Value, Versionstamp,
+};
+
+use crate::value::{encode_versionstamp, parse_key};
+use crate::{DatabaseOperation, convert_list, parse_list, v1};
+
+const DEFAULT_EVENT_LIMIT: u32 = 1000;
+
+impl v1::ChangesRequest {
+    /// Addresses `request` to `database`.
+    pub fn new(database: String, request: ChangesRequest) -> Self {
+        let ChangesRequest { after, limit, wait_ms, prefix } = request;
+        Self { database, after, limit: Some(limit), wait_ms, prefix: prefix.map(|key| key.0) }
+    }
+
+    /// Returns the name of the database and the validated request.
+    pub fn parse_request(self) -> Result<(String, ChangesRequest), InvalidRequest> {
+        let request = ChangesRequest {
+            after: self.after,
+            limit: self.limit.unwrap_or(DEFAULT_EVENT_LIMIT),
+            wait_ms: self.wait_ms,
+            prefix: self.prefix.map(parse_key).transpose()?,
+        };
+        request.validate_limits()?;
+        Ok((self.database, request))
+    }
+}
+
+impl TryFrom<v1::ChangesRequest> for DatabaseOperation {
+    type Error = InvalidRequest;
+
+    fn try_from(request: v1::ChangesRequest) -> Result<Self, InvalidRequest> {
+        let (database, request) = request.parse_request()?;
+        Ok(Self { database, operation: Operation::Changes(request) })
+    }
+}
+
+impl From<ChangesResponse> for v1::ChangesResponse {
+    fn from(response: ChangesResponse) -> Self {
+        Self { events: convert_list(response.events), next_after: response.next_after }
+    }
+}
+
+impl TryFrom<v1::ChangesResponse> for ChangesResponse {
+    type Error = InvalidRequest;
+
+    fn try_from(response: v1::ChangesResponse) -> Result<Self, InvalidRequest> {
+        let events = parse_list(response.events, "events", FeedEvent::try_from)?;
+        Ok(Self { events, next_after: response.next_after })
+    }
+}
+
+impl From<FeedEvent> for v1::FeedEvent {
+    fn from(event: FeedEvent) -> Self {
+        Self {
+            sequence: event.versionstamp.sequence,
+            versionstamp: encode_versionstamp(event.versionstamp),
+            time_ms: event.time_ms,
+            changes: convert_list(event.changes),
+        }
+    }
+}
+
+impl TryFrom<v1::FeedEvent> for FeedEvent {
+    type Error = InvalidRequest;
+
+    fn try_from(event: v1::FeedEvent) -> Result<Self, InvalidRequest> {
+        Ok(Self {
+            versionstamp: Versionstamp::from_bytes(&event.versionstamp)?,
+            time_ms: event.time_ms,
+            changes: parse_list(event.changes, "changes", |v1::Change { key, value, expires_at_ms }| {
+                Ok(Change { key: Key(key), value: value.map(Value::try_from).transpose()?, expires_at_ms })
+            })?,
+        })
+    }
+}
+
+impl From<Change> for v1::Change {
+    fn from(change: Change) -> Self {
+        Self { key: change.key.0, value: change.value.map(Into::into), expires_at_ms: change.expires_at_ms }
+    }
+}

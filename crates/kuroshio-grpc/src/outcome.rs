@@ -1,0 +1,98 @@
+//! Conversions of outcomes.
+
+use kuroshio_proto::{
+    Commit, Entry, FailedCheck, InvalidRequest, Key, MutationResult, Outcome, Rejection, RejectionReason,
+    Versionstamp,
+};
+
+use crate::v1::{self, mutation_result::Kind, outcome::Status};
+use crate::value::encode_versionstamp;
+use crate::{convert_list, parse_list, require_field};
+
+convert_enumeration!(RejectionReason {
+    CheckFailed,
+    Cancelled,
+    TypeMismatch,
+    Overflow,
+    OutOfBounds,
+    TooFewEntries,
+    QuotaExceeded,
+    ResultTooLarge,
+});
+
+impl From<Outcome> for v1::Outcome {
+    fn from(outcome: Outcome) -> Self {
+        let (sequence, time_ms) = (outcome.get_sequence(), outcome.get_time_ms());
+        let status = match outcome {
+            Outcome::Committed(commit) => Status::Committed(v1::Committed {
+                versionstamp: encode_versionstamp(commit.versionstamp),
+                results: convert_list(commit.results),
+            }),
+            Outcome::NotCommitted(rejection) => Status::NotCommitted(v1::NotCommitted {
+                reason: v1::RejectionReason::from(rejection.reason).into(),
+                mutation_index: rejection.mutation_index,
+                failed_checks: convert_list(rejection.failed_checks),
+            }),
+        };
+        Self { sequence, time_ms, status: Some(status) }
+    }
+}
+
+impl TryFrom<v1::Outcome> for Outcome {
+    type Error = InvalidRequest;
+
+    fn try_from(outcome: v1::Outcome) -> Result<Self, InvalidRequest> {
+        Ok(match require_field(outcome.status, "status")? {
+            Status::Committed(commit) => Self::Committed(Commit {
+                versionstamp: Versionstamp::from_bytes(&commit.versionstamp)?,
+                time_ms: outcome.time_ms,
+                results: parse_list(commit.results, "results", MutationResult::try_from)?,
+            }),
+            Status::NotCommitted(rejection) => Self::NotCommitted(Rejection {
+                sequence: outcome.sequence,
+                time_ms: outcome.time_ms,
+                reason: require_field(rejection.reason().convert_to_model(), "reason")?,
+                mutation_index: rejection.mutation_index,
+                failed_checks: parse_list(rejection.failed_checks, "failed_checks", |check| {
+                    Ok(FailedCheck {
+                        index: check.index,
+                        entry: check.entry.map(Entry::try_from).transpose()?,
+                    })
+                })?,
+            }),
+        })
+    }
+}
+
+impl From<FailedCheck> for v1::FailedCheck {
+    fn from(check: FailedCheck) -> Self {
+        Self { index: check.index, entry: check.entry.map(Into::into) }
+    }
+}
+
+impl From<MutationResult> for v1::MutationResult {
+    fn from(result: MutationResult) -> Self {
+        let kind = match result {
+            MutationResult::Empty => None,
+            MutationResult::Value(value) => Some(Kind::Value(value.into())),
+            MutationResult::Key(key) => Some(Kind::Key(key.0)),
+            MutationResult::Entries(entries) => {
+                Some(Kind::Entries(v1::EntryList { entries: convert_list(entries) }))
+            }
+        };
+        Self { kind }
+    }
+}
+
+impl TryFrom<v1::MutationResult> for MutationResult {
+    type Error = InvalidRequest;
+
+    fn try_from(result: v1::MutationResult) -> Result<Self, InvalidRequest> {
+        Ok(match result.kind {
+            None => Self::Empty,
+            Some(Kind::Value(value)) => Self::Value(value.try_into()?),
+            Some(Kind::Key(key)) => Self::Key(Key(key)),
+            Some(Kind::Entries(list)) => Self::Entries(parse_list(list.entries, "entries", Entry::try_from)?),
+        })
+    }
+}

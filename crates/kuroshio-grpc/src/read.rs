@@ -1,0 +1,103 @@
+//! Conversions of reads.
+
+use kuroshio_proto::{
+    Consistency, Entry, InvalidRequest, Operation, RangeRead, RangeResult, ReadRequest, ReadResponse,
+};
+
+use crate::value::{parse_key, parse_range};
+use crate::{DatabaseOperation, convert_list, parse_list, require_field, v1};
+
+impl v1::ReadRequest {
+    /// Addresses `request` to `database`. Reads through gRPC are always paged, so `is_unpaged` is ignored.
+    pub fn new(database: String, request: ReadRequest) -> Self {
+        let consistency = match request.consistency {
+            Consistency::Strong => v1::Consistency::Strong,
+            Consistency::Eventual => v1::Consistency::Eventual,
+        };
+        Self {
+            database,
+            keys: request.keys.into_iter().map(|key| key.0).collect(),
+            ranges: convert_list(request.ranges),
+            consistency: consistency.into(),
+        }
+    }
+}
+
+impl TryFrom<v1::ReadRequest> for DatabaseOperation {
+    type Error = InvalidRequest;
+
+    fn try_from(request: v1::ReadRequest) -> Result<Self, InvalidRequest> {
+        let consistency = match require_field(request.consistency.try_into().ok(), "consistency")? {
+            v1::Consistency::Strong => Consistency::Strong,
+            v1::Consistency::Eventual => Consistency::Eventual,
+        };
+        let read = ReadRequest {
+            keys: parse_list(request.keys, "keys", parse_key)?,
+            ranges: parse_list(request.ranges, "ranges", |read| {
+                let v1::RangeRead { range, limit, reverse, count_only } = read;
+                Ok(RangeRead { range: parse_range(range)?, limit, reverse, count_only })
+            })?,
+            consistency,
+            is_unpaged: false,
+        };
+        read.validate_limits()?;
+        Ok(Self { database: request.database, operation: Operation::Read(read) })
+    }
+}
+
+impl From<RangeRead> for v1::RangeRead {
+    fn from(RangeRead { range, limit, reverse, count_only }: RangeRead) -> Self {
+        Self { range: Some(range.into()), limit, reverse, count_only }
+    }
+}
+
+impl From<ReadResponse> for v1::ReadResponse {
+    fn from(response: ReadResponse) -> Self {
+        let convert_entry = |entry: Option<Entry>| v1::KeyResult { entry: entry.map(Into::into) };
+        Self {
+            sequence: response.sequence,
+            time_ms: response.time_ms,
+            entries: response.entries.into_iter().map(convert_entry).collect(),
+            ranges: convert_list(response.ranges),
+        }
+    }
+}
+
+impl TryFrom<v1::ReadResponse> for ReadResponse {
+    type Error = InvalidRequest;
+
+    fn try_from(response: v1::ReadResponse) -> Result<Self, InvalidRequest> {
+        Ok(Self {
+            sequence: response.sequence,
+            time_ms: response.time_ms,
+            entries: parse_list(response.entries, "entries", |result| {
+                result.entry.map(Entry::try_from).transpose()
+            })?,
+            ranges: parse_list(response.ranges, "ranges", RangeResult::try_from)?,
+        })
+    }
+}
+
+impl From<RangeResult> for v1::RangeResult {
+    fn from(result: RangeResult) -> Self {
+        Self {
+            entries: convert_list(result.entries),
+            count: result.count,
+            remainder: result.remainder.map(Into::into),
+            token: Some(result.token.into()),
+        }
+    }
+}
+
+impl TryFrom<v1::RangeResult> for RangeResult {
+    type Error = InvalidRequest;
+
+    fn try_from(result: v1::RangeResult) -> Result<Self, InvalidRequest> {
+        Ok(Self {
+            entries: parse_list(result.entries, "entries", Entry::try_from)?,
+            count: result.count,
+            remainder: result.remainder.map(Into::into),
+            token: require_field(result.token, "token")?.try_into()?,
+        })
+    }
+}

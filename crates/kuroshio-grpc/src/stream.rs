@@ -1,0 +1,126 @@
+//! The messages of the batching stream.
+//!
+//! A batch holds its requests in encoded form, which is identical on the wire to the schema's nested
+//! messages. A client therefore encodes a request once for all its attempts, and a gateway decodes one
+//! request at a time, so that an invalid one fails alone.
+
+use bytes::Bytes;
+use kuroshio_proto::{InvalidRequest, Operation, OperationResult, Response, Unknown, UnknownReason};
+
+use crate::decode::decode_bounded;
+use crate::require_field;
+use crate::v1::{self, stream_reply};
+
+/// The `RequestBatch` of the schema.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct RequestBatch {
+    /// Each element is an encoded [`v1::StreamRequest`].
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    pub requests: Vec<Bytes>,
+}
+
+/// A validated request from a client.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DatabaseOperation {
+    /// The name of the database, which the catalog validates.
+    pub database: String,
+    /// A commit, cancellation, lookup, read or feed request.
+    pub operation: Operation,
+}
+
+/// A [`v1::StreamRequest`] whose operation is still encoded.
+#[derive(prost::Message)]
+struct Envelope {
+    #[prost(uint64, tag = "1")]
+    tag: u64,
+    #[prost(oneof = "EncodedOperation", tags = "2, 3, 4, 5, 6")]
+    operation: Option<EncodedOperation>,
+}
+
+#[derive(prost::Oneof)]
+enum EncodedOperation {
+    #[prost(bytes = "bytes", tag = "2")]
+    Commit(Bytes),
+    #[prost(bytes = "bytes", tag = "3")]
+    Cancel(Bytes),
+    #[prost(bytes = "bytes", tag = "4")]
+    Lookup(Bytes),
+    #[prost(bytes = "bytes", tag = "5")]
+    Read(Bytes),
+    #[prost(bytes = "bytes", tag = "6")]
+    Changes(Bytes),
+}
+
+/// Decodes and validates one element of a [`RequestBatch`], and returns its tag with the result. The outer
+/// error means that the tag is unreadable, so that no reply is possible.
+pub fn decode_stream_request(
+    encoded_request: Bytes,
+) -> Result<(u64, Result<DatabaseOperation, InvalidRequest>), InvalidRequest> {
+    let envelope: Envelope = decode_bounded(encoded_request)?;
+    Ok((envelope.tag, require_field(envelope.operation, "operation").and_then(decode_operation)))
+}
+
+fn decode_operation(operation: EncodedOperation) -> Result<DatabaseOperation, InvalidRequest> {
+    match operation {
+        EncodedOperation::Commit(bytes) => decode_bounded::<v1::CommitRequest>(bytes)?.try_into(),
+        EncodedOperation::Cancel(bytes) => decode_bounded::<v1::OutcomeRequest>(bytes)?.parse_cancellation(),
+        EncodedOperation::Lookup(bytes) => decode_bounded::<v1::OutcomeRequest>(bytes)?.parse_lookup(),
+        EncodedOperation::Read(bytes) => decode_bounded::<v1::ReadRequest>(bytes)?.try_into(),
+        EncodedOperation::Changes(bytes) => decode_bounded::<v1::ChangesRequest>(bytes)?.try_into(),
+    }
+}
+
+impl v1::OutcomeRequest {
+    /// Validates the request of a `Cancel` call.
+    pub fn parse_cancellation(self) -> Result<DatabaseOperation, InvalidRequest> {
+        Ok(DatabaseOperation {
+            operation: Operation::Cancel(self.request_id.parse()?),
+            database: self.database,
+        })
+    }
+
+    /// Validates the request of a `Lookup` call.
+    pub fn parse_lookup(self) -> Result<DatabaseOperation, InvalidRequest> {
+        Ok(DatabaseOperation {
+            operation: Operation::Lookup(self.request_id.parse()?),
+            database: self.database,
+        })
+    }
+}
+
+impl From<OperationResult> for stream_reply::Result {
+    fn from(result: OperationResult) -> Self {
+        match result {
+            Ok(Response::Outcome(outcome)) => Self::Outcome(outcome.into()),
+            Ok(Response::Read(response)) => Self::Read(response.into()),
+            Ok(Response::Changes(response)) => Self::Changes(response.into()),
+            Ok(_) => {
+                let message = "the shard answered a data operation with an administrative response";
+                Self::from(Err(Unknown::new(UnknownReason::Unavailable, message).into()))
+            }
+            Err(error) => Self::Error(error.into()),
+        }
+    }
+}
+
+impl v1::StreamReply {
+    /// Answers the request with `tag`.
+    pub fn new(tag: u64, result: OperationResult) -> Self {
+        Self { tag, result: Some(result.into()) }
+    }
+
+    /// Returns the result. A malformed reply says nothing about the request, so it leaves the outcome unknown.
+    pub fn parse_result(self) -> OperationResult {
+        let response = match require_field(self.result, "result") {
+            Ok(stream_reply::Result::Outcome(outcome)) => outcome.try_into().map(Response::Outcome),
+            Ok(stream_reply::Result::Read(response)) => response.try_into().map(Response::Read),
+            Ok(stream_reply::Result::Changes(response)) => response.try_into().map(Response::Changes),
+            Ok(stream_reply::Result::Error(error)) => return Err(error.into()),
+            Err(error) => Err(error),
+        };
+        response.map_err(|error| {
+            Unknown::new(UnknownReason::Unavailable, format!("the gateway's reply is malformed: {error}"))
+                .into()
+        })
+    }
+}
