@@ -1,9 +1,13 @@
 //! Durable state of a node: the Raft log that its shards share, and the interface of the ordered store.
 
+mod file_system;
 mod log;
+mod log_writer;
 mod memory_store;
 mod state_store;
 
+pub use file_system::*;
 pub use log::*;
+pub use log_writer::*;
 pub use memory_store::*;
 pub use state_store::*;

@@ -1,5 +1,313 @@
 //! The Raft log that the shards of a node share.
+//!
+//! Each append writes one checksummed frame to the active segment file. When that segment is full and the
+//! next one has been prepared, a seal frame ends it, and the next segment begins with a copy of every shard's
+//! state. A segment is recycled once the durable records leave no live entry in it or before it.
+//!
+//! Guarantees:
+//! - After a crash the log holds a prefix of the appends, each one whole, that includes every synced append.
+//! - What [`Log::open`] returns is durable, and an append that it discarded never reappears.
+//! - Damage to a frame is reported as [`StorageError::Corruption`] if a frame was written after the damaged
+//!   one was synced. Damage to the last synced frames is indistinguishable from a torn tail.
+//! - After a failed write or sync, every later append and sync fails.
 
+mod frame;
+mod index;
+mod maintenance;
+mod manifest;
+mod reader;
 mod record;
+mod recovery;
 
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use kuroshio_proto::ShardId;
+use parking_lot::Mutex;
+
+use self::frame::{FrameCodec, Position};
+use self::maintenance::{MaintenanceJob, MaintenanceOutput, Preparation, Segment};
+use self::manifest::Manifest;
+use self::reader::SharedState;
+use self::recovery::Recovery;
+use crate::{File, FileSystem, StorageError};
+
+pub use reader::LogReader;
 pub use record::*;
+
+/// The size of segment 1. Each later one is twice as large, up to [`LogOptions::segment_bytes`].
+const FIRST_SEGMENT_BYTES: u64 = 128 << 10;
+/// Above this mean frame size, writing a new segment twice costs more than the journal commits that it saves.
+const MAX_PREALLOCATED_FRAME_BYTES: u64 = 128 << 10;
+/// The capacity that the encoding buffer keeps after a larger frame.
+const MAX_IDLE_BUFFER_BYTES: usize = 4 << 20;
+
+/// The sizes of a [`Log`]. They may differ between starts.
+#[derive(Debug, Clone)]
+pub struct LogOptions {
+    /// The size at which a segment is full. A segment grows beyond it until the next one is prepared.
+    pub segment_bytes: u64,
+    /// The number of obsolete segments that are kept for reuse.
+    pub max_spare_segment_count: u64,
+    /// The size above which [`Log::get_pinning_shards`] reports the shards with the oldest entries.
+    pub target_size_bytes: u64,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self { segment_bytes: 8 << 20, max_spare_segment_count: 16, target_size_bytes: 256 << 20 }
+    }
+}
+
+impl LogOptions {
+    fn get_segment_bytes(&self, segment: u64) -> u64 {
+        self.segment_bytes.min(FIRST_SEGMENT_BYTES << segment.saturating_sub(1).min(32))
+    }
+}
+
+/// A sync of everything that was appended before [`Log::begin_sync`]. It runs without the log's lock.
+pub(crate) struct SyncJob {
+    files: Vec<Arc<dyn File>>,
+    end: Position,
+    /// The first segment that is needed once `end` is durable.
+    first_needed_segment: u64,
+}
+
+impl SyncJob {
+    pub(crate) fn sync_files(&self) -> Result<(), StorageError> {
+        self.files.iter().try_for_each(|file| file.sync_data())
+    }
+}
+
+/// The log of one node. It starts no thread and reads no clock.
+pub struct Log {
+    options: LogOptions,
+    reader: LogReader,
+    /// The segments from that of `durable_position` to that of `end`.
+    open_segments: VecDeque<Segment>,
+    /// The segment after the active one, once it is ready for frames.
+    next_segment: Option<Segment>,
+    /// The highest number of a segment file. Those above the active segment are spares.
+    last_file_segment: u64,
+    /// The bytes written to each segment from `first_segment` to the active one.
+    segment_sizes: VecDeque<u64>,
+    /// The first segment that has not been given to a maintenance job.
+    first_segment: u64,
+    /// The first segment that the durable records need; at least `first_segment`.
+    first_needed_segment: u64,
+    end: Position,
+    durable_position: Position,
+    /// A moving average of the frame size.
+    mean_frame_bytes: u64,
+    is_maintenance_running: bool,
+    buffer: Vec<u8>,
+    failure: Option<StorageError>,
+}
+
+impl Log {
+    /// Recovers the log in `file_system`, or creates one, and returns the shards that have a state or entries.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        options: LogOptions,
+    ) -> Result<(Self, BTreeMap<ShardId, RecoveredShard>), StorageError> {
+        let mut recovery = Recovery::recover_log(&*file_system)?;
+        let shards = recovery.take_shards();
+        let Recovery { manifest: Manifest { salt, first_segment }, index, segment_sizes, end, .. } = recovery;
+        let active_segment = Segment::open(&*file_system, end.segment, 1)?;
+        active_segment.preallocate_blocks(options.get_segment_bytes(end.segment))?;
+        let shared = SharedState { index, first_segment, first_unpinned_segment: 0, size_bytes: 0 };
+        let mut log = Self {
+            options,
+            reader: LogReader { file_system, salt, shared: Arc::new(Mutex::new(shared)) },
+            open_segments: VecDeque::from([active_segment]),
+            next_segment: None,
+            last_file_segment: end.segment,
+            segment_sizes,
+            first_segment,
+            first_needed_segment: first_segment,
+            end,
+            durable_position: end,
+            mean_frame_bytes: 0,
+            is_maintenance_running: false,
+            buffer: Vec::new(),
+            failure: None,
+        };
+        log.publish_segments();
+        // This frame reports the recovered ones as durable, so that later damage to them is detected.
+        log.append_records(&[])?;
+        log.sync_records()?;
+        Ok((log, shards))
+    }
+
+    /// Writes `records`. A crash keeps all of them or none. They are durable after [`Self::sync_records`].
+    pub fn append_records(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
+        self.check_failure()?;
+        if self.end.offset >= self.options.get_segment_bytes(self.end.segment)
+            && let Some(next_segment) = self.next_segment.take()
+        {
+            self.write_frame(&[], true)?;
+            self.end = Position::at_start(next_segment.number);
+            self.open_segments.push_back(next_segment);
+            self.segment_sizes.push_back(0);
+            self.publish_segments();
+        }
+        if self.end.offset == 0 {
+            let states: Vec<_> = (self.reader.shared.lock().index.iter_states())
+                .map(|(shard, payload)| LogRecord::State { shard, payload: payload.clone() })
+                .collect();
+            self.write_frame(&states, false)?;
+        }
+        self.write_frame(records, false)
+    }
+
+    /// Makes every appended record durable, and then frees the segments that are no longer needed.
+    pub fn sync_records(&mut self) -> Result<(), StorageError> {
+        let job = self.begin_sync(0)?;
+        self.finish_sync(&job, job.sync_files())?;
+        match self.begin_maintenance() {
+            Some(job) => self.finish_maintenance(job.run_operations()),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns a handle that reads this log from any thread.
+    pub fn get_reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+
+    /// See [`LogReader::get_pinning_shards`].
+    pub fn get_pinning_shards(&self) -> Vec<ShardId> {
+        self.reader.get_pinning_shards()
+    }
+
+    /// See [`LogReader::get_size_bytes`].
+    pub fn get_size_bytes(&self) -> u64 {
+        self.reader.get_size_bytes()
+    }
+
+    /// Permits concurrent syncs with the handle indexes `0..handle_count`.
+    pub(crate) fn set_handle_count(&mut self, handle_count: usize) -> Result<(), StorageError> {
+        // A new handle would miss the errors of earlier writes.
+        self.sync_records()?;
+        for segment in self.open_segments.iter_mut().chain(&mut self.next_segment) {
+            *segment = Segment::open(&*self.reader.file_system, segment.number, handle_count)?;
+        }
+        Ok(())
+    }
+
+    /// Starts a sync. No two unfinished jobs may have the same `handle_index`.
+    pub(crate) fn begin_sync(&self, handle_index: usize) -> Result<SyncJob, StorageError> {
+        self.check_failure()?;
+        let shared = self.reader.shared.lock();
+        let first_segments = shared.index.iter_first_spans().map(|(_, span)| span.start.segment);
+        Ok(SyncJob {
+            files: self.open_segments.iter().map(|segment| segment.handles[handle_index].clone()).collect(),
+            end: self.end,
+            first_needed_segment: first_segments.min().unwrap_or(self.end.segment),
+        })
+    }
+
+    /// Records the `result` of [`SyncJob::sync_files`]. Jobs may finish in any order.
+    pub(crate) fn finish_sync(
+        &mut self,
+        job: &SyncJob,
+        result: Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        self.record_failure(result)?;
+        if job.end > self.durable_position {
+            self.durable_position = job.end;
+            self.first_needed_segment = job.first_needed_segment;
+            self.open_segments.retain(|segment| segment.number >= job.end.segment);
+        }
+        Ok(())
+    }
+
+    /// Returns a job if a segment is obsolete or the next one is not prepared, unless a job is running.
+    pub(crate) fn begin_maintenance(&mut self) -> Option<MaintenanceJob> {
+        let obsolete_segments = self.first_segment..self.first_needed_segment;
+        if self.is_maintenance_running || (obsolete_segments.is_empty() && self.next_segment.is_some()) {
+            return None;
+        }
+        self.is_maintenance_running = true;
+        let obsolete_count = obsolete_segments.end - obsolete_segments.start;
+        let spare_count = self.last_file_segment - self.end.segment;
+        let recycled_count =
+            obsolete_count.min(self.options.max_spare_segment_count.saturating_sub(spare_count));
+        let recycled_segments = self.last_file_segment + 1..self.last_file_segment + 1 + recycled_count;
+        let segment = self.end.segment + 1;
+        let has_small_frames = self.mean_frame_bytes <= MAX_PREALLOCATED_FRAME_BYTES;
+        let preparation = self.next_segment.is_none().then(|| Preparation {
+            segment,
+            is_new: spare_count + recycled_count == 0,
+            preallocated_bytes: if has_small_frames { self.options.get_segment_bytes(segment) } else { 0 },
+            handle_count: self.open_segments[0].handles.len(),
+        });
+        self.last_file_segment = segment.max(self.last_file_segment + recycled_count);
+        self.first_segment = self.first_needed_segment;
+        self.segment_sizes.drain(..obsolete_count as usize);
+        self.publish_segments();
+        Some(MaintenanceJob {
+            file_system: self.reader.file_system.clone(),
+            manifest: Manifest { salt: self.reader.salt, first_segment: self.first_segment },
+            obsolete_segments,
+            recycled_segments,
+            preparation,
+        })
+    }
+
+    /// Records the `result` of [`MaintenanceJob::run_operations`].
+    pub(crate) fn finish_maintenance(
+        &mut self,
+        result: Result<MaintenanceOutput, StorageError>,
+    ) -> Result<(), StorageError> {
+        if let MaintenanceOutput(Some(segment)) = self.record_failure(result)? {
+            self.next_segment = Some(segment);
+        }
+        self.is_maintenance_running = false;
+        Ok(())
+    }
+
+    fn write_frame(&mut self, records: &[LogRecord], is_seal: bool) -> Result<(), StorageError> {
+        let start = self.end;
+        let codec = FrameCodec::new(self.reader.salt, start.segment);
+        codec.encode_frame(start.offset, records, is_seal, self.durable_position, &mut self.buffer);
+        let active_segment = self.open_segments.back().expect("the active segment is open");
+        self.record_failure(active_segment.handles[0].write_range(start.offset, &self.buffer))?;
+        let frame_bytes = self.buffer.len() as u64;
+        self.buffer.clear();
+        self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
+        self.end.offset += frame_bytes;
+        self.mean_frame_bytes = (self.mean_frame_bytes * 15 + frame_bytes) / 16;
+        *self.segment_sizes.back_mut().expect("the active segment has a size") += frame_bytes;
+        let mut shared = self.reader.shared.lock();
+        shared.size_bytes += frame_bytes;
+        for record in records {
+            shared.index.apply_record(record, start, self.end.offset);
+        }
+        Ok(())
+    }
+
+    /// Updates the readers after the range of segments has changed.
+    fn publish_segments(&self) {
+        let mut shared = self.reader.shared.lock();
+        shared.first_segment = self.first_segment;
+        shared.first_unpinned_segment = self.end.segment;
+        shared.size_bytes = 0;
+        for (segment_index, size_bytes) in self.segment_sizes.iter().enumerate().rev() {
+            shared.size_bytes += size_bytes;
+            if shared.size_bytes <= self.options.target_size_bytes {
+                shared.first_unpinned_segment = self.first_segment + segment_index as u64;
+            }
+        }
+    }
+
+    fn check_failure(&self) -> Result<(), StorageError> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Poisons the log if `result` is an error. Returns the first error that the log has seen.
+    fn record_failure<T>(&mut self, result: Result<T, StorageError>) -> Result<T, StorageError> {
+        self.check_failure()?;
+        result.inspect_err(|error| self.failure = Some(error.clone()))
+    }
+}

@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use kuroshio_proto::ShardId;
+use serde::{Deserialize, Serialize};
 
 /// One change to the log of a shard. Records become durable in the order in which they are appended.
-#[derive(Debug, Clone, PartialEq, Eq)]
+// The index of a variant is part of the file format: add variants at the end.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
     /// Stores an entry, and removes the shard's entries at `index` and above. If `index` does not follow
     /// or overlap the stored entries, it removes all of them, so that they are always contiguous.
@@ -40,6 +42,17 @@ pub enum LogRecord {
         /// The shard to remove.
         shard: ShardId,
     },
+}
+
+impl LogRecord {
+    /// Returns an upper bound of the encoded size.
+    pub fn get_size_bytes(&self) -> usize {
+        const MAX_OVERHEAD_BYTES: usize = 26;
+        match self {
+            Self::Entry { payload, .. } | Self::State { payload, .. } => MAX_OVERHEAD_BYTES + payload.len(),
+            Self::Compact { .. } | Self::Reset { .. } | Self::Remove { .. } => MAX_OVERHEAD_BYTES,
+        }
+    }
 }
 
 /// What the log holds for one shard after a restart.

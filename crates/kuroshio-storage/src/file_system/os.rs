@@ -1,0 +1,117 @@
+//! The [`FileSystem`] of the operating system.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{File, FileSystem};
+use crate::StorageError;
+
+/// Returns a function that adds `operation` and `path` to an error.
+fn describe_error<'a>(operation: &'a str, path: &'a Path) -> impl FnOnce(io::Error) -> StorageError + 'a {
+    move |error| StorageError::Io(format!("cannot {operation} {}: {error}", path.display()))
+}
+
+/// A directory on a real disk, locked against use by another process.
+#[derive(Debug)]
+pub struct OsFileSystem {
+    path: PathBuf,
+    directory: fs::File,
+}
+
+impl OsFileSystem {
+    /// Locks the directory `path`. If it does not exist, durably creates it and its missing ancestors.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
+        let path = std::path::absolute(&path).map_err(describe_error("resolve", path.as_ref()))?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path).map_err(describe_error("create", &path))?;
+        for parent in path.ancestors().skip(1).take(missing_count) {
+            fs::File::open(parent)
+                .and_then(|file| file.sync_all())
+                .map_err(describe_error("sync", parent))?;
+        }
+        let directory = fs::File::open(&path).map_err(describe_error("open", &path))?;
+        directory.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => {
+                StorageError::Io(format!("directory {} is locked by another process", path.display()))
+            }
+            fs::TryLockError::Error(error) => describe_error("lock", &path)(error),
+        })?;
+        Ok(Self { path, directory })
+    }
+
+    fn open_handle(&self, name: &str, is_new: bool) -> Result<Arc<dyn File>, StorageError> {
+        let path = self.path.join(name);
+        let file = OpenOptions::new().read(true).write(true).create_new(is_new).open(&path);
+        Ok(Arc::new(OsFile { file: file.map_err(describe_error("open", &path))?, path }))
+    }
+}
+
+impl FileSystem for OsFileSystem {
+    fn list_files(&self) -> Result<Vec<String>, StorageError> {
+        let mut names: Vec<String> = fs::read_dir(&self.path)
+            .and_then(|entries| {
+                entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+            })
+            .map_err(describe_error("list", &self.path))?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn create_file(&self, name: &str) -> Result<Arc<dyn File>, StorageError> {
+        self.open_handle(name, true)
+    }
+
+    fn open_file(&self, name: &str) -> Result<Arc<dyn File>, StorageError> {
+        self.open_handle(name, false)
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> Result<(), StorageError> {
+        let old_path = self.path.join(old_name);
+        fs::rename(&old_path, self.path.join(new_name)).map_err(describe_error("rename", &old_path))
+    }
+
+    fn remove_file(&self, name: &str) -> Result<(), StorageError> {
+        let path = self.path.join(name);
+        fs::remove_file(&path).map_err(describe_error("remove", &path))
+    }
+
+    fn sync_directory(&self) -> Result<(), StorageError> {
+        self.directory.sync_all().map_err(describe_error("sync", &self.path))
+    }
+
+    fn generate_salt(&self) -> u64 {
+        rand::random()
+    }
+}
+
+struct OsFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl File for OsFile {
+    fn get_size_bytes(&self) -> Result<u64, StorageError> {
+        Ok(self.file.metadata().map_err(describe_error("stat", &self.path))?.len())
+    }
+
+    fn read_range(&self, offset: u64, size_bytes: usize) -> Result<Vec<u8>, StorageError> {
+        let mut data = vec![0; size_bytes];
+        self.file.read_exact_at(&mut data, offset).map_err(describe_error("read", &self.path))?;
+        Ok(data)
+    }
+
+    fn write_range(&self, offset: u64, data: &[u8]) -> Result<(), StorageError> {
+        self.file.write_all_at(data, offset).map_err(describe_error("write", &self.path))
+    }
+
+    fn set_size_bytes(&self, size_bytes: u64) -> Result<(), StorageError> {
+        self.file.set_len(size_bytes).map_err(describe_error("resize", &self.path))
+    }
+
+    fn sync_data(&self) -> Result<(), StorageError> {
+        self.file.sync_data().map_err(describe_error("sync", &self.path))
+    }
+}

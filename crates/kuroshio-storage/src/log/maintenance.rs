@@ -1,0 +1,91 @@
+//! Frees obsolete segments and prepares the next one. It runs without the log's lock, so no append waits for
+//! a directory operation.
+//!
+//! The manifest advances before an obsolete segment is touched. That segment is then renamed to a future
+//! number, or removed. A segment receives frames only after its name is durable.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::manifest::{Manifest, format_segment_name};
+use crate::{File, FileSystem, StorageError};
+
+/// The size of each write of zeros. It sets the folio size in the page cache: smaller folios slow large
+/// appends, and larger ones slow small appends (`journal/log.md`).
+const ZERO_FILL_CHUNK_BYTES: usize = 64 << 10;
+
+/// An open segment, with one handle for each concurrent sync.
+///
+/// Linux reports a writeback error once to each handle that was open when it occurred. If two concurrent
+/// syncs shared a handle, one could consume the error and the other would report success.
+pub(super) struct Segment {
+    pub number: u64,
+    pub handles: Vec<Arc<dyn File>>,
+}
+
+impl Segment {
+    pub fn open(
+        file_system: &dyn FileSystem,
+        number: u64,
+        handle_count: usize,
+    ) -> Result<Self, StorageError> {
+        let name = format_segment_name(number);
+        let handles = (0..handle_count).map(|_| file_system.open_file(&name)).collect::<Result<_, _>>()?;
+        Ok(Self { number, handles })
+    }
+
+    /// Durably extends the file with zeros to `size_bytes`. Overwriting allocated blocks needs no file system
+    /// journal commit, which halves the cost of a sync.
+    pub fn preallocate_blocks(&self, size_bytes: u64) -> Result<(), StorageError> {
+        let (file, zeros) = (&self.handles[0], vec![0; ZERO_FILL_CHUNK_BYTES]);
+        for offset in (file.get_size_bytes()?..size_bytes).step_by(zeros.len()) {
+            file.write_range(offset, &zeros[..zeros.len().min((size_bytes - offset) as usize)])?;
+        }
+        file.sync_data()
+    }
+}
+
+/// The preparation of the segment that follows the active one.
+pub(super) struct Preparation {
+    pub segment: u64,
+    /// Whether the file must be created, because no recycled one is available.
+    pub is_new: bool,
+    pub preallocated_bytes: u64,
+    pub handle_count: usize,
+}
+
+/// The file operations of one round of maintenance.
+pub(crate) struct MaintenanceJob {
+    pub(super) file_system: Arc<dyn FileSystem>,
+    pub(super) manifest: Manifest,
+    pub(super) obsolete_segments: Range<u64>,
+    /// The new numbers of the obsolete segments. Those beyond its length are removed.
+    pub(super) recycled_segments: Range<u64>,
+    pub(super) preparation: Option<Preparation>,
+}
+
+/// The segment that a [`MaintenanceJob`] prepared, if any.
+pub(crate) struct MaintenanceOutput(pub(super) Option<Segment>);
+
+impl MaintenanceJob {
+    pub(crate) fn run_operations(mut self) -> Result<MaintenanceOutput, StorageError> {
+        let file_system = &*self.file_system;
+        if !self.obsolete_segments.is_empty() {
+            self.manifest.write_file(file_system)?;
+        }
+        for name in self.obsolete_segments.map(format_segment_name) {
+            match self.recycled_segments.next() {
+                Some(segment) => file_system.rename_file(&name, &format_segment_name(segment))?,
+                None => file_system.remove_file(&name)?,
+            }
+        }
+        let Some(preparation) = self.preparation else { return Ok(MaintenanceOutput(None)) };
+        if preparation.is_new {
+            file_system.create_file(&format_segment_name(preparation.segment))?;
+        }
+        let segment = Segment::open(file_system, preparation.segment, preparation.handle_count)?;
+        segment.preallocate_blocks(preparation.preallocated_bytes)?;
+        file_system.sync_directory()?;
+        Ok(MaintenanceOutput(Some(segment)))
+    }
+}

@@ -1,0 +1,116 @@
+//! The disk usage, the failure handling and the format version of the log.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_proto::ShardId;
+use kuroshio_storage::{
+    FileOperation, FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem, OsFileSystem, StorageError,
+};
+
+const BUSY_SHARD: ShardId = ShardId(1);
+const IDLE_SHARD: ShardId = ShardId(2);
+const OPTIONS: LogOptions =
+    LogOptions { segment_bytes: 4096, max_spare_segment_count: 2, target_size_bytes: 20_000 };
+
+fn create_entry(shard: ShardId, index: u64) -> LogRecord {
+    LogRecord::Entry { shard, index, payload: vec![index as u8; 500].into() }
+}
+
+fn open_log(file_system: &MemoryFileSystem) -> Result<Log, StorageError> {
+    Ok(Log::open(Arc::new(file_system.clone()), OPTIONS)?.0)
+}
+
+#[test]
+fn compacting_the_pinning_shard_frees_segments_and_keeps_its_state() {
+    let directory = tempfile::tempdir().unwrap();
+    let file_system = Arc::new(OsFileSystem::open(directory.path().join("nested/log")).unwrap());
+    let (mut log, _) = Log::open(file_system.clone(), OPTIONS).unwrap();
+    let state = Bytes::from("term 3");
+    log.append_records(&[LogRecord::State { shard: IDLE_SHARD, payload: state.clone() }]).unwrap();
+    log.append_records(&[create_entry(IDLE_SHARD, 1)]).unwrap();
+    assert_eq!(log.get_pinning_shards(), []);
+    for index in 1..=100 {
+        let compaction = LogRecord::Compact { shard: BUSY_SHARD, index: index - 1 };
+        log.append_records(&[create_entry(BUSY_SHARD, index), compaction]).unwrap();
+        log.sync_records().unwrap();
+    }
+    assert_eq!(log.get_pinning_shards(), [IDLE_SHARD]);
+    assert!(log.get_size_bytes() > 50_000);
+
+    log.append_records(&[LogRecord::Compact { shard: IDLE_SHARD, index: 1 }]).unwrap();
+    log.sync_records().unwrap();
+    assert_eq!(log.get_pinning_shards(), []);
+    assert!(log.get_size_bytes() < 10_000);
+    assert!(file_system.list_files().unwrap().len() <= 5);
+
+    drop(log);
+    let (_, shards) = Log::open(file_system, OPTIONS).unwrap();
+    assert_eq!(shards[&IDLE_SHARD].state, Some(state));
+    assert_eq!(shards[&BUSY_SHARD].entries, [(100, vec![100; 500].into())]);
+}
+
+#[test]
+fn new_log_fits_in_half_a_mebibyte() {
+    let file_system = MemoryFileSystem::new(0);
+    file_system.set_capacity_bytes(Some(512 << 10));
+    Log::open(Arc::new(file_system), LogOptions::default()).unwrap();
+}
+
+#[test]
+fn failed_write_or_sync_poisons_the_log() {
+    for operation in [FileOperation::Write, FileOperation::Sync] {
+        let file_system = MemoryFileSystem::new(0);
+        let mut log = open_log(&file_system).unwrap();
+        file_system.inject_error(operation);
+        let result = log.append_records(&[create_entry(BUSY_SHARD, 1)]).and_then(|()| log.sync_records());
+        assert!(result.is_err());
+        assert_eq!(log.sync_records(), result);
+        assert_eq!(log.append_records(&[]), result);
+    }
+}
+
+#[test]
+fn full_disk_fails_the_log_and_loses_no_synced_entry() {
+    let file_system = MemoryFileSystem::new(0);
+    file_system.set_capacity_bytes(Some(20_000));
+    let mut log = open_log(&file_system).unwrap();
+    let synced_count = (1..100)
+        .take_while(|&index| {
+            log.append_records(&[create_entry(BUSY_SHARD, index)]).and_then(|()| log.sync_records()).is_ok()
+        })
+        .count();
+    assert!((1..40).contains(&synced_count), "synced_count is {synced_count}");
+    file_system.simulate_power_loss();
+    file_system.set_capacity_bytes(None);
+    let (_, shards) = Log::open(Arc::new(file_system), OPTIONS).unwrap();
+    assert!(shards[&BUSY_SHARD].entries.len() >= synced_count);
+}
+
+#[test]
+fn reader_reports_damage() {
+    let file_system = MemoryFileSystem::new(0);
+    let mut log = open_log(&file_system).unwrap();
+    log.append_records(&[create_entry(BUSY_SHARD, 1)]).unwrap();
+    file_system.open_file("0000000000000001.log").unwrap().write_range(400, b"damage").unwrap();
+    let result = log.get_reader().read_entries(BUSY_SHARD, 1, usize::MAX);
+    assert!(matches!(result, Err(StorageError::Corruption(_))), "unexpected result {result:?}");
+}
+
+#[test]
+fn unknown_format_version_is_refused() {
+    let file_system = MemoryFileSystem::new(0);
+    let mut content = [2u64, 0, 1].map(u64::to_le_bytes).concat();
+    content.extend(xxhash_rust::xxh3::xxh3_64(&content).to_le_bytes());
+    file_system.create_file("manifest").unwrap().write_range(0, &content).unwrap();
+    let expected = StorageError::UnsupportedFormat("the log has format version 2, expected 1".into());
+    assert_eq!(open_log(&file_system).err(), Some(expected));
+}
+
+#[test]
+fn directory_cannot_be_opened_twice() {
+    let directory = tempfile::tempdir().unwrap();
+    let _first = OsFileSystem::open(directory.path()).unwrap();
+    let error = OsFileSystem::open(directory.path()).unwrap_err();
+    assert!(error.to_string().contains("locked by another process"), "unexpected error {error}");
+}

@@ -1,0 +1,119 @@
+//! The ordering, durability and failure handling of the group-committing writer.
+
+use std::num::NonZeroUsize;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kuroshio_proto::ShardId;
+use kuroshio_storage::{
+    FileOperation, FileSystemImage, Log, LogOptions, LogRecord, LogWriter, LogWriterOptions,
+    MemoryFileSystem, RecoveredShard,
+};
+
+const SHARD: ShardId = ShardId(1);
+const TIMEOUT: Duration = Duration::from_secs(60);
+const OPTIONS: LogOptions =
+    LogOptions { segment_bytes: 2048, max_spare_segment_count: 2, target_size_bytes: 1 << 20 };
+
+fn start_writer(file_system: &MemoryFileSystem, sync_count: usize, fsync_delay: Duration) -> LogWriter {
+    let (log, _) = Log::open(Arc::new(file_system.clone()), OPTIONS).unwrap();
+    let max_concurrent_syncs = NonZeroUsize::new(sync_count).unwrap();
+    LogWriter::start(log, LogWriterOptions { fsync_delay, max_concurrent_syncs })
+}
+
+fn create_payload(index: u64) -> Bytes {
+    index.to_le_bytes().repeat(10).into()
+}
+
+fn create_entry(index: u64) -> LogRecord {
+    LogRecord::Entry { shard: SHARD, index, payload: create_payload(index) }
+}
+
+fn recover_shard(image: FileSystemImage) -> RecoveredShard {
+    let (_, mut shards) = Log::open(Arc::new(MemoryFileSystem::from_image(image, 0)), OPTIONS).unwrap();
+    shards.remove(&SHARD).unwrap()
+}
+
+#[test]
+fn callbacks_run_in_order_after_durability_while_segments_are_recycled() {
+    const ENTRY_COUNT: u64 = 2000;
+    for (sync_count, delay_ms) in [(1, 0), (4, 0), (1, 3), (4, 5)] {
+        let file_system = MemoryFileSystem::new(0);
+        let writer = start_writer(&file_system, sync_count, Duration::from_millis(delay_ms));
+        let (reader, (sender, receiver)) = (writer.get_reader(), mpsc::channel());
+        let checker = std::thread::spawn(move || {
+            for expected_index in 1..=ENTRY_COUNT {
+                let (index, image) = receiver.recv_timeout(TIMEOUT).unwrap();
+                assert_eq!(index, expected_index);
+                assert!(recover_shard(image).entries.last().unwrap().0 >= index);
+                for (index, payload) in reader.read_entries(SHARD, index, 4096).unwrap() {
+                    assert_eq!(payload, create_payload(index));
+                }
+            }
+        });
+        for index in 1..=ENTRY_COUNT {
+            let (sender, file_system) = (sender.clone(), file_system.clone());
+            let compaction = LogRecord::Compact { shard: SHARD, index: index.saturating_sub(50) };
+            let callback = move || sender.send((index, file_system.take_image())).unwrap();
+            writer.submit_records(vec![create_entry(index), compaction], Some(Box::new(callback)));
+            std::thread::sleep(Duration::from_micros(index % 7 * 50));
+        }
+        checker.join().unwrap();
+    }
+}
+
+#[test]
+fn stalled_sync_withholds_callbacks_until_the_delay_is_lowered() {
+    let writer = start_writer(&MemoryFileSystem::new(0), 4, Duration::ZERO);
+    writer.set_fsync_delay(Duration::from_secs(3600));
+    let (sender, receiver) = mpsc::channel();
+    writer.submit_records(vec![create_entry(1)], Some(Box::new(move || sender.send(()).unwrap())));
+    assert!(receiver.recv_timeout(Duration::from_millis(100)).is_err());
+    assert!(writer.get_statistics().pending_bytes > 0);
+    writer.set_fsync_delay(Duration::ZERO);
+    receiver.recv_timeout(TIMEOUT).unwrap();
+    let statistics = writer.get_statistics();
+    assert_eq!((statistics.sync_count, statistics.pending_bytes), (1, 0));
+}
+
+#[test]
+fn drop_writes_groups_of_several_frames_and_deferred_states() {
+    let file_system = MemoryFileSystem::new(0);
+    let writer = start_writer(&file_system, 1, Duration::from_secs(3600));
+    let entries: Vec<(u64, Bytes)> =
+        (1..=8).map(|index| (index, vec![index as u8; 600_000].into())).collect();
+    for (index, payload) in entries.clone() {
+        writer.submit_records(vec![LogRecord::Entry { shard: SHARD, index, payload }], None);
+    }
+    writer.submit_records(vec![LogRecord::State { shard: SHARD, payload: "state".into() }], None);
+    drop(writer);
+    assert!(
+        recover_shard(file_system.take_image()) == RecoveredShard { state: Some("state".into()), entries }
+    );
+}
+
+/// Runs itself in a child process, which injects the failure.
+#[test]
+fn failed_sync_aborts_the_process() {
+    const CHILD_VARIABLE: &str = "KUROSHIO_TEST_FAIL_SYNC";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        let no_core_dump = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: the pointer refers to an initialized `rlimit`.
+        assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_CORE, &no_core_dump) }, 0);
+        let file_system = MemoryFileSystem::new(0);
+        let writer = start_writer(&file_system, 4, Duration::ZERO);
+        file_system.inject_error(FileOperation::Sync);
+        writer.submit_records(vec![create_entry(1)], Some(Box::new(|| std::process::exit(0))));
+        return;
+    }
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "failed_sync_aborts_the_process", "--nocapture"])
+        .env(CHILD_VARIABLE, "1")
+        .output()
+        .unwrap();
+    assert_eq!(output.status.signal(), Some(libc::SIGABRT));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("injected failure of operation Sync"));
+}
