@@ -1,0 +1,101 @@
+//! The state that all tasks of one transport share, and the reporting of connection failures.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use kuroshio_proto::NodeId;
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::MessageHandler;
+use crate::connector::resume_channel;
+use crate::error::ConnectionError;
+use crate::peer::{Channel, ConnectionSignal, Peer};
+use crate::tls::TlsConfigs;
+use crate::wan::ConnectRequest;
+
+/// A connection that lasted this long resets the reconnection backoff.
+const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Context {
+    pub node: NodeId,
+    pub local_address: SocketAddr,
+    pub handler: Arc<dyn MessageHandler>,
+    pub tls: RwLock<TlsConfigs>,
+    pub peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
+    pub blocked_peers: RwLock<BTreeSet<NodeId>>,
+    pub wan_connect_requests: mpsc::Sender<ConnectRequest>,
+    pub runtime: Handle,
+    /// `None` after shutdown. Dropping the set aborts its tasks.
+    pub tasks: Mutex<Option<JoinSet<()>>>,
+}
+
+impl Context {
+    /// Runs `task` until it completes or the transport shuts down.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(tasks) = self.tasks.lock().as_mut() {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn_on(task, &self.runtime);
+        }
+    }
+
+    pub fn get_or_create_peer(&self, node: NodeId) -> Arc<Peer> {
+        if let Some(peer) = self.peers.read().get(&node) {
+            return peer.clone();
+        }
+        let is_same_region = node.get_region() == self.node.get_region();
+        let create_peer = || Arc::new(Peer { node, is_same_region, state: Mutex::default() });
+        self.peers.write().entry(node).or_insert_with(create_peer).clone()
+    }
+
+    /// Removes a connection that was established for `age`. Its queues pass to another connection or to
+    /// a connector. `error` is `None` after an orderly close, which is not reported to the handler.
+    pub fn remove_connection(
+        self: &Arc<Self>,
+        peer: &Arc<Peer>,
+        channel: Channel,
+        signal: &Arc<ConnectionSignal>,
+        age: Duration,
+        error: Option<&ConnectionError>,
+    ) {
+        let mut state = peer.state.lock();
+        let channel_state = state.get_channel(channel);
+        channel_state.connections.retain(|connection| !Arc::ptr_eq(connection, signal));
+        if age >= STABLE_CONNECTION_AGE {
+            channel_state.retry_delay = Duration::ZERO;
+        }
+        let was_last = channel_state.connections.is_empty();
+        if was_last && channel == Channel::Primary {
+            state.status.is_connected = false;
+            state.status.is_congested = false;
+        }
+        resume_channel(self, peer, &mut state, channel);
+        drop(state);
+        if let Some(error) = error.filter(|_| was_last) {
+            self.report_failure(peer, channel, error);
+        }
+    }
+
+    /// Records `error`, and calls `handle_disconnect` once per outage of the primary channel.
+    pub fn report_failure(&self, peer: &Peer, channel: Channel, error: &ConnectionError) {
+        let mut state = peer.state.lock();
+        if state.is_removed {
+            return;
+        }
+        let description = error.to_string();
+        if state.status.last_error.as_deref() != Some(&description) {
+            tracing::info!(peer = %peer.node, ?channel, "connection failed: {description}");
+            state.status.last_error = Some(description.into());
+        }
+        if channel == Channel::Primary && !state.status.is_connected && !state.is_disconnect_reported {
+            state.is_disconnect_reported = true;
+            drop(state);
+            self.handler.handle_disconnect(peer.node);
+        }
+    }
+}

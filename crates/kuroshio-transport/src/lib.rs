@@ -1,0 +1,38 @@
+//! Best-effort, authenticated messages between nodes. Requires Linux.
+//!
+//! Nodes of one region use framed TCP connections. Nodes of different regions use QUIC datagrams that
+//! are sent redundantly, so that a lost packet costs a few milliseconds instead of a round trip. Both
+//! use mutual TLS 1.3, and a node's certificate proves its [`kuroshio_proto::NodeId`].
+//!
+//! # Guarantees
+//!
+//! - A message is delivered at most once, unmodified, with the authenticated id of its sender.
+//! - A message may be lost or reordered; the caller retries.
+//! - Sending never blocks, and every queue is bounded.
+//! - A [`Priority::Normal`] message never queues behind a [`Priority::Bulk`] message.
+
+mod config;
+mod connector;
+mod context;
+mod credentials;
+mod error;
+mod framing;
+mod peer;
+mod queue;
+mod tcp;
+mod tls;
+mod transport;
+mod wan;
+
+pub use config::{Emulation, RedundancyConfig, RedundancyMode, TransportConfig};
+pub use credentials::{ClusterAuthority, NodeCredentials};
+pub use error::TransportError;
+pub use peer::LinkStatus;
+pub use transport::{MessageHandler, Priority, Transport};
+
+/// The size limit of one message.
+pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
+
+/// The size limit of a message that is sent redundantly between regions. A larger message uses a QUIC
+/// stream, on which a lost packet costs a round trip.
+pub const MAX_REDUNDANT_MESSAGE_BYTES: usize = 128 << 10;

@@ -1,0 +1,209 @@
+//! The state that senders and connections share for one remote node.
+//!
+//! A peer has up to two channels. In a region, each priority has its own channel (a TCP connection).
+//! Between regions, the primary channel (a QUIC connection) carries everything. A channel may have
+//! several connections, after a simultaneous open or a restart. All of them deliver messages, and only
+//! the selected one, the last in the list, takes messages from the queues.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use kuroshio_proto::NodeId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::queue::MessageQueue;
+
+/// A message that has waited this long for a connection is dropped; its sender has retried by then.
+const MAX_DISCONNECTED_AGE: Duration = Duration::from_secs(3);
+
+/// The initiator closes a connection that is not kept warm after this long without a message.
+pub(crate) const IDLE_CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The state and the counters of the link to one peer. Counters continue across reconnections.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct LinkStatus {
+    /// Whether a connection is established and, between regions, the peer is acknowledging packets.
+    pub is_connected: bool,
+    /// The smoothed round-trip time between regions. Zero in a region and before the first connection.
+    pub rtt: Duration,
+    /// The recent fraction of sent packets that were lost. Zero in a region.
+    pub loss_fraction: f64,
+    /// Whether messages are waiting for bandwidth between regions. The caller should refuse new requests.
+    pub is_congested: bool,
+    /// The number of copies that currently follow each message. Zero in a region.
+    pub copy_count: usize,
+    /// The memory of the messages in the send queues.
+    pub queued_bytes: usize,
+    /// The number of messages passed to a connection.
+    pub sent_message_count: u64,
+    /// The number of messages passed to the handler.
+    pub received_message_count: u64,
+    /// The number of messages dropped because a queue was full or they expired in it.
+    pub dropped_message_count: u64,
+    /// Between regions, the UDP payload bytes sent. In a region, the bytes of the messages sent.
+    pub sent_bytes: u64,
+    /// The number of UDP packets sent.
+    pub sent_packet_count: u64,
+    /// The number of UDP packets that the peer did not acknowledge.
+    pub lost_packet_count: u64,
+    /// The number of connections established.
+    pub connection_count: u64,
+    /// The most recent failure, until the next connection is established.
+    pub last_error: Option<Arc<str>>,
+}
+
+/// An independent sequence of connections to a peer. The value is its wire form.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Channel {
+    Primary = 0,
+    Bulk = 1,
+}
+
+/// The class of a queued message.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum QueueKind {
+    Normal,
+    /// Normal priority between regions, but too large for datagrams.
+    Large,
+    Bulk,
+}
+
+/// Wakes the task that owns one or more connections.
+#[derive(Default)]
+pub(crate) struct TaskWaker {
+    pub notify: Notify,
+    /// Set while the task runs periodically, and therefore needs no notification.
+    pub is_polling: AtomicBool,
+}
+
+/// Tells one connection that the state of its peer has changed.
+#[derive(Default)]
+pub(crate) struct ConnectionSignal {
+    is_raised: AtomicBool,
+    pub waker: Arc<TaskWaker>,
+}
+
+impl ConnectionSignal {
+    pub fn new(waker: Arc<TaskWaker>) -> Self {
+        Self { is_raised: AtomicBool::new(false), waker }
+    }
+
+    /// The task clears `is_polling` before it reads `is_raised`, so one side observes the other's store.
+    pub fn raise_signal(&self) {
+        self.is_raised.store(true, Ordering::SeqCst);
+        if !self.waker.is_polling.load(Ordering::SeqCst) {
+            self.waker.notify.notify_one();
+        }
+    }
+
+    /// Clears the signal, and returns whether it was raised.
+    pub fn take_signal(&self) -> bool {
+        self.is_raised.load(Ordering::SeqCst) && self.is_raised.swap(false, Ordering::SeqCst)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ChannelState {
+    /// The established connections. The last one is selected.
+    pub connections: Vec<Arc<ConnectionSignal>>,
+    /// Whether a connector task is running.
+    pub has_connector: bool,
+    /// The delay before the next connection attempt.
+    pub retry_delay: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct PeerState {
+    pub address: Option<String>,
+    pub is_warm: bool,
+    pub is_removed: bool,
+    /// Whether the handler has been told of the current outage.
+    pub is_disconnect_reported: bool,
+    pub status: LinkStatus,
+    queues: [MessageQueue; 3],
+    channels: [ChannelState; 2],
+}
+
+pub(crate) struct Peer {
+    pub node: NodeId,
+    pub is_same_region: bool,
+    pub state: Mutex<PeerState>,
+}
+
+impl Peer {
+    /// Returns the queues that `channel` drains.
+    pub fn get_queue_kinds(&self, channel: Channel) -> &'static [QueueKind] {
+        match (self.is_same_region, channel) {
+            (true, Channel::Primary) => &[QueueKind::Normal],
+            (true, Channel::Bulk) => &[QueueKind::Bulk],
+            (false, _) => &[QueueKind::Normal, QueueKind::Large, QueueKind::Bulk],
+        }
+    }
+
+    /// Drops the messages of `channel` that have waited too long for a connection.
+    pub fn drop_expired(&self, state: &mut PeerState, channel: Channel) {
+        if state.get_channel(channel).connections.is_empty() {
+            for &kind in self.get_queue_kinds(channel) {
+                state.get_queue(kind).drop_expired(Instant::now(), MAX_DISCONNECTED_AGE);
+            }
+        }
+    }
+
+    /// Adds an established connection to `channel`, and selects it.
+    pub fn add_connection(&self, channel: Channel, signal: Arc<ConnectionSignal>) {
+        let mut state = self.state.lock();
+        self.drop_expired(&mut state, channel);
+        state.get_channel(channel).connections.push(signal);
+        state.status.connection_count += 1;
+        if channel == Channel::Primary {
+            state.mark_connected();
+        }
+    }
+
+    pub fn get_status(&self) -> LinkStatus {
+        let state = self.state.lock();
+        LinkStatus {
+            queued_bytes: state.queues.iter().map(MessageQueue::get_size_bytes).sum(),
+            dropped_message_count: state.queues.iter().map(MessageQueue::get_dropped_count).sum(),
+            ..state.status.clone()
+        }
+    }
+}
+
+impl PeerState {
+    pub fn get_queue(&mut self, kind: QueueKind) -> &mut MessageQueue {
+        &mut self.queues[kind as usize]
+    }
+
+    pub fn get_channel(&mut self, channel: Channel) -> &mut ChannelState {
+        &mut self.channels[channel as usize]
+    }
+
+    pub fn is_selected(&self, channel: Channel, signal: &Arc<ConnectionSignal>) -> bool {
+        self.channels[channel as usize].connections.last().is_some_and(|last| Arc::ptr_eq(last, signal))
+    }
+
+    /// Moves about `target_bytes` of messages from the queue `kind` to the empty vector `batch`.
+    pub fn take_batch(&mut self, kind: QueueKind, target_bytes: usize, batch: &mut Vec<Bytes>) {
+        self.get_queue(kind).pop_batch(target_bytes, batch);
+        self.status.sent_message_count += batch.len() as u64;
+    }
+
+    pub fn mark_connected(&mut self) {
+        self.status.is_connected = true;
+        self.status.last_error = None;
+        self.is_disconnect_reported = false;
+    }
+
+    /// Makes every connection close itself.
+    pub fn mark_removed(&mut self) {
+        self.is_removed = true;
+        self.channels
+            .iter()
+            .flat_map(|channel| &channel.connections)
+            .for_each(|signal| signal.raise_signal());
+    }
+}

@@ -1,0 +1,283 @@
+//! Connections within a region: length-prefixed messages over TCP with mutual TLS.
+//!
+//! After the handshake, the initiator sends its `NodeId` and the channel, and the acceptor confirms
+//! with one byte. Both directions then carry messages. The writer coalesces everything that was queued
+//! since its last write, and adds no delay.
+//!
+//! The kernel detects a silently dead connection (keep-alive probes and `TCP_USER_TIMEOUT`), so an idle
+//! connection causes no wake-ups. An orderly close sends TLS `close_notify` in both directions and
+//! loses no message. Any other end of the stream is a failure.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use kuroshio_proto::NodeId;
+use rustls::AlertDescription;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::context::Context;
+use crate::error::{ConnectionError, validate_field};
+use crate::framing::{FrameDecoder, encode_frame_header};
+use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, Peer};
+use crate::tls::{build_server_name, verify_node};
+
+/// Shorter than the kernel's first SYN retransmission, so that a healed partition is noticed sooner.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long sent data or a keep-alive probe may remain unacknowledged.
+const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long an orderly close waits for the peer's `close_notify`.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_PENDING_HANDSHAKE_COUNT: usize = 256;
+const LISTEN_BACKLOG: u32 = 1024;
+/// The size of one read or write. A bulk connection yields after each, so it delays other tasks only briefly.
+const CHUNK_BYTES: usize = 64 << 10;
+const CONFIRMATION_BYTE: u8 = 1;
+
+/// rustls reads 4 KiB at a time; the buffer below it reduces the number of system calls.
+type Stream = TlsStream<BufReader<TcpStream>>;
+
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL),
+    )?;
+    options.set_tcp_user_timeout(Some(DEAD_CONNECTION_TIMEOUT))?;
+    Ok(BufReader::with_capacity(CHUNK_BYTES, socket))
+}
+
+fn convert_handshake_error(error: io::Error) -> ConnectionError {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+        ) => ConnectionError::UnsupportedVersion,
+        _ => error.into(),
+    }
+}
+
+/// Makes one connection attempt. On success, the connection is registered and has its own task.
+pub(crate) async fn connect_to_peer(
+    context: &Arc<Context>,
+    peer: &Arc<Peer>,
+    channel: Channel,
+    address: SocketAddr,
+) -> Result<(), ConnectionError> {
+    let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
+    let connector = TlsConnector::from(context.tls.read().client.clone());
+    let handshake = async {
+        let mut stream =
+            connector.connect(build_server_name(peer.node), socket).await.map_err(convert_handshake_error)?;
+        stream.get_ref().1.alpn_protocol().ok_or(ConnectionError::UnsupportedVersion)?;
+        stream.write_all(&[&context.node.0.to_be_bytes()[..], &[channel as u8]].concat()).await?;
+        stream.flush().await?;
+        let confirmation = stream.read_u8().await?;
+        validate_field(confirmation == CONFIRMATION_BYTE, "confirmation", confirmation.into(), "1")?;
+        Ok::<_, ConnectionError>(stream)
+    };
+    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    Connection::start_task(context, peer.clone(), channel, stream.into(), true);
+    Ok(())
+}
+
+pub(crate) async fn accept_connections(context: Arc<Context>, listener: TcpListener) {
+    let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKE_COUNT));
+    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!("accepting a peer connection failed: {error}");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let task_context = context.clone();
+        context.spawn_task(async move {
+            let result = timeout(HANDSHAKE_TIMEOUT, accept_peer(&task_context, socket)).await;
+            if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                tracing::warn!(%address, "refused a TCP connection: {error}");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), ConnectionError> {
+    let acceptor = TlsAcceptor::from(context.tls.read().server.clone());
+    let mut stream = acceptor.accept(configure_socket(socket)?).await.map_err(convert_handshake_error)?;
+    stream.get_ref().1.alpn_protocol().ok_or(ConnectionError::UnsupportedVersion)?;
+    let node = NodeId(stream.read_u32().await?);
+    let channel_index = usize::from(stream.read_u8().await?);
+    validate_field(channel_index <= 1, "channel", channel_index, "0 or 1")?;
+    verify_node(stream.get_ref().1.peer_certificates(), node)?;
+    let region = node.get_region();
+    validate_field(region == context.node.get_region(), "region", region.0.into(), "the local region")?;
+    stream.write_u8(CONFIRMATION_BYTE).await?;
+    stream.flush().await?;
+    let channel = [Channel::Primary, Channel::Bulk][channel_index];
+    Connection::start_task(context, context.get_or_create_peer(node), channel, stream.into(), false);
+    Ok(())
+}
+
+struct Connection {
+    context: Arc<Context>,
+    peer: Arc<Peer>,
+    channel: Channel,
+    signal: Arc<ConnectionSignal>,
+    is_initiator: bool,
+    /// Whether bytes were sent or received since the last idle check.
+    has_traffic: AtomicBool,
+    /// Whether the peer has closed its direction in an orderly way.
+    is_peer_closed: AtomicBool,
+}
+
+impl Connection {
+    fn start_task(
+        context: &Arc<Context>,
+        peer: Arc<Peer>,
+        channel: Channel,
+        stream: Stream,
+        is_initiator: bool,
+    ) {
+        let signal = Arc::<ConnectionSignal>::default();
+        peer.add_connection(channel, signal.clone());
+        let connection = Self {
+            context: context.clone(),
+            peer,
+            channel,
+            signal,
+            is_initiator,
+            has_traffic: AtomicBool::new(false),
+            is_peer_closed: AtomicBool::new(false),
+        };
+        context.spawn_task(async move { connection.exchange_messages(stream).await });
+    }
+
+    async fn exchange_messages(&self, stream: Stream) {
+        let established_at = Instant::now();
+        let (reader, mut writer) = tokio::io::split(stream);
+        let mut reading = pin!(self.read_messages(reader));
+        let result = {
+            let mut writing = pin!(self.write_messages(&mut writer));
+            tokio::select! {
+                biased;
+                result = &mut writing => result,
+                result = &mut reading => match result {
+                    Ok(()) => writing.await,
+                    Err(error) => Err(error),
+                },
+            }
+        };
+        let age = established_at.elapsed();
+        self.context.remove_connection(&self.peer, self.channel, &self.signal, age, result.as_ref().err());
+        if result.is_ok() {
+            let closing = async {
+                writer.shutdown().await?;
+                if self.is_peer_closed.load(Ordering::Relaxed) { Ok(()) } else { reading.await }
+            };
+            if let Ok(Err(error)) = timeout(CLOSE_TIMEOUT, closing).await {
+                tracing::debug!(peer = %self.peer.node, "closing a TCP connection failed: {error}");
+            }
+        }
+    }
+
+    /// Returns `Ok` after the peer's `close_notify`.
+    async fn read_messages(&self, mut reader: ReadHalf<Stream>) -> Result<(), ConnectionError> {
+        let mut decoder = FrameDecoder::default();
+        let mut buffer = Vec::with_capacity(CHUNK_BYTES);
+        let mut bytes_since_yield = 0;
+        while reader.read_buf(&mut buffer).await? > 0 {
+            self.has_traffic.store(true, Ordering::Relaxed);
+            let mut messages = Vec::new();
+            decoder.decode_chunk(&buffer, &mut messages)?;
+            if !messages.is_empty() {
+                self.peer.state.lock().status.received_message_count += messages.len() as u64;
+                self.context.handler.handle_messages(self.peer.node, messages);
+            }
+            bytes_since_yield += buffer.len();
+            buffer.clear();
+            if self.channel == Channel::Bulk && bytes_since_yield >= CHUNK_BYTES {
+                bytes_since_yield = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+        self.is_peer_closed.store(true, Ordering::Relaxed);
+        self.signal.raise_signal();
+        Ok(())
+    }
+
+    /// Returns `Ok`, between two messages, when the connection is to be closed in an orderly way.
+    async fn write_messages(&self, writer: &mut WriteHalf<Stream>) -> Result<(), ConnectionError> {
+        let mut idle_check = interval_at((Instant::now() + IDLE_CLOSE_TIMEOUT).into(), IDLE_CLOSE_TIMEOUT);
+        idle_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut batch = Vec::new();
+        let mut buffer = Vec::new();
+        loop {
+            {
+                let mut state = self.peer.state.lock();
+                if state.is_removed || self.is_peer_closed.load(Ordering::Relaxed) {
+                    return Ok(());
+                }
+                if state.is_selected(self.channel, &self.signal) {
+                    state.take_batch(self.peer.get_queue_kinds(self.channel)[0], CHUNK_BYTES, &mut batch);
+                    state.status.sent_bytes += batch.iter().map(|message| message.len() as u64).sum::<u64>();
+                }
+            }
+            if batch.is_empty() {
+                tokio::select! {
+                    biased;
+                    () = self.signal.waker.notify.notified() => {}
+                    _ = idle_check.tick() => if self.is_idle_close_due() {
+                        return Ok(());
+                    },
+                }
+                continue;
+            }
+            self.has_traffic.store(true, Ordering::Relaxed);
+            for message in batch.drain(..) {
+                buffer.extend_from_slice(&encode_frame_header(&message));
+                for chunk in message.chunks(CHUNK_BYTES) {
+                    buffer.extend_from_slice(chunk);
+                    if buffer.len() >= CHUNK_BYTES {
+                        self.write_buffer(writer, &mut buffer).await?;
+                    }
+                }
+            }
+            self.write_buffer(writer, &mut buffer).await?;
+        }
+    }
+
+    async fn write_buffer(&self, writer: &mut WriteHalf<Stream>, buffer: &mut Vec<u8>) -> io::Result<()> {
+        writer.write_all(buffer).await?;
+        writer.flush().await?;
+        buffer.clear();
+        if self.channel == Channel::Bulk {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    fn is_idle_close_due(&self) -> bool {
+        let is_warm = self.channel == Channel::Primary && self.peer.state.lock().is_warm;
+        !self.has_traffic.swap(false, Ordering::Relaxed) && self.is_initiator && !is_warm
+    }
+}

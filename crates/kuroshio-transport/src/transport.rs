@@ -1,0 +1,205 @@
+//! The public handle of a running transport.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use kuroshio_proto::NodeId;
+use parking_lot::{Mutex, RwLock};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::connector::resume_channel;
+use crate::context::Context;
+use crate::peer::{Channel, QueueKind};
+use crate::tls::TlsConfigs;
+use crate::{
+    Emulation, LinkStatus, MAX_REDUNDANT_MESSAGE_BYTES, NodeCredentials, TransportConfig, TransportError,
+    tcp, wan,
+};
+
+/// With port 0, the number of TCP ports tried until the same UDP port is free.
+const MAX_BIND_ATTEMPT_COUNT: usize = 16;
+const CONNECT_REQUEST_CAPACITY: usize = 64;
+
+/// The scheduling class of a message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    /// Latency-sensitive traffic: requests, replies and replication.
+    Normal,
+    /// Large transfers, such as snapshots. They have their own queue and their own connection or stream.
+    Bulk,
+}
+
+/// The receiver of a transport's events. Its methods are called from tokio tasks and must not block.
+/// They may call the [`Transport`].
+pub trait MessageHandler: Send + Sync {
+    /// Receives one or more messages from the authenticated node `from`.
+    fn handle_messages(&self, from: NodeId, messages: Vec<Bytes>);
+
+    /// Reports, once per outage, that the connection to `peer` was reset, refused or timed out. Between
+    /// regions it also reports a peer that has not acknowledged data for one round trip plus 300 ms.
+    fn handle_disconnect(&self, peer: NodeId);
+}
+
+/// A cloneable handle, usable from any thread. Dropping the last clone shuts the transport down.
+#[derive(Clone)]
+pub struct Transport {
+    context: Arc<Context>,
+    shutdown_guard: Arc<ShutdownGuard>,
+}
+
+struct ShutdownGuard(Arc<Context>);
+
+impl ShutdownGuard {
+    fn take_tasks(&self) -> Option<JoinSet<()>> {
+        self.0.tasks.lock().take()
+    }
+}
+
+impl Drop for ShutdownGuard {
+    fn drop(&mut self) {
+        self.take_tasks();
+    }
+}
+
+impl Transport {
+    /// Opens the sockets and starts the tasks.
+    ///
+    /// # Panics
+    ///
+    /// Panics outside a tokio runtime.
+    pub fn start(config: TransportConfig, handler: Arc<dyn MessageHandler>) -> Result<Self, TransportError> {
+        config.redundancy.validate_ranges()?;
+        config.emulation.as_ref().map_or(Ok(()), Emulation::validate_ranges)?;
+        let tls = TlsConfigs::new(config.node, &config.credentials)?;
+        let map_listen_error = |source| TransportError::Listen { address: config.listen_address, source };
+        let (listener, socket) = bind_sockets(config.listen_address).map_err(map_listen_error)?;
+        let (wan_connect_requests, request_receiver) = mpsc::channel(CONNECT_REQUEST_CAPACITY);
+        let context = Arc::new(Context {
+            node: config.node,
+            local_address: listener.local_addr().map_err(map_listen_error)?,
+            handler,
+            tls: RwLock::new(tls),
+            peers: RwLock::default(),
+            blocked_peers: RwLock::default(),
+            wan_connect_requests,
+            runtime: tokio::runtime::Handle::current(),
+            tasks: Mutex::new(Some(JoinSet::new())),
+        });
+        let driver = wan::Driver::new(context.clone(), &config, socket).map_err(map_listen_error)?;
+        context.spawn_task(driver.run_event_loop(request_receiver));
+        context.spawn_task(tcp::accept_connections(context.clone(), listener));
+        Ok(Self { shutdown_guard: Arc::new(ShutdownGuard(context.clone())), context })
+    }
+
+    /// Stops all tasks and closes the sockets. Queued messages are dropped, and peers observe a failure.
+    pub async fn shut_down(&self) {
+        if let Some(mut tasks) = self.shutdown_guard.take_tasks() {
+            tasks.shutdown().await;
+        }
+    }
+
+    /// Returns the bound address of the TCP listener and the UDP socket.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.context.local_address
+    }
+
+    /// Sets the `host:port` for future connections to `node`. A peer without an address is reachable
+    /// only through a connection that it opened, which in a region then carries both priorities.
+    pub fn set_peer_address(&self, node: NodeId, address: String) {
+        let peer = self.context.get_or_create_peer(node);
+        let mut state = peer.state.lock();
+        state.address = Some(address);
+        resume_channel(&self.context, &peer, &mut state, Channel::Primary);
+        if peer.is_same_region {
+            resume_channel(&self.context, &peer, &mut state, Channel::Bulk);
+        }
+    }
+
+    /// Closes the connections to `node`, and forgets its address and queues. It may connect again.
+    pub fn remove_peer(&self, node: NodeId) {
+        let peer = self.context.peers.write().remove(&node);
+        if let Some(peer) = peer {
+            peer.state.lock().mark_removed();
+        }
+    }
+
+    /// Keeps a connection to `node` open until [`Self::remove_peer`]. Other peers are connected on first
+    /// use, and disconnected after 60 s without a message.
+    pub fn keep_warm(&self, node: NodeId) {
+        let peer = self.context.get_or_create_peer(node);
+        let mut state = peer.state.lock();
+        state.is_warm = true;
+        resume_channel(&self.context, &peer, &mut state, Channel::Primary);
+    }
+
+    /// Queues `messages` without blocking. A message is dropped if it exceeds
+    /// [`crate::MAX_MESSAGE_BYTES`], if its queue already holds 32 MiB, or after 3 s without a connection.
+    pub fn send_messages(&self, to: NodeId, priority: Priority, messages: Vec<Bytes>) {
+        if self.context.blocked_peers.read().contains(&to) {
+            return;
+        }
+        let peer = self.context.get_or_create_peer(to);
+        let now = Instant::now();
+        let mut state = peer.state.lock();
+        let has_bulk_channel =
+            state.address.is_some() || !state.get_channel(Channel::Bulk).connections.is_empty();
+        let priority = if peer.is_same_region && !has_bulk_channel { Priority::Normal } else { priority };
+        for message in messages {
+            let kind = match priority {
+                Priority::Bulk => QueueKind::Bulk,
+                Priority::Normal if !peer.is_same_region && message.len() > MAX_REDUNDANT_MESSAGE_BYTES => {
+                    QueueKind::Large
+                }
+                Priority::Normal => QueueKind::Normal,
+            };
+            state.get_queue(kind).push_message(now, message);
+        }
+        let channel =
+            if peer.is_same_region && priority == Priority::Bulk { Channel::Bulk } else { Channel::Primary };
+        resume_channel(&self.context, &peer, &mut state, channel);
+    }
+
+    /// Returns the state of the link to `node`, or `None` if the node is unknown.
+    pub fn get_link_status(&self, node: NodeId) -> Option<LinkStatus> {
+        self.context.peers.read().get(&node).map(|peer| peer.get_status())
+    }
+
+    /// Returns the state of the link to every known peer, in the order of their ids.
+    pub fn list_links(&self) -> Vec<(NodeId, LinkStatus)> {
+        let mut links: Vec<_> =
+            self.context.peers.read().values().map(|peer| (peer.node, peer.get_status())).collect();
+        links.sort_unstable_by_key(|(node, _)| *node);
+        links
+    }
+
+    /// Fault injection: silently drops every later message to `nodes`. Connections stay open.
+    pub fn set_blocked_peers(&self, nodes: BTreeSet<NodeId>) {
+        *self.context.blocked_peers.write() = nodes;
+    }
+
+    /// Uses `credentials` for future handshakes. Established connections continue.
+    pub fn set_credentials(&self, credentials: NodeCredentials) -> Result<(), TransportError> {
+        let tls = TlsConfigs::new(self.context.node, &credentials)?;
+        *self.context.tls.write() = tls;
+        Ok(())
+    }
+}
+
+/// Binds a TCP listener and a UDP socket to the same port.
+fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
+    let mut remaining_attempt_count = if address.port() == 0 { MAX_BIND_ATTEMPT_COUNT } else { 1 };
+    loop {
+        let listener = tcp::bind_listener(address)?;
+        remaining_attempt_count -= 1;
+        match UdpSocket::bind(listener.local_addr()?) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && remaining_attempt_count > 0 => {}
+            result => return Ok((listener, result?)),
+        }
+    }
+}

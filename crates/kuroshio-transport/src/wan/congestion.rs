@@ -1,0 +1,174 @@
+//! A delay-based congestion controller that tolerates random loss.
+//!
+//! A round (one round trip) is congested if its lowest RTT exceeds the base RTT by 20 ms, or if it lost
+//! more than 10% of its bytes. After 3 consecutive congested rounds, the window becomes their highest
+//! delivery rate times the base RTT, which drains the queue. A single round is not sufficient, because
+//! a transient stall would then reduce the window. Otherwise the window grows by 5% per round, and
+//! doubles after 10 uncongested rounds. If repeated reductions do not lower the RTT, this link's queue
+//! is not its cause, and it becomes the new base RTT.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+
+/// quinn paces at 1.25 windows per RTT, so the window also limits the burst rate of an idle link.
+const INITIAL_WINDOW_BYTES: u64 = 8 << 20;
+const MIN_WINDOW_BYTES: u64 = 64 << 10;
+const MAX_WINDOW_BYTES: u64 = 256 << 20;
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// Below this, a round's RTT samples are dominated by delayed acknowledgments, and its loss by chance.
+const MIN_SIGNIFICANT_BYTES: u64 = 32 << 10;
+/// On a path with a very short RTT, a round still spans the scheduling delays of both nodes.
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(25);
+const CONGESTED_ROUNDS_PER_REDUCTION: u32 = 3;
+const CONGESTED_ROUNDS_PER_BASE_RTT_RESET: u32 = 9;
+const UNCONGESTED_ROUNDS_BEFORE_DOUBLING: u32 = 10;
+
+/// The delivery rate at the latest window reduction.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct Bottleneck {
+    pub bytes_per_s: f64,
+    pub measured_at: Instant,
+}
+
+#[derive(Clone)]
+struct Round {
+    started_at: Instant,
+    min_rtt: Duration,
+    acknowledged_bytes: u64,
+    lost_bytes: u64,
+}
+
+impl Round {
+    fn new(started_at: Instant) -> Self {
+        Self { started_at, min_rtt: Duration::MAX, acknowledged_bytes: 0, lost_bytes: 0 }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct DelayController {
+    window_bytes: u64,
+    base_rtt: Duration,
+    round: Round,
+    congested_round_count: u32,
+    uncongested_round_count: u32,
+    /// The highest delivery rate of the congested rounds since the last reduction.
+    max_bytes_per_s: f64,
+    bottleneck: Option<Bottleneck>,
+}
+
+impl DelayController {
+    fn new(now: Instant) -> Self {
+        Self {
+            window_bytes: INITIAL_WINDOW_BYTES,
+            base_rtt: Duration::MAX,
+            round: Round::new(now),
+            congested_round_count: 0,
+            uncongested_round_count: 0,
+            max_bytes_per_s: 0.0,
+            bottleneck: None,
+        }
+    }
+
+    /// Returns the latest bottleneck of a connection that was built with [`DelayControllerFactory`].
+    pub fn get_bottleneck(controller: &dyn Controller) -> Option<Bottleneck> {
+        controller.clone_box().into_any().downcast::<Self>().ok()?.bottleneck
+    }
+
+    fn record_acknowledgment(&mut self, now: Instant, sent_at: Instant, bytes: u64) {
+        let rtt = now.saturating_duration_since(sent_at);
+        self.base_rtt = self.base_rtt.min(rtt);
+        self.round.min_rtt = self.round.min_rtt.min(rtt);
+        self.round.acknowledged_bytes += bytes;
+        if sent_at > self.round.started_at && now >= self.round.started_at + MIN_ROUND_DURATION {
+            let round = std::mem::replace(&mut self.round, Round::new(now));
+            self.finish_round(now, &round);
+        }
+    }
+
+    fn finish_round(&mut self, now: Instant, round: &Round) {
+        let total_bytes = round.acknowledged_bytes + round.lost_bytes;
+        let has_queue =
+            total_bytes > MIN_SIGNIFICANT_BYTES && round.min_rtt > self.base_rtt + MAX_QUEUE_DELAY;
+        let has_heavy_loss = round.lost_bytes > MIN_SIGNIFICANT_BYTES.max(total_bytes / 10);
+        if !has_queue && !has_heavy_loss {
+            self.congested_round_count = 0;
+            self.uncongested_round_count = self.uncongested_round_count.saturating_add(1);
+            self.max_bytes_per_s = 0.0;
+            if self.window_bytes < INITIAL_WINDOW_BYTES || total_bytes > self.window_bytes / 2 {
+                let divisor =
+                    if self.uncongested_round_count > UNCONGESTED_ROUNDS_BEFORE_DOUBLING { 1 } else { 20 };
+                self.window_bytes = (self.window_bytes + self.window_bytes / divisor).min(MAX_WINDOW_BYTES);
+            }
+            return;
+        }
+        self.uncongested_round_count = 0;
+        self.congested_round_count += 1;
+        let bytes_per_s = round.acknowledged_bytes as f64 / (now - round.started_at).as_secs_f64();
+        self.max_bytes_per_s = self.max_bytes_per_s.max(bytes_per_s);
+        if self.congested_round_count.is_multiple_of(CONGESTED_ROUNDS_PER_BASE_RTT_RESET) {
+            self.base_rtt = round.min_rtt;
+        }
+        if self.congested_round_count.is_multiple_of(CONGESTED_ROUNDS_PER_REDUCTION) {
+            let bytes_per_s = std::mem::take(&mut self.max_bytes_per_s);
+            let window_bytes = (bytes_per_s * self.base_rtt.as_secs_f64()) as u64;
+            self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, self.window_bytes);
+            self.bottleneck = Some(Bottleneck { bytes_per_s, measured_at: now });
+        }
+    }
+}
+
+impl Controller for DelayController {
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        bytes: u64,
+        _app_limited: bool,
+        _rtt: &RttEstimator,
+    ) {
+        self.record_acknowledgment(now, sent_at, bytes);
+    }
+
+    fn on_congestion_event(
+        &mut self,
+        _now: Instant,
+        _sent_at: Instant,
+        is_persistent: bool,
+        lost_bytes: u64,
+    ) {
+        self.round.lost_bytes += lost_bytes;
+        if is_persistent {
+            self.window_bytes = MIN_WINDOW_BYTES;
+        }
+    }
+
+    fn on_mtu_update(&mut self, _mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        self.window_bytes
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        INITIAL_WINDOW_BYTES
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+pub(super) struct DelayControllerFactory;
+
+impl ControllerFactory for DelayControllerFactory {
+    fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        Box::new(DelayController::new(now))
+    }
+}

@@ -1,0 +1,81 @@
+//! Keeps copies from displacing first transmissions on a link of limited bandwidth.
+//!
+//! - While the send backlog has exceeded 8 KiB for 20 ms, no copies are sent. If it also exceeds
+//!   48 KiB after 100 ms, the link is congested, and the caller should refuse new requests.
+//! - After the congestion controller has measured a bottleneck, the copy count is limited to what fits
+//!   in it at the current message rate. The measurement expires after 2 s, so a transient stall has a
+//!   short effect. Each recurrence doubles that time, up to 32 s, so a permanent limit is rarely probed.
+
+use std::time::{Duration, Instant};
+
+use super::congestion::Bottleneck;
+use crate::config::MAX_COPY_COUNT;
+
+const BACKLOG_THRESHOLD_BYTES: usize = 8 << 10;
+const CONGESTION_THRESHOLD_BYTES: usize = 48 << 10;
+const SUSPENSION_DELAY: Duration = Duration::from_millis(20);
+/// Longer than the pacing of a burst of large messages on an uncongested path.
+const CONGESTION_DELAY: Duration = Duration::from_millis(100);
+const MIN_BOTTLENECK_LIFETIME: Duration = Duration::from_secs(2);
+const MAX_BOTTLENECK_LIFETIME: Duration = Duration::from_secs(32);
+/// The fraction of the bottleneck that messages and their copies may use.
+const TARGET_UTILIZATION: f64 = 0.8;
+
+pub(super) struct CopyLimiter {
+    backlog_bytes: usize,
+    backlog_since: Option<Instant>,
+    bottleneck: Option<Bottleneck>,
+    bottleneck_lifetime: Duration,
+    bandwidth_copy_limit: usize,
+}
+
+impl CopyLimiter {
+    pub fn new() -> Self {
+        Self {
+            backlog_bytes: 0,
+            backlog_since: None,
+            bottleneck: None,
+            bottleneck_lifetime: MIN_BOTTLENECK_LIFETIME,
+            bandwidth_copy_limit: MAX_COPY_COUNT,
+        }
+    }
+
+    /// Records the bytes that congestion control did not permit to send.
+    pub fn record_backlog(&mut self, now: Instant, backlog_bytes: usize) {
+        self.backlog_bytes = backlog_bytes;
+        self.backlog_since =
+            (backlog_bytes > BACKLOG_THRESHOLD_BYTES).then(|| self.backlog_since.unwrap_or(now));
+    }
+
+    /// Records the current rate of first transmissions, and the controller's latest bottleneck.
+    pub fn record_rates(&mut self, now: Instant, message_bytes_per_s: f64, bottleneck: Option<Bottleneck>) {
+        let Some(bottleneck) = bottleneck else { return };
+        if let Some(previous) = self.bottleneck.replace(bottleneck) {
+            let interval = bottleneck.measured_at - previous.measured_at;
+            if interval > self.bottleneck_lifetime + MAX_BOTTLENECK_LIFETIME {
+                self.bottleneck_lifetime = MIN_BOTTLENECK_LIFETIME;
+            } else if interval > self.bottleneck_lifetime {
+                self.bottleneck_lifetime = (self.bottleneck_lifetime * 2).min(MAX_BOTTLENECK_LIFETIME);
+            }
+        }
+        self.bandwidth_copy_limit = if now < bottleneck.measured_at + self.bottleneck_lifetime {
+            let transmission_count =
+                TARGET_UTILIZATION * bottleneck.bytes_per_s / message_bytes_per_s.max(1.0);
+            (transmission_count as usize).saturating_sub(1)
+        } else {
+            MAX_COPY_COUNT
+        };
+    }
+
+    pub fn get_copy_limit(&self, now: Instant) -> usize {
+        if self.has_backlog_for(now, SUSPENSION_DELAY) { 0 } else { self.bandwidth_copy_limit }
+    }
+
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.backlog_bytes > CONGESTION_THRESHOLD_BYTES && self.has_backlog_for(now, CONGESTION_DELAY)
+    }
+
+    fn has_backlog_for(&self, now: Instant, duration: Duration) -> bool {
+        self.backlog_since.is_some_and(|since| now >= since + duration)
+    }
+}

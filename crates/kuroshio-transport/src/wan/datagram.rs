@@ -1,0 +1,116 @@
+//! The format of a QUIC datagram. Integers are big-endian.
+//!
+//! ```text
+//! u8    flags: kind (2 bits), transmission_index (2), copy_count (2), requested_copy_count (2)
+//! u48   sequence of the unit
+//! kind 0, messages:  (u16 length, bytes) repeated
+//! kind 1, fragment:  u32 message_bytes, u8 original_count, u8 parity_count, u8 index, fragment bytes
+//! ```
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::MAX_REDUNDANT_MESSAGE_BYTES;
+use crate::error::{ConnectionError, validate_field};
+
+const SEQUENCE_BYTES: usize = 6;
+pub(super) const HEADER_BYTES: usize = 1 + SEQUENCE_BYTES;
+pub(super) const LENGTH_PREFIX_BYTES: usize = 2;
+pub(super) const FRAGMENT_HEADER_BYTES: usize = 7;
+const KIND_MESSAGES: u8 = 0;
+const KIND_FRAGMENT: u8 = 1;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Header {
+    pub sequence: u64,
+    /// 0 for the first transmission of the unit, `n` for its copy number `n`.
+    pub transmission_index: usize,
+    /// The number of copies scheduled for this unit.
+    pub copy_count: usize,
+    /// The number of copies that the sender of this datagram requests for the opposite direction.
+    pub requested_copy_count: usize,
+}
+
+/// The division of a message into fragments of equal size. Any `original_count` of them restore it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct FragmentLayout {
+    pub message_bytes: usize,
+    pub original_count: usize,
+    pub parity_count: usize,
+}
+
+impl FragmentLayout {
+    /// Returns the size of every fragment. Reed-Solomon over GF(2^16) requires an even size.
+    pub fn get_fragment_bytes(&self) -> usize {
+        self.message_bytes.div_ceil(self.original_count).next_multiple_of(2)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Payload {
+    /// Length-prefixed messages.
+    Messages(Bytes),
+    /// An original fragment if `index < layout.original_count`, otherwise a parity fragment.
+    Fragment { layout: FragmentLayout, index: usize, data: Bytes },
+}
+
+pub(super) fn encode_datagram(header: Header, payload: &Payload) -> Bytes {
+    let (kind, header_bytes, data) = match payload {
+        Payload::Messages(data) => (KIND_MESSAGES, HEADER_BYTES, data),
+        Payload::Fragment { data, .. } => (KIND_FRAGMENT, HEADER_BYTES + FRAGMENT_HEADER_BYTES, data),
+    };
+    let counts = header.transmission_index << 4 | header.copy_count << 2 | header.requested_copy_count;
+    let mut datagram = Vec::with_capacity(header_bytes + data.len());
+    datagram.put_u8(kind << 6 | counts as u8);
+    datagram.put_uint(header.sequence, SEQUENCE_BYTES);
+    if let Payload::Fragment { layout, index, .. } = payload {
+        datagram.put_u32(layout.message_bytes as u32);
+        datagram.put_slice(&[layout.original_count as u8, layout.parity_count as u8, *index as u8]);
+    }
+    datagram.put_slice(data);
+    datagram.into()
+}
+
+pub(super) fn decode_datagram(mut data: Bytes) -> Result<(Header, Payload), ConnectionError> {
+    validate_field(data.len() >= HEADER_BYTES, "datagram length", data.len(), "at least 7")?;
+    let flags = data.get_u8();
+    let header = Header {
+        sequence: data.get_uint(SEQUENCE_BYTES),
+        transmission_index: usize::from(flags >> 4 & 3),
+        copy_count: usize::from(flags >> 2 & 3),
+        requested_copy_count: usize::from(flags & 3),
+    };
+    let kind = flags >> 6;
+    if kind == KIND_MESSAGES {
+        return Ok((header, Payload::Messages(data)));
+    }
+    validate_field(kind == KIND_FRAGMENT, "datagram kind", kind.into(), "0 or 1")?;
+    validate_field(data.len() >= FRAGMENT_HEADER_BYTES, "fragment header length", data.len(), "7")?;
+    let message_bytes = data.get_u32() as usize;
+    let [original_count, parity_count, index] = [(); 3].map(|()| usize::from(data.get_u8()));
+    let is_size_valid = (1..=MAX_REDUNDANT_MESSAGE_BYTES).contains(&message_bytes);
+    validate_field(is_size_valid, "message_bytes", message_bytes, "1..=131072")?;
+    validate_field(original_count > 0, "original_count", original_count, "at least 1")?;
+    validate_field(index < original_count + parity_count, "index", index, "less than the fragment count")?;
+    let layout = FragmentLayout { message_bytes, original_count, parity_count };
+    let is_length_valid = data.len() == layout.get_fragment_bytes();
+    validate_field(is_length_valid, "fragment length", data.len(), "the size given by the layout")?;
+    Ok((header, Payload::Fragment { layout, index, data }))
+}
+
+/// Appends `message` to the body of a [`Payload::Messages`].
+pub(super) fn append_message(body: &mut Vec<u8>, message: &[u8]) {
+    body.reserve(LENGTH_PREFIX_BYTES + message.len());
+    body.put_u16(message.len() as u16);
+    body.put_slice(message);
+}
+
+/// Appends the messages in the body of a [`Payload::Messages`] to `messages`.
+pub(super) fn split_messages(mut body: Bytes, messages: &mut Vec<Bytes>) -> Result<(), ConnectionError> {
+    while !body.is_empty() {
+        validate_field(body.len() >= LENGTH_PREFIX_BYTES, "length prefix size", body.len(), "2")?;
+        let length = usize::from(body.get_u16());
+        validate_field(length <= body.len(), "message length", length, "at most the rest of the datagram")?;
+        messages.push(body.split_to(length));
+    }
+    Ok(())
+}

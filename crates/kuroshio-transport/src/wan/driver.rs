@@ -1,0 +1,275 @@
+//! The task that drives all QUIC connections of a node.
+//!
+//! One iteration receives the waiting packets, polls the links that have input, new messages or an
+//! expired deadline, and sends their packets in one batch. At a low event rate, every event starts an
+//! iteration immediately. Above one event per coalescing window, the task *polls*: it runs once per
+//! window, and neither a sender nor an arriving packet wakes it. That bounds the wake-ups and system
+//! calls of a node whatever its number of links, and adds at most one window to each step.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use foldhash::HashMap;
+use kuroshio_proto::NodeId;
+use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, Incoming, Transmit};
+use tokio::sync::{mpsc, oneshot};
+
+use super::emulation::Emulator;
+use super::endpoint::{
+    build_client_config, build_server_config, build_transport_config, create_endpoint, parse_claimed_node,
+};
+use super::link::{Link, LinkEnvironment, MAX_POLL_INTERVAL, convert_quic_error};
+use super::sender::initialize_parity_tables;
+use super::socket::{BatchSocket, Packet};
+use super::timer::PreciseTimer;
+use crate::TransportConfig;
+use crate::context::Context;
+use crate::credentials::format_certificate_name;
+use crate::error::ConnectionError;
+use crate::peer::{ConnectionSignal, Peer, TaskWaker};
+
+/// The event rate is measured over this number of coalescing windows.
+const RATE_SAMPLE_WINDOW_COUNT: u32 = 32;
+/// After this number of receive calls, the task sends and lets other tasks run.
+const MAX_RECEIVE_BATCH_COUNT: usize = 8;
+/// With this number of connections that are not established, new inbound ones are ignored.
+const MAX_PENDING_HANDSHAKE_COUNT: usize = 1024;
+const IO_RETRY_DELAY: Duration = Duration::from_millis(1);
+
+/// A request to the driver for one connection attempt.
+pub(crate) struct ConnectRequest {
+    pub(super) peer: Arc<Peer>,
+    address: SocketAddr,
+    result: oneshot::Sender<Result<(), ConnectionError>>,
+}
+
+impl ConnectRequest {
+    pub(super) fn complete_request(self, result: Result<(), ConnectionError>) {
+        // The receiver is dropped only at shutdown.
+        self.result.send(result).ok();
+    }
+}
+
+/// Makes one connection attempt. On success, the connection is registered with `peer`.
+pub(crate) async fn connect_to_peer(
+    context: &Context,
+    peer: &Arc<Peer>,
+    address: SocketAddr,
+) -> Result<(), ConnectionError> {
+    let (result, receiver) = oneshot::channel();
+    let request = ConnectRequest { peer: peer.clone(), address, result };
+    context.wan_connect_requests.send(request).await.map_err(|_| ConnectionError::Closed)?;
+    receiver.await.unwrap_or(Err(ConnectionError::Closed))
+}
+
+pub(crate) struct Driver {
+    environment: LinkEnvironment,
+    endpoint: Endpoint,
+    transport_config: Arc<quinn_proto::TransportConfig>,
+    links: HashMap<ConnectionHandle, Link>,
+    socket: BatchSocket,
+    timer: PreciseTimer,
+    waker: Arc<TaskWaker>,
+    emulator: Emulator,
+    received_packets: Vec<(SocketAddr, BytesMut)>,
+    outgoing_packets: Vec<Packet>,
+    coalescing_window: Duration,
+    sample_started_at: Instant,
+    /// The number of link polls and socket writes since `sample_started_at`.
+    event_count: u32,
+}
+
+impl Driver {
+    pub fn new(context: Arc<Context>, config: &TransportConfig, socket: UdpSocket) -> io::Result<Self> {
+        let now = Instant::now();
+        let transport_config = build_transport_config(config.redundancy.max_packet_bytes);
+        context.runtime.spawn_blocking(initialize_parity_tables);
+        Ok(Self {
+            endpoint: create_endpoint(&context, &config.credentials, &transport_config),
+            environment: LinkEnvironment {
+                context,
+                config: config.redundancy.clone(),
+                packets: Vec::new(),
+                packet_buffer: Vec::new(),
+            },
+            transport_config,
+            links: HashMap::default(),
+            socket: BatchSocket::new(socket)?,
+            timer: PreciseTimer::new()?,
+            waker: Arc::default(),
+            emulator: Emulator::new(now, &config.emulation.clone().unwrap_or_default(), rand::random()),
+            received_packets: Vec::new(),
+            outgoing_packets: Vec::new(),
+            coalescing_window: Duration::from_micros(config.redundancy.coalescing_window_us),
+            sample_started_at: now,
+            event_count: 0,
+        })
+    }
+
+    pub async fn run_event_loop(mut self, mut connect_requests: mpsc::Receiver<ConnectRequest>) {
+        loop {
+            let started_at = Instant::now();
+            let is_polling = self.update_polling_mode(started_at);
+            let has_more_packets = self.receive_packets();
+            let deadline = self.poll_links();
+            self.send_packets();
+            if has_more_packets {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let deadline = match self.emulator.get_next_deadline() {
+                _ if is_polling => started_at + self.coalescing_window,
+                Some(release_at) => release_at.min(deadline),
+                None => deadline,
+            };
+            let result = tokio::select! {
+                biased;
+                Some(request) = connect_requests.recv() => {
+                    self.open_connection(request);
+                    Ok(())
+                }
+                result = self.socket.wait_until_readable(), if !is_polling => result,
+                () = self.waker.notify.notified(), if !is_polling => Ok(()),
+                result = self.timer.sleep_until(deadline) => result,
+            };
+            if let Err(error) = result {
+                tracing::error!("waiting for the UDP socket or its timer failed: {error}");
+                tokio::time::sleep(IO_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Returns whether the task polls. It must precede `poll_links`; see `ConnectionSignal::raise_signal`.
+    fn update_polling_mode(&mut self, now: Instant) -> bool {
+        let mut is_polling = self.waker.is_polling.load(Ordering::Relaxed);
+        let is_sample_over =
+            now >= self.sample_started_at + self.coalescing_window * RATE_SAMPLE_WINDOW_COUNT;
+        if is_sample_over {
+            is_polling = self.event_count >= RATE_SAMPLE_WINDOW_COUNT && !self.coalescing_window.is_zero();
+            self.waker.is_polling.store(is_polling, Ordering::SeqCst);
+            self.sample_started_at = now;
+            self.event_count = 0;
+        }
+        if is_polling {
+            self.socket.disable_notifications();
+        }
+        is_polling
+    }
+
+    /// Returns whether more packets may be waiting.
+    fn receive_packets(&mut self) -> bool {
+        let mut packets = std::mem::take(&mut self.received_packets);
+        let has_more_packets =
+            (0..MAX_RECEIVE_BATCH_COUNT).all(|_| self.socket.receive_packets(&mut packets));
+        let now = Instant::now();
+        for (address, payload) in packets.drain(..) {
+            let buffer = &mut self.environment.packet_buffer;
+            buffer.clear();
+            match self.endpoint.handle(now, address, None, None, payload, buffer) {
+                Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                    if let Some(link) = self.links.get_mut(&handle) {
+                        link.connection.handle_event(event);
+                        link.has_input = true;
+                    }
+                }
+                Some(DatagramEvent::NewConnection(incoming)) => self.accept_connection(now, incoming),
+                Some(DatagramEvent::Response(transmit)) => self.queue_response(&transmit),
+                None => {}
+            }
+        }
+        self.received_packets = packets;
+        has_more_packets
+    }
+
+    /// Queues a refusal or stateless reset. It is not emulated, because its region is unknown.
+    fn queue_response(&mut self, transmit: &Transmit) {
+        let payload = self.environment.packet_buffer[..transmit.size].to_vec();
+        self.outgoing_packets.push(Packet { destination: transmit.destination, payload });
+    }
+
+    fn accept_connection(&mut self, now: Instant, incoming: Incoming) {
+        let pending_count = self.links.values().filter(|link| !link.is_established()).count();
+        let claimed_node = parse_claimed_node(incoming.orig_dst_cid());
+        let Some(node) = claimed_node.filter(|_| pending_count < MAX_PENDING_HANDSHAKE_COUNT) else {
+            return self.endpoint.ignore(incoming);
+        };
+        let address = incoming.remote_address();
+        let config = build_server_config(&self.environment.context, &self.transport_config);
+        match self.endpoint.accept(incoming, now, &mut self.environment.packet_buffer, Some(config)) {
+            Ok((handle, connection)) => self.insert_link(handle, node, connection, None),
+            Err(error) => {
+                tracing::warn!(%address, "refused a QUIC connection: {}", convert_quic_error(error.cause));
+                if let Some(transmit) = error.response {
+                    self.queue_response(&transmit);
+                }
+            }
+        }
+    }
+
+    fn open_connection(&mut self, request: ConnectRequest) {
+        let node = request.peer.node;
+        let config = build_client_config(&self.environment.context, &self.transport_config);
+        match self.endpoint.connect(Instant::now(), config, request.address, &format_certificate_name(node)) {
+            Ok((handle, connection)) => self.insert_link(handle, node, connection, Some(request)),
+            Err(error) => request.complete_request(Err(error.into())),
+        }
+    }
+
+    fn insert_link(
+        &mut self,
+        handle: ConnectionHandle,
+        node: NodeId,
+        connection: Connection,
+        request: Option<ConnectRequest>,
+    ) {
+        let signal = ConnectionSignal::new(self.waker.clone());
+        self.links.insert(handle, Link::new(Instant::now(), node, connection, signal, request));
+    }
+
+    /// Polls the links that have work, removes the drained ones, and returns the earliest deadline.
+    fn poll_links(&mut self) -> Instant {
+        let now = Instant::now();
+        let mut deadline = now + MAX_POLL_INTERVAL;
+        self.links.retain(|&handle, link| {
+            if link.signal.take_signal() || link.has_input || link.deadline <= now {
+                self.event_count = self.event_count.saturating_add(1);
+                link.poll_link(now, &mut self.environment);
+                // The delay starts after the poll, which may have sent messages queued later than `now`.
+                let sent_at = if self.environment.packets.is_empty() { now } else { Instant::now() };
+                for packet in self.environment.packets.drain(..) {
+                    self.outgoing_packets.extend(self.emulator.submit_packet(
+                        sent_at,
+                        link.node.get_region(),
+                        packet,
+                    ));
+                }
+                while let Some(event) = link.connection.poll_endpoint_events() {
+                    if event.is_drained() {
+                        self.endpoint.handle_event(handle, event);
+                        return false;
+                    }
+                    if let Some(event) = self.endpoint.handle_event(handle, event) {
+                        link.connection.handle_event(event);
+                        link.deadline = now;
+                    }
+                }
+            }
+            deadline = deadline.min(link.deadline);
+            true
+        });
+        deadline
+    }
+
+    fn send_packets(&mut self) {
+        self.emulator.release_packets(Instant::now(), &mut self.outgoing_packets);
+        if !self.outgoing_packets.is_empty() {
+            self.event_count = self.event_count.saturating_add(1);
+            self.socket.send_packets(&mut self.outgoing_packets);
+            self.outgoing_packets.clear();
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! One QUIC connection: its handshake and closure. `session` handles its messages.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kuroshio_proto::NodeId;
+use quinn_proto::{Connection, ConnectionError as QuicError, Event, TransportErrorCode, VarInt};
+use rustls::AlertDescription;
+use rustls::pki_types::CertificateDer;
+
+use super::driver::ConnectRequest;
+use super::session::Session;
+use super::socket::Packet;
+use crate::RedundancyConfig;
+use crate::context::Context;
+use crate::error::{ConnectionError, validate_field};
+use crate::peer::ConnectionSignal;
+use crate::tls::verify_node;
+
+/// The application error codes of a connection close.
+const CLOSE_CODE_ORDERLY: VarInt = VarInt::from_u32(0);
+const CLOSE_CODE_FAILURE: VarInt = VarInt::from_u32(1);
+/// The longest time between two polls of a link that has no timer.
+pub(super) const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// The resources of the driver that a link uses while it is polled.
+pub(super) struct LinkEnvironment {
+    pub context: Arc<Context>,
+    pub config: RedundancyConfig,
+    /// The packets that the link has produced. The driver drains it.
+    pub packets: Vec<Packet>,
+    pub packet_buffer: Vec<u8>,
+}
+
+impl LinkEnvironment {
+    /// Collects every packet that congestion control permits.
+    pub fn collect_packets(&mut self, now: Instant, connection: &mut Connection) {
+        self.packet_buffer.clear();
+        while let Some(transmit) = connection.poll_transmit(now, 1, &mut self.packet_buffer) {
+            let payload = self.packet_buffer[..transmit.size].to_vec();
+            self.packets.push(Packet { destination: transmit.destination, payload });
+            self.packet_buffer.clear();
+        }
+    }
+}
+
+enum Phase {
+    /// An outbound handshake has the request that started it.
+    Handshaking(Option<ConnectRequest>),
+    Established(Box<Session>),
+    Closed,
+}
+
+pub(super) struct Link {
+    /// The remote node. For an inbound connection it is unverified during the handshake.
+    pub node: NodeId,
+    pub connection: Connection,
+    pub signal: Arc<ConnectionSignal>,
+    /// The link must be polled at this time, or earlier when it has input.
+    pub deadline: Instant,
+    /// Whether a packet has arrived since the last poll.
+    pub has_input: bool,
+    phase: Phase,
+}
+
+impl Link {
+    pub fn new(
+        now: Instant,
+        node: NodeId,
+        connection: Connection,
+        signal: ConnectionSignal,
+        request: Option<ConnectRequest>,
+    ) -> Self {
+        let phase = Phase::Handshaking(request);
+        Self { node, connection, signal: Arc::new(signal), deadline: now, has_input: false, phase }
+    }
+
+    pub fn is_established(&self) -> bool {
+        matches!(self.phase, Phase::Established(_))
+    }
+
+    /// Runs timers, delivers received messages, and produces the packets to send.
+    pub fn poll_link(&mut self, now: Instant, environment: &mut LinkEnvironment) {
+        if self.connection.poll_timeout().is_some_and(|timeout| timeout <= now) {
+            self.connection.handle_timeout(now);
+        }
+        match self.exchange_messages(now, environment) {
+            Ok(true) => {}
+            Ok(false) => self.close_link(now, &environment.context, None),
+            Err(error) => self.close_link(now, &environment.context, Some(error)),
+        }
+        let mut deadline = now + MAX_POLL_INTERVAL;
+        match &self.phase {
+            Phase::Established(session) => deadline = session.get_deadline(),
+            _ => environment.collect_packets(now, &mut self.connection),
+        }
+        self.deadline = self.connection.poll_timeout().map_or(deadline, |timeout| timeout.min(deadline));
+        self.has_input = false;
+    }
+
+    /// Returns whether the connection stays open.
+    fn exchange_messages(
+        &mut self,
+        now: Instant,
+        environment: &mut LinkEnvironment,
+    ) -> Result<bool, ConnectionError> {
+        let mut has_stream_event = false;
+        while let Some(event) = self.connection.poll() {
+            match event {
+                Event::Connected => self.establish_session(now, environment)?,
+                Event::Stream(_) => has_stream_event = true,
+                Event::ConnectionLost { reason: QuicError::ApplicationClosed(close) }
+                    if close.error_code == CLOSE_CODE_ORDERLY =>
+                {
+                    return Ok(false);
+                }
+                Event::ConnectionLost { reason } => return Err(convert_quic_error(reason)),
+                Event::HandshakeDataReady | Event::DatagramReceived | Event::DatagramsUnblocked => {}
+            }
+        }
+        let Phase::Established(session) = &mut self.phase else { return Ok(true) };
+        if self.has_input {
+            session.receive_messages(now, &mut self.connection, &environment.context, has_stream_event)?;
+        }
+        session.send_messages(now, &mut self.connection, environment)?;
+        Ok(session.update_status(now, &self.connection, &environment.context))
+    }
+
+    fn establish_session(
+        &mut self,
+        now: Instant,
+        environment: &LinkEnvironment,
+    ) -> Result<(), ConnectionError> {
+        let Phase::Handshaking(request) = &mut self.phase else { return Ok(()) };
+        let context = &environment.context;
+        let identity = self.connection.crypto_session().peer_identity();
+        let chain = identity.as_ref().and_then(|identity| identity.downcast_ref::<Vec<CertificateDer>>());
+        verify_node(chain.map(Vec::as_slice), self.node)?;
+        let region = self.node.get_region();
+        validate_field(region != context.node.get_region(), "region", region.0.into(), "a remote region")?;
+
+        let peer = request
+            .as_ref()
+            .map_or_else(|| context.get_or_create_peer(self.node), |request| request.peer.clone());
+        let session =
+            Session::new(now, peer, self.signal.clone(), &mut self.connection, &environment.config)?;
+        if let Some(request) = request.take() {
+            request.complete_request(Ok(()));
+        }
+        self.phase = Phase::Established(Box::new(session));
+        Ok(())
+    }
+
+    /// `error` is `None` for an orderly close.
+    fn close_link(&mut self, now: Instant, context: &Arc<Context>, error: Option<ConnectionError>) {
+        match &error {
+            None => self.connection.close(now, CLOSE_CODE_ORDERLY, Default::default()),
+            Some(error) => self.connection.close(now, CLOSE_CODE_FAILURE, error.to_string().into()),
+        }
+        match (std::mem::replace(&mut self.phase, Phase::Closed), error) {
+            (Phase::Handshaking(Some(request)), error) => {
+                request.complete_request(Err(error.unwrap_or(ConnectionError::Closed)));
+            }
+            (Phase::Handshaking(None), Some(error)) => {
+                tracing::warn!(address = %self.connection.remote_address(), "refused a QUIC connection: {error}");
+            }
+            (Phase::Established(session), error) => session.remove_connection(now, context, error.as_ref()),
+            (Phase::Handshaking(None), None) | (Phase::Closed, _) => {}
+        }
+    }
+}
+
+pub(super) fn convert_quic_error(error: QuicError) -> ConnectionError {
+    let version_mismatch = TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into());
+    match &error {
+        QuicError::ConnectionClosed(close) if close.error_code == version_mismatch => {
+            ConnectionError::UnsupportedVersion
+        }
+        QuicError::TransportError(cause) if cause.code == version_mismatch => {
+            ConnectionError::UnsupportedVersion
+        }
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,49 @@
+//! Selects the copy count from the loss that a receiver observes.
+//!
+//! For each `n`, the estimator counts the units whose first `n + 1` transmissions all failed. That is
+//! the residual loss of `n` copies, so it reflects the loss rate and the outage length without a model
+//! of either. The result is the lowest `n` whose residual loss is below the target. A count below the
+//! initial one must be supported by enough samples: one failure is added to its measurement.
+
+use std::time::{Duration, Instant};
+
+use crate::config::MAX_COPY_COUNT;
+
+/// In each direction. A round trip then needs a retry with a probability below 0.1%.
+const TARGET_RESIDUAL_LOSS: f64 = 0.0004;
+/// The counts are halved when both this time and this number of units have been reached.
+const DECAY_INTERVAL: Duration = Duration::from_secs(15);
+const DECAY_UNIT_COUNT: f64 = 10_000.0;
+
+pub(super) struct LossEstimator {
+    initial_copy_count: usize,
+    unit_count: f64,
+    /// Element `n` is the number of units that `n` copies did not deliver.
+    failure_counts: [f64; MAX_COPY_COUNT],
+    decayed_at: Instant,
+}
+
+impl LossEstimator {
+    pub fn new(now: Instant, initial_copy_count: usize) -> Self {
+        Self { initial_copy_count, unit_count: 0.0, failure_counts: [0.0; MAX_COPY_COUNT], decayed_at: now }
+    }
+
+    /// Records a unit whose first `failed_transmission_count` transmissions did not deliver it.
+    pub fn record_unit(&mut self, now: Instant, failed_transmission_count: usize) {
+        self.unit_count += 1.0;
+        self.failure_counts.iter_mut().take(failed_transmission_count).for_each(|count| *count += 1.0);
+        if self.unit_count >= DECAY_UNIT_COUNT && now >= self.decayed_at + DECAY_INTERVAL {
+            self.unit_count /= 2.0;
+            self.failure_counts.iter_mut().for_each(|count| *count /= 2.0);
+            self.decayed_at = now;
+        }
+    }
+
+    pub fn get_required_copy_count(&self) -> usize {
+        let is_sufficient = |&copy_count: &usize| {
+            let prior_failure_count = if copy_count < self.initial_copy_count { 1.0 } else { 0.0 };
+            self.failure_counts[copy_count] + prior_failure_count <= TARGET_RESIDUAL_LOSS * self.unit_count
+        };
+        (0..MAX_COPY_COUNT).find(is_sufficient).unwrap_or(MAX_COPY_COUNT)
+    }
+}

@@ -1,0 +1,183 @@
+//! Turns messages into datagrams, and schedules their copies. Performs no I/O.
+//!
+//! Copy `n` of a unit becomes eligible `copy_delays_ms[n - 1]` after the first transmission, and is due
+//! `piggyback_window_ms` later. Eligible copies are sent whenever the link sends new messages or a due
+//! copy, so on an active link most copies cost bytes but no packet.
+//!
+//! A fragmented unit has `2 + original_count / 8` parity fragments. The first transmission has the
+//! originals and half of the parity, and the first copy has the other half: that repairs independent
+//! loss. Later copies exist to survive an outage, and repeat every fragment.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::datagram::{
+    FRAGMENT_HEADER_BYTES, FragmentLayout, HEADER_BYTES, Header, LENGTH_PREFIX_BYTES, Payload,
+    append_message, encode_datagram,
+};
+use crate::RedundancyConfig;
+use crate::config::MAX_COPY_COUNT;
+
+/// With smaller datagrams, the fragment count of the largest message would not fit in its `u8` field.
+pub(super) const MIN_DATAGRAM_BYTES: usize = 1000;
+
+enum UnitBody {
+    Messages(Payload),
+    Fragments { layout: FragmentLayout, fragments: Vec<Payload> },
+}
+
+struct Unit {
+    sequence: u64,
+    copy_count: usize,
+    sent_at: Instant,
+    body: UnitBody,
+}
+
+impl Unit {
+    fn get_payloads(&self, transmission_index: usize) -> &[Payload] {
+        match &self.body {
+            UnitBody::Messages(payload) => std::slice::from_ref(payload),
+            UnitBody::Fragments { layout, fragments } => {
+                let (first, second) = fragments.split_at(layout.original_count + layout.parity_count / 2);
+                match transmission_index {
+                    0 => first,
+                    1 if layout.parity_count > 0 => second,
+                    _ => fragments,
+                }
+            }
+        }
+    }
+}
+
+pub(super) struct RedundantSender {
+    /// The number of copies of the next units.
+    pub copy_count: usize,
+    /// The value of [`Header::requested_copy_count`] in the next datagrams.
+    pub requested_copy_count: usize,
+    /// The datagrams to transmit, in order. The caller drains it.
+    pub datagrams: Vec<Bytes>,
+    max_datagram_bytes: usize,
+    copy_delays: [Duration; MAX_COPY_COUNT],
+    piggyback_window: Duration,
+    has_fragment_parity: bool,
+    next_sequence: u64,
+    /// Element `n` holds the units that wait for copy `n + 1`, oldest first.
+    scheduled_copies: [VecDeque<Arc<Unit>>; MAX_COPY_COUNT],
+}
+
+impl RedundantSender {
+    pub fn new(config: &RedundancyConfig, max_datagram_bytes: usize) -> Self {
+        assert!(
+            max_datagram_bytes >= MIN_DATAGRAM_BYTES,
+            "max_datagram_bytes is {max_datagram_bytes}, expected at least {MIN_DATAGRAM_BYTES}"
+        );
+        Self {
+            copy_count: config.copy_count,
+            requested_copy_count: config.copy_count,
+            datagrams: Vec::new(),
+            max_datagram_bytes,
+            copy_delays: config.copy_delays_ms.map(Duration::from_millis),
+            piggyback_window: Duration::from_millis(config.piggyback_window_ms),
+            has_fragment_parity: config.fragment_parity,
+            next_sequence: 0,
+            scheduled_copies: Default::default(),
+        }
+    }
+
+    /// Emits the first transmission of `messages`, each of at most `MAX_REDUNDANT_MESSAGE_BYTES`.
+    pub fn emit_messages(&mut self, now: Instant, messages: &[Bytes]) {
+        let max_body_bytes = self.max_datagram_bytes - HEADER_BYTES;
+        let mut body = Vec::new();
+        for message in messages {
+            let encoded_bytes = LENGTH_PREFIX_BYTES + message.len();
+            if !body.is_empty() && body.len() + encoded_bytes > max_body_bytes {
+                self.emit_unit(now, UnitBody::Messages(Payload::Messages(mem::take(&mut body).into())));
+            }
+            if encoded_bytes > max_body_bytes {
+                self.emit_unit(now, self.fragment_message(message));
+            } else {
+                append_message(&mut body, message);
+            }
+        }
+        if !body.is_empty() {
+            self.emit_unit(now, UnitBody::Messages(Payload::Messages(body.into())));
+        }
+    }
+
+    /// Emits every copy that is eligible at `now`.
+    pub fn emit_eligible_copies(&mut self, now: Instant) {
+        for index in 0..MAX_COPY_COUNT {
+            let delay = self.copy_delays[index];
+            while let Some(unit) =
+                self.scheduled_copies[index].pop_front_if(|unit| unit.sent_at + delay <= now)
+            {
+                self.emit_transmission(&unit, index + 1);
+            }
+        }
+    }
+
+    /// Returns the time at which the next copy must be sent, even in a packet of its own.
+    pub fn get_copy_deadline(&self) -> Option<Instant> {
+        let queues = self.scheduled_copies.iter().zip(self.copy_delays);
+        let eligible_at = queues.filter_map(|(units, delay)| Some(units.front()?.sent_at + delay)).min()?;
+        Some(eligible_at + self.piggyback_window)
+    }
+
+    pub fn cancel_copies(&mut self) {
+        self.scheduled_copies.iter_mut().for_each(VecDeque::clear);
+    }
+
+    fn emit_unit(&mut self, now: Instant, body: UnitBody) {
+        let unit =
+            Arc::new(Unit { sequence: self.next_sequence, copy_count: self.copy_count, sent_at: now, body });
+        self.next_sequence += 1;
+        self.emit_transmission(&unit, 0);
+        for units in &mut self.scheduled_copies[..self.copy_count] {
+            units.push_back(unit.clone());
+        }
+    }
+
+    fn emit_transmission(&mut self, unit: &Unit, transmission_index: usize) {
+        let header = Header {
+            sequence: unit.sequence,
+            transmission_index,
+            copy_count: unit.copy_count,
+            requested_copy_count: self.requested_copy_count,
+        };
+        let payloads = unit.get_payloads(transmission_index);
+        self.datagrams.extend(payloads.iter().map(|payload| encode_datagram(header, payload)));
+    }
+
+    fn fragment_message(&self, message: &[u8]) -> UnitBody {
+        let max_fragment_bytes = (self.max_datagram_bytes - HEADER_BYTES - FRAGMENT_HEADER_BYTES) & !1;
+        let original_count = message.len().div_ceil(max_fragment_bytes);
+        let parity_count = if self.has_fragment_parity { 2 + original_count / 8 } else { 0 };
+        let layout = FragmentLayout { message_bytes: message.len(), original_count, parity_count };
+        let fragment_bytes = layout.get_fragment_bytes();
+
+        let mut encoded = Vec::with_capacity((original_count + parity_count) * fragment_bytes);
+        encoded.extend_from_slice(message);
+        encoded.resize(original_count * fragment_bytes, 0);
+        if parity_count > 0 {
+            let parity =
+                reed_solomon_simd::encode(original_count, parity_count, encoded.chunks(fragment_bytes))
+                    .expect("the counts are positive and fragment_bytes is even");
+            parity.iter().for_each(|fragment| encoded.extend_from_slice(fragment));
+        }
+        let mut encoded = Bytes::from(encoded);
+        let fragments = (0..original_count + parity_count)
+            .map(|index| Payload::Fragment { layout, index, data: encoded.split_to(fragment_bytes) })
+            .collect();
+        UnitBody::Fragments { layout, fragments }
+    }
+}
+
+/// Builds the Reed-Solomon lookup tables, which would otherwise delay the first fragmented message.
+pub(super) fn initialize_parity_tables() {
+    let parity = reed_solomon_simd::encode(2, 1, [[0; 2]; 2]).expect("the parameters are valid");
+    reed_solomon_simd::decode(2, 1, [(0, [0; 2])], [(0, &parity[0])]).expect("two fragments are sufficient");
+}

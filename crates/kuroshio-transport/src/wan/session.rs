@@ -1,0 +1,278 @@
+//! The message exchange on an established QUIC connection.
+//!
+//! Messages stay in the peer's queue until congestion control permits to send them, so the backlog is
+//! measurable and stale messages can be dropped.
+//!
+//! After a simultaneous open, two connections exist. The node with the higher id selects the one on
+//! which it receives messages, so both directions, and the loss feedback, share one connection.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quinn_proto::Connection;
+
+use super::congestion::DelayController;
+use super::copy_limiter::CopyLimiter;
+use super::link::{LinkEnvironment, MAX_POLL_INTERVAL};
+use super::loss_estimator::LossEstimator;
+use super::receiver::RedundantReceiver;
+use super::sender::{MIN_DATAGRAM_BYTES, RedundantSender};
+use super::streams::MessageStreams;
+use crate::context::Context;
+use crate::error::{ConnectionError, validate_field};
+use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, LinkStatus, Peer, QueueKind};
+use crate::{RedundancyConfig, RedundancyMode};
+
+/// The amount of messages passed to quinn at a time.
+const BATCH_BYTES: usize = 16 << 10;
+/// On a congested link, an older message is dropped, because its sender has retried it.
+const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
+/// A peer is unresponsive if it sends no packet for one RTT plus this time after it was sent data.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(300);
+const STATISTICS_INTERVAL: Duration = Duration::from_millis(200);
+/// The approximate number of recent packets in `LinkStatus::loss_fraction`.
+const LOSS_SAMPLE_PACKET_COUNT: f64 = 2000.0;
+
+/// The totals of a connection at the last statistics update.
+#[derive(Default)]
+struct Totals {
+    sent_bytes: u64,
+    sent_packet_count: u64,
+    lost_packet_count: u64,
+}
+
+pub(super) struct Session {
+    peer: Arc<Peer>,
+    signal: Arc<ConnectionSignal>,
+    sender: RedundantSender,
+    receiver: RedundantReceiver,
+    streams: MessageStreams,
+    limiter: CopyLimiter,
+    /// The copy count in the peer's latest datagram.
+    requested_copy_count: Option<usize>,
+    /// The value of `send_buffer_space` when quinn holds no datagram.
+    empty_buffer_space: usize,
+    batch: Vec<Bytes>,
+    established_at: Instant,
+    last_message_at: Instant,
+    /// Set when data is sent, and cleared when any packet arrives.
+    response_deadline: Option<Instant>,
+    statistics_updated_at: Instant,
+    /// The bytes of first transmissions since `statistics_updated_at`.
+    message_bytes: usize,
+    totals: Totals,
+}
+
+impl Session {
+    /// Registers the connection with `peer`.
+    pub fn new(
+        now: Instant,
+        peer: Arc<Peer>,
+        signal: Arc<ConnectionSignal>,
+        connection: &mut Connection,
+        config: &RedundancyConfig,
+    ) -> Result<Self, ConnectionError> {
+        let datagram_bytes = connection.datagrams().max_size().unwrap_or(0);
+        validate_field(
+            datagram_bytes >= MIN_DATAGRAM_BYTES,
+            "max_datagram_size",
+            datagram_bytes,
+            "at least 1000",
+        )?;
+        peer.state.lock().status.rtt = connection.rtt();
+        peer.add_connection(Channel::Primary, signal.clone());
+        Ok(Self {
+            peer,
+            signal,
+            sender: RedundantSender::new(config, datagram_bytes),
+            receiver: RedundantReceiver::new(LossEstimator::new(now, config.copy_count)),
+            streams: MessageStreams::new(),
+            limiter: CopyLimiter::new(),
+            requested_copy_count: None,
+            empty_buffer_space: connection.datagrams().send_buffer_space(),
+            batch: Vec::new(),
+            established_at: now,
+            last_message_at: now,
+            response_deadline: None,
+            statistics_updated_at: now,
+            message_bytes: 0,
+            totals: Totals::default(),
+        })
+    }
+
+    pub fn remove_connection(&self, now: Instant, context: &Arc<Context>, error: Option<&ConnectionError>) {
+        context.remove_connection(
+            &self.peer,
+            Channel::Primary,
+            &self.signal,
+            now - self.established_at,
+            error,
+        );
+    }
+
+    /// Keep-alive packets cause the polls that check for an idle connection, so that has no deadline.
+    pub fn get_deadline(&self) -> Instant {
+        let deadlines = self.sender.get_copy_deadline().into_iter().chain(self.response_deadline);
+        deadlines.fold(self.statistics_updated_at + MAX_POLL_INTERVAL, Instant::min)
+    }
+
+    /// Delivers the messages in the packets that have arrived since the last call.
+    pub fn receive_messages(
+        &mut self,
+        now: Instant,
+        connection: &mut Connection,
+        context: &Context,
+        has_stream_event: bool,
+    ) -> Result<(), ConnectionError> {
+        self.response_deadline = None;
+        let mut messages = Vec::new();
+        while let Some(datagram) = connection.datagrams().recv() {
+            let header = self.receiver.handle_datagram(now, datagram, &mut messages)?;
+            self.requested_copy_count = Some(header.requested_copy_count);
+        }
+        if has_stream_event {
+            self.last_message_at = now;
+            self.streams.read_messages(connection, &mut messages)?;
+        }
+        let mut state = self.peer.state.lock();
+        state.status.received_message_count += messages.len() as u64;
+        let must_follow_peer = !messages.is_empty() && context.node > self.peer.node;
+        if !state.is_selected(Channel::Primary, &self.signal)
+            && (must_follow_peer || !state.status.is_connected)
+        {
+            let connections = &mut state.get_channel(Channel::Primary).connections;
+            connections.sort_by_key(|signal| Arc::ptr_eq(signal, &self.signal));
+        }
+        if !state.status.is_connected {
+            state.mark_connected();
+        }
+        drop(state);
+        if !messages.is_empty() {
+            self.last_message_at = now;
+            context.handler.handle_messages(self.peer.node, messages);
+        }
+        Ok(())
+    }
+
+    /// Produces packets until the queues are empty or congestion control blocks the connection.
+    pub fn send_messages(
+        &mut self,
+        now: Instant,
+        connection: &mut Connection,
+        environment: &mut LinkEnvironment,
+    ) -> Result<(), ConnectionError> {
+        self.select_copy_count(now, &environment.config);
+        loop {
+            let mut state = self.peer.state.lock();
+            let is_selected = state.is_selected(Channel::Primary, &self.signal);
+            let has_stream_data =
+                self.streams.write_messages(connection, is_selected.then_some(&mut state))?;
+            let mut queued_bytes = 0;
+            if is_selected {
+                if self.limiter.is_congested(now) {
+                    state.get_queue(QueueKind::Normal).drop_expired(now, MAX_BACKLOG_AGE);
+                }
+                if self.get_buffered_bytes(connection) < BATCH_BYTES {
+                    state.take_batch(QueueKind::Normal, BATCH_BYTES, &mut self.batch);
+                }
+                queued_bytes = state.get_queue(QueueKind::Normal).get_size_bytes();
+            }
+            drop(state);
+
+            if has_stream_data || !self.batch.is_empty() {
+                self.last_message_at = now;
+                self.response_deadline.get_or_insert_with(|| now + connection.rtt() + RESPONSE_TIMEOUT);
+            }
+            self.submit_datagrams(now, connection);
+            environment.collect_packets(now, connection);
+            let buffered_bytes = self.get_buffered_bytes(connection);
+            if queued_bytes == 0 || buffered_bytes > 0 {
+                self.limiter.record_backlog(now, queued_bytes + buffered_bytes);
+                return Ok(());
+            }
+        }
+    }
+
+    fn select_copy_count(&mut self, now: Instant, config: &RedundancyConfig) {
+        let copy_count = match (config.mode, self.requested_copy_count) {
+            (RedundancyMode::Adaptive, Some(requested_count)) => requested_count.max(config.min_copy_count),
+            _ => config.copy_count,
+        };
+        let copy_limit = self.limiter.get_copy_limit(now);
+        if copy_limit == 0 {
+            self.sender.cancel_copies();
+        }
+        self.sender.copy_count = copy_count.min(copy_limit);
+        self.sender.requested_copy_count = self.receiver.loss_estimator.get_required_copy_count();
+    }
+
+    /// Passes `self.batch`, and the copies that accompany it or are due, to quinn.
+    fn submit_datagrams(&mut self, now: Instant, connection: &mut Connection) {
+        if self.batch.is_empty() && self.sender.get_copy_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        self.sender.emit_eligible_copies(now);
+        self.sender.emit_messages(now, &self.batch);
+        self.message_bytes += self.batch.drain(..).map(|message| message.len()).sum::<usize>();
+        for datagram in self.sender.datagrams.drain(..) {
+            if let Err(error) = connection.datagrams().send(datagram, false) {
+                tracing::debug!(peer = %self.peer.node, "dropped a datagram: {error}");
+            }
+        }
+    }
+
+    fn get_buffered_bytes(&self, connection: &mut Connection) -> usize {
+        self.empty_buffer_space - connection.datagrams().send_buffer_space()
+    }
+
+    /// Publishes the link status, and returns whether the connection stays open.
+    pub fn update_status(&mut self, now: Instant, connection: &Connection, context: &Context) -> bool {
+        let peer = self.peer.clone();
+        let mut state = peer.state.lock();
+        let is_selected = state.is_selected(Channel::Primary, &self.signal);
+        let is_unresponsive =
+            self.response_deadline.take_if(|deadline| *deadline <= now).is_some() && is_selected;
+        if now >= self.statistics_updated_at + STATISTICS_INTERVAL {
+            self.update_statistics(now, connection, &mut state.status);
+        }
+        if is_selected {
+            state.status.is_connected &= !is_unresponsive;
+            state.status.is_congested = self.limiter.is_congested(now);
+            state.status.copy_count = self.sender.copy_count;
+        }
+        let is_duplicate =
+            context.node > peer.node && state.get_channel(Channel::Primary).connections.len() > 1;
+        let is_idle = connection.side().is_client() && now >= self.last_message_at + IDLE_CLOSE_TIMEOUT;
+        let must_close = state.is_removed || (is_idle && (!state.is_warm || is_duplicate));
+        drop(state);
+        if is_unresponsive {
+            context.report_failure(&peer, Channel::Primary, &ConnectionError::Unresponsive);
+        }
+        !must_close
+    }
+
+    fn update_statistics(&mut self, now: Instant, connection: &Connection, status: &mut LinkStatus) {
+        let interval = now - std::mem::replace(&mut self.statistics_updated_at, now);
+        let message_bytes_per_s = std::mem::take(&mut self.message_bytes) as f64 / interval.as_secs_f64();
+        let bottleneck = DelayController::get_bottleneck(connection.congestion_state());
+        self.limiter.record_rates(now, message_bytes_per_s, bottleneck);
+
+        let statistics = connection.stats();
+        let totals = Totals {
+            sent_bytes: statistics.udp_tx.bytes,
+            sent_packet_count: statistics.udp_tx.datagrams,
+            lost_packet_count: statistics.path.lost_packets,
+        };
+        let sent_count = totals.sent_packet_count - self.totals.sent_packet_count;
+        let lost_count = totals.lost_packet_count - self.totals.lost_packet_count;
+        let history_count = (status.sent_packet_count as f64).min(LOSS_SAMPLE_PACKET_COUNT);
+        let weighted_lost_count = status.loss_fraction * history_count + lost_count as f64;
+        status.loss_fraction = (weighted_lost_count / (history_count + sent_count as f64).max(1.0)).min(1.0);
+        status.rtt = statistics.path.rtt;
+        status.sent_bytes += totals.sent_bytes - self.totals.sent_bytes;
+        status.sent_packet_count += sent_count;
+        status.lost_packet_count += lost_count;
+        self.totals = totals;
+    }
+}

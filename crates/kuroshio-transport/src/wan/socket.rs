@@ -1,0 +1,151 @@
+//! The UDP socket, with batched system calls: `recvmmsg` with GRO, `sendmmsg`, and GSO for runs of
+//! equally sized packets. A packet that the kernel refuses is dropped, like a packet lost on the path.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
+
+use bytes::BytesMut;
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use rustix::net::addr::SocketAddrArg;
+use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, sendmmsg};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// The largest result of generic receive offload.
+const RECEIVE_SLOT_BYTES: usize = 64 << 10;
+/// A shorter run is cheaper as part of a `sendmmsg` call than as a system call of its own.
+const MIN_GSO_SEGMENT_COUNT: usize = 3;
+/// This many packets of the largest configurable size fit in one UDP datagram.
+const MAX_GSO_SEGMENT_COUNT: usize = 44;
+
+/// Registers `descriptor` with the runtime for read readiness.
+pub(super) fn register_readable(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: the `AsyncFd` owns the descriptor, and no caller replaces it, so it stays open and unchanged.
+    unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }.map_err(io::Error::from)
+}
+
+#[derive(Debug)]
+pub(super) struct Packet {
+    pub destination: SocketAddr,
+    pub payload: Vec<u8>,
+}
+
+pub(super) struct BatchSocket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    /// The registration with the runtime. Without it, an arriving packet wakes no thread.
+    registration: Option<AsyncFd<OwnedFd>>,
+    receive_buffer: Vec<u8>,
+}
+
+impl BatchSocket {
+    pub fn new(socket: UdpSocket) -> io::Result<Self> {
+        let state = UdpSocketState::new((&socket).into())?;
+        state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        let buffer_bytes = state.recv_buffer_size((&socket).into())?;
+        if buffer_bytes < SOCKET_BUFFER_BYTES {
+            tracing::warn!(
+                "the UDP receive buffer has {buffer_bytes} bytes, expected {SOCKET_BUFFER_BYTES}; \
+                 raise net.core.rmem_max and net.core.wmem_max to avoid packet loss under load"
+            );
+        }
+        let receive_buffer = vec![0; BATCH_SIZE * RECEIVE_SLOT_BYTES];
+        Ok(Self { socket, state, registration: None, receive_buffer })
+    }
+
+    /// Waits until a packet arrives that the last [`Self::receive_packets`] call may not have returned.
+    pub async fn wait_until_readable(&mut self) -> io::Result<()> {
+        let registration = match &mut self.registration {
+            Some(registration) => registration,
+            empty => empty.insert(register_readable(self.socket.try_clone()?.into())?),
+        };
+        registration.readable().await?.clear_ready();
+        Ok(())
+    }
+
+    /// Stops wake-ups until the next [`Self::wait_until_readable`].
+    pub fn disable_notifications(&mut self) {
+        self.registration = None;
+    }
+
+    /// Appends one batch of packets to `packets`. Returns whether more may be waiting.
+    pub fn receive_packets(&mut self, packets: &mut Vec<(SocketAddr, BytesMut)>) -> bool {
+        let mut chunks = self.receive_buffer.chunks_mut(RECEIVE_SLOT_BYTES);
+        let mut slots: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut metadata = [RecvMeta::default(); BATCH_SIZE];
+        match self.state.recv((&self.socket).into(), &mut slots, &mut metadata) {
+            Ok(slot_count) => {
+                for (slot, metadata) in slots.iter().zip(&metadata).take(slot_count) {
+                    let payloads = slot[..metadata.len].chunks(metadata.stride.max(1));
+                    packets.extend(payloads.map(|payload| (metadata.addr, payload.into())));
+                }
+                slot_count == BATCH_SIZE
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => false,
+            Err(error) => {
+                tracing::debug!("receiving UDP packets failed: {error}");
+                true
+            }
+        }
+    }
+
+    /// Sends `packets`, in order for each destination.
+    pub fn send_packets(&self, packets: &mut [Packet]) {
+        packets.sort_by_key(|packet| packet.destination);
+        let max_segment_count = self.state.max_gso_segments().min(MAX_GSO_SEGMENT_COUNT);
+        let runs = packets
+            .chunk_by(|left, right| {
+                left.destination == right.destination && left.payload.len() == right.payload.len()
+            })
+            .flat_map(|run| run.chunks(max_segment_count));
+        let (mut unsent_index, mut run_index) = (0, 0);
+        for run in runs {
+            if run.len() >= MIN_GSO_SEGMENT_COUNT {
+                self.send_separately(&packets[unsent_index..run_index]);
+                self.send_segmented(run);
+                unsent_index = run_index + run.len();
+            }
+            run_index += run.len();
+        }
+        self.send_separately(&packets[unsent_index..]);
+    }
+
+    fn send_segmented(&self, run: &[Packet]) {
+        let payloads: Vec<&[u8]> = run.iter().map(|packet| &packet.payload[..]).collect();
+        let transmit = Transmit {
+            destination: run[0].destination,
+            ecn: None,
+            contents: &payloads.concat(),
+            segment_size: Some(run[0].payload.len()),
+            src_ip: None,
+        };
+        // If the device does not support GSO, the error also sets `max_gso_segments` to 1.
+        if self.state.try_send((&self.socket).into(), &transmit).is_err() {
+            self.send_separately(run);
+        }
+    }
+
+    fn send_separately(&self, packets: &[Packet]) {
+        let mut parts: Vec<_> = packets
+            .iter()
+            .map(|packet| {
+                (packet.destination.as_any(), [IoSlice::new(&packet.payload)], SendAncillaryBuffer::default())
+            })
+            .collect();
+        let mut headers: Vec<_> = parts
+            .iter_mut()
+            .map(|(address, payload, control)| MMsgHdr::new_with_addr(address, payload, control))
+            .collect();
+        let mut index = 0;
+        while index < headers.len() {
+            index += sendmmsg(&self.socket, &mut headers[index..], SendFlags::empty()).unwrap_or_else(|error| {
+                tracing::debug!(destination = %packets[index].destination, "dropped a UDP packet: {error}");
+                1
+            });
+        }
+    }
+}
