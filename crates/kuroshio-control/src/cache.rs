@@ -143,7 +143,7 @@ impl CatalogCache {
                     key
                 }
             };
-            let is_token = Table::Token.contains_key(&key);
+            let is_token = Table::Token.get_range().contains_key(&key);
             has_token_change |= is_token;
             has_topology_change |= !is_token;
         }
@@ -175,5 +175,133 @@ impl CatalogCache {
         let changes =
             databases.into_iter().map(Record::Database).chain(records).map(RecordChange::Put).collect();
         Some(CatalogUpdate { sequence, is_snapshot: true, changes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::{RegionId, codec};
+
+    use super::*;
+    use crate::DatabaseState::{self, *};
+    use crate::RegionSpec;
+    use crate::database::tests::build_record;
+    use crate::token::tests::{TOKEN_ID, issue_token};
+
+    fn apply_changes(cache: &CatalogCache, sequence: u64, changes: Vec<RecordChange>) {
+        cache.apply_update(CatalogUpdate { sequence, is_snapshot: false, changes });
+    }
+
+    fn build_database_change(revision: u64, state: DatabaseState) -> RecordChange {
+        RecordChange::Put(Record::Database(Arc::new(build_record(revision, state))))
+    }
+
+    fn build_token_change(secret_byte: u8) -> RecordChange {
+        RecordChange::Put(Record::Token(issue_token(secret_byte).record))
+    }
+
+    fn build_region_change(index: u16) -> RecordChange {
+        RecordChange::Put(Record::Region(
+            RegionId(index),
+            RegionSpec { name: index.to_string(), rtt_ms: vec![] },
+        ))
+    }
+
+    #[test]
+    fn later_database_version_wins_in_either_order() {
+        let history = [
+            (1, Creating),
+            (1, Active),
+            (2, Updating),
+            (2, Active),
+            (3, Deleting),
+            (3, Deleted),
+            (4, Creating),
+            (4, Active),
+        ];
+        for (read_index, &(read_revision, read_state)) in history.iter().enumerate() {
+            let cache = CatalogCache::new(Topology::default());
+            cache.merge_database(&Arc::new(build_record(read_revision, read_state)));
+            for (feed_index, &(revision, state)) in history.iter().enumerate() {
+                apply_changes(&cache, feed_index as u64, vec![build_database_change(revision, state)]);
+                let (latest_revision, latest_state) = history[read_index.max(feed_index)];
+                let expected = matches!(latest_state, Active | Updating)
+                    .then(|| build_record(latest_revision, latest_state));
+                assert_eq!(cache.get_visible_database("game").as_deref(), expected.as_ref());
+                let expected_pending = matches!(state, Creating | Updating | Deleting).then_some(&revision);
+                assert_eq!(cache.get_pending_revisions().get("game"), expected_pending);
+            }
+        }
+    }
+
+    #[test]
+    fn delayed_feed_or_read_does_not_revive_a_revoked_token() {
+        let cache = CatalogCache::new(Topology::default());
+        cache.merge_token(TOKEN_ID, 5, Some(issue_token(1).record));
+        assert_eq!(cache.get_token(TOKEN_ID), Some(issue_token(1).record));
+        cache.merge_token(TOKEN_ID, 7, None);
+        apply_changes(&cache, 5, vec![build_token_change(1)]);
+        cache.merge_token(TOKEN_ID, 5, Some(issue_token(1).record));
+        assert_eq!(cache.get_token(TOKEN_ID), None);
+
+        apply_changes(&cache, 7, vec![RecordChange::Remove(Table::Token.build_key(TOKEN_ID))]);
+        cache.merge_token(TOKEN_ID, 5, Some(issue_token(1).record));
+        assert_eq!(cache.get_token(TOKEN_ID), None);
+        assert!(cache.state.read().token_overlay.is_empty());
+    }
+
+    #[test]
+    fn token_revision_changes_with_tokens_only() {
+        let cache = CatalogCache::new(Topology::default());
+        apply_changes(&cache, 1, vec![build_database_change(1, Active), build_region_change(0)]);
+        assert_eq!(cache.get_token_revision(), 0);
+        cache.merge_token(TOKEN_ID, 2, Some(issue_token(1).record));
+        assert_eq!(cache.get_token_revision(), 1);
+        apply_changes(&cache, 3, vec![build_token_change(2)]);
+        assert_eq!(cache.get_token_revision(), 2);
+        assert_eq!(cache.get_token(TOKEN_ID), Some(issue_token(2).record));
+    }
+
+    #[test]
+    fn snapshot_removes_tokens_that_it_lacks() {
+        let cache = CatalogCache::new(Topology::default());
+        apply_changes(&cache, 1, vec![build_token_change(1)]);
+        let revision = cache.get_token_revision();
+        cache.apply_update(CatalogUpdate { sequence: 9, is_snapshot: true, changes: vec![] });
+        assert_eq!(cache.get_token(TOKEN_ID), None);
+        assert_ne!(cache.get_token_revision(), revision);
+    }
+
+    #[test]
+    fn exported_snapshot_restores_the_copy() {
+        let cache = CatalogCache::new(Topology::default());
+        assert_eq!(cache.export_snapshot(), None);
+        apply_changes(
+            &cache,
+            4,
+            vec![build_database_change(2, Updating), build_token_change(1), build_region_change(0)],
+        );
+
+        let restored = CatalogCache::new(Topology::default());
+        restored.apply_update(codec::decode(&codec::encode(&cache.export_snapshot().unwrap())).unwrap());
+        assert_eq!(restored.get_sequence(), Some(4));
+        assert_eq!(restored.get_visible_database("game").as_deref(), Some(&build_record(2, Updating)));
+        assert_eq!(restored.get_pending_revisions(), [("game".into(), 2)].into());
+        assert_eq!(restored.get_token(TOKEN_ID), Some(issue_token(1).record));
+        assert_eq!(restored.get_topology().find_region("0"), Some(RegionId(0)));
+    }
+
+    #[test]
+    fn topology_notifications_coalesce() {
+        let cache = CatalogCache::new(Topology::default());
+        let mut changes = cache.subscribe_topology_changes();
+        apply_changes(&cache, 1, vec![build_region_change(0)]);
+        apply_changes(&cache, 2, vec![build_region_change(1)]);
+        assert!(changes.try_recv().is_ok());
+        apply_changes(&cache, 3, vec![build_region_change(1), build_token_change(1)]);
+        assert!(changes.try_recv().is_err());
+        apply_changes(&cache, 4, vec![build_region_change(2)]);
+        assert!(changes.try_recv().is_ok());
+        assert_eq!(cache.get_topology().regions.len(), 3);
     }
 }

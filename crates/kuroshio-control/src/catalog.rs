@@ -307,4 +307,26 @@ mod tests {
         require_send(catalog.rotate_token(""));
         require_send(catalog.revoke_token(""));
     };
+
+    #[test]
+    fn validate_definitions_names_the_invalid_field() {
+        let region = crate::RegionSpec { name: "japan".into(), rtt_ms: vec![0.0] };
+        let topology = Topology { regions: [(RegionId(4), region)].into(), ..Topology::default() };
+        let valid = DatabaseDefinition::new("a", "japan");
+        assert_eq!(validate_definitions(std::slice::from_ref(&valid), &topology), Ok(vec![RegionId(4)]));
+
+        let mut zero_quota = DatabaseDefinition::new("b", "japan");
+        zero_quota.settings.max_commits_per_s = Some(Some(0));
+        for (invalid, expected) in [
+            (valid.clone(), "occurs twice"),
+            (DatabaseDefinition::new("b", "mars"), r#"home_region is "mars", expected one of ["japan"]"#),
+            (DatabaseDefinition::new("b/c", "japan"), r#"database name is "b/c""#),
+            (zero_quota, "max_commits_per_s is 0, expected 1..="),
+        ] {
+            let error = validate_definitions(&[valid.clone(), invalid], &topology).unwrap_err();
+            assert!(error.message.contains(expected), "{error}");
+        }
+        let too_many = vec![valid; MAX_BULK_DATABASE_COUNT + 1];
+        assert!(validate_definitions(&too_many, &topology).unwrap_err().is_too_large);
+    }
 }

@@ -270,3 +270,84 @@ pub struct DatabaseDescription {
     /// The size that counts toward the quota, or `None` if no leader answered.
     pub size_bytes: Option<u64>,
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use kuroshio_proto::{DatabaseId, ShardId};
+
+    use super::*;
+
+    const HOME: RegionId = RegionId(1);
+
+    pub(crate) fn build_record(revision: u64, state: DatabaseState) -> DatabaseRecord {
+        DatabaseRecord {
+            name: "game".into(),
+            route: Route { shard: ShardId::new(HOME, 3), database: DatabaseId::FIRST_TENANT },
+            home_region: HOME,
+            survive: Survive::Region,
+            settings: DatabaseSettings {
+                max_size_bytes: 7,
+                max_commits_per_s: Some(9),
+                ..Default::default()
+            },
+            revision,
+            state,
+        }
+    }
+
+    #[test]
+    fn names_are_url_safe() {
+        for name in ["a", "7", "Game_1.eu-west", &"x".repeat(128)] {
+            assert_eq!(validate_database_name(name), Ok(()));
+        }
+        for name in ["", ".", "..", "-a", "_a", "a/b", "a b", "a%20", "a*", "a\n", "é", &"x".repeat(129)] {
+            assert!(validate_database_name(name).is_err(), "{name:?}");
+        }
+    }
+
+    #[test]
+    fn new_name_gets_defaults_for_omitted_settings() {
+        let mut definition = DatabaseDefinition::new("game", "europe");
+        definition.settings =
+            SettingsUpdate { feed_retention_ms: Some(5), initial_sequence: Some(8), ..Default::default() };
+        let settings = DatabaseSettings { feed_retention_ms: 5, initial_sequence: 8, ..Default::default() };
+        let expected = PlannedChange::Insert { home_region: HOME, survive: Survive::Zone, settings };
+        assert_eq!(definition.plan_change(HOME, None), Ok(expected));
+    }
+
+    #[test]
+    fn existing_database_changes_only_in_the_given_settings() {
+        let current = build_record(4, DatabaseState::Active);
+        let mut definition = DatabaseDefinition::new("game", "europe");
+        definition.settings =
+            SettingsUpdate { max_size_bytes: Some(7), initial_sequence: Some(8), ..Default::default() };
+        assert_eq!(definition.plan_change(HOME, Some(&current)), Ok(PlannedChange::Keep));
+
+        definition.settings.max_commits_per_s = Some(None);
+        let mut expected = build_record(5, DatabaseState::Updating);
+        expected.settings.max_commits_per_s = None;
+        assert_eq!(definition.plan_change(HOME, Some(&current)), Ok(PlannedChange::Replace(expected)));
+    }
+
+    #[test]
+    fn recreation_keeps_the_route_and_resets_the_settings() {
+        let tombstone = build_record(4, DatabaseState::Deleted);
+        let expected =
+            DatabaseRecord { settings: Default::default(), ..build_record(5, DatabaseState::Creating) };
+        let change = DatabaseDefinition::new("game", "europe").plan_change(HOME, Some(&tombstone));
+        assert_eq!(change, Ok(PlannedChange::Replace(expected)));
+    }
+
+    #[test]
+    fn another_placement_is_a_conflict() {
+        for state in [DatabaseState::Active, DatabaseState::Deleted] {
+            for (home_region, survive) in [(RegionId(2), None), (HOME, Some(Survive::Zone))] {
+                let definition = DatabaseDefinition { survive, ..DatabaseDefinition::new("game", "europe") };
+                let change = definition.plan_change(home_region, Some(&build_record(1, state)));
+                assert!(
+                    matches!(change, Err(RequestError::Unknown(error)) if error.reason == UnknownReason::Conflict)
+                );
+            }
+        }
+    }
+}

@@ -311,3 +311,44 @@ fn plan_round(
     }
     Ok(changes)
 }
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::Versionstamp;
+
+    use super::*;
+    use crate::DatabaseState::*;
+    use crate::database::tests::build_record;
+
+    /// Plans one round for a request that replaces any record, and returns `(is_finished, change_count)`.
+    fn plan_one_name(revision: u64, state: DatabaseState, own_revision: Option<u64>) -> (bool, usize) {
+        let record = Arc::new(build_record(revision, state));
+        let mut progress = [Progress {
+            current: Some(Stored { record, versionstamp: Versionstamp { sequence: 1, term: 1 } }),
+            own_write: own_revision.map(|revision| (revision, Creating)),
+            is_fresh: true,
+            ..Progress::default()
+        }];
+        let changes =
+            plan_round(&mut progress, &|_, _| Ok(PlannedChange::Replace(build_record(9, Deleting))));
+        (progress[0].is_finished, changes.unwrap().len())
+    }
+
+    #[test]
+    fn change_starts_only_from_a_confirmed_record() {
+        for state in [Creating, Updating, Deleting] {
+            assert_eq!(plan_one_name(3, state, None), (false, 0));
+        }
+        for state in [Active, Deleted] {
+            assert_eq!(plan_one_name(3, state, None), (false, 1));
+        }
+    }
+
+    #[test]
+    fn own_change_ends_once_confirmed_and_is_never_repeated() {
+        assert_eq!(plan_one_name(3, Creating, Some(3)), (false, 0));
+        assert_eq!(plan_one_name(3, Active, Some(3)), (true, 0));
+        assert_eq!(plan_one_name(4, Deleting, Some(3)), (true, 0));
+        assert_eq!(plan_one_name(4, Deleted, Some(3)), (true, 0));
+    }
+}

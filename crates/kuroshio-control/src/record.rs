@@ -1,18 +1,18 @@
 //! The layout of the catalog database.
 //!
-//! A key is one byte that names its table, then a name or a big-endian id. A record's value is a format
-//! version, then the encoded [`Record`]. Counters are plain integer values, and nodes keep no copy of them.
+//! A key is a tuple of a table's letter and the bytes of a name or big-endian id. A record's value is a
+//! format version, then the encoded [`Record`]. Counters are plain integer values, and nodes keep no copy of them.
 
 use std::sync::Arc;
 
-use kuroshio_proto::{Key, KeyRange, Mutation, RegionId, Unknown, UnknownReason, Value, codec};
+use kuroshio_proto::{Key, KeyPart, KeyRange, Mutation, RegionId, Unknown, UnknownReason, Value, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{DatabaseRecord, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord};
 
 const FORMAT_VERSION: u8 = 1;
 
-/// The first byte of a key.
+/// The first part of a key.
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
@@ -30,16 +30,16 @@ pub(crate) enum Table {
 }
 
 impl Table {
+    fn get_key_part(self) -> KeyPart {
+        KeyPart::Bytes(vec![self as u8])
+    }
+
     pub(crate) fn build_key(self, suffix: impl AsRef<[u8]>) -> Key {
-        Key([&[self as u8], suffix.as_ref()].concat().into())
+        Key::from_parts(&[self.get_key_part(), KeyPart::Bytes(suffix.as_ref().to_vec())])
     }
 
     pub(crate) fn get_range(self) -> KeyRange {
-        KeyRange { start: self.build_key([]), end: Key(vec![self as u8 + 1].into()) }
-    }
-
-    pub(crate) fn contains_key(self, key: &Key) -> bool {
-        key.first() == Some(&(self as u8))
+        KeyRange::from_prefix(&Key::from_parts(&[self.get_key_part()]))
     }
 }
 
@@ -113,4 +113,39 @@ pub(crate) struct CatalogUpdate {
     /// Whether the changes apply to an empty catalog and not to the previous update's state.
     pub(crate) is_snapshot: bool,
     pub(crate) changes: Vec<RecordChange>,
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::Bundle;
+
+    use super::*;
+    use crate::DatabaseState;
+    use crate::database::tests::build_record;
+
+    #[test]
+    fn records_form_valid_mutations_and_round_trip() {
+        let database = Record::Database(Arc::new(build_record(1, DatabaseState::Active)));
+        let region = Record::Region(RegionId(0), RegionSpec { name: "japan".into(), rtt_ms: vec![0.5] });
+        for (record, table) in [(database, Table::Database), (region, Table::Region)] {
+            let mutation = record.build_mutation();
+            assert_eq!(
+                Bundle { checks: vec![], mutations: vec![mutation.clone()] }.validate_limits(),
+                Ok(())
+            );
+            let Mutation::Set { key, value, .. } = mutation else {
+                panic!("expected a set, got {mutation:?}")
+            };
+            assert!(table.get_range().contains_key(&key) && !Table::Token.get_range().contains_key(&key));
+            assert_eq!(Record::decode_value(&value), Ok(Some(record.clone())));
+            let future_value = Value::Bytes(codec::encode(&(FORMAT_VERSION + 1, record)));
+            assert!(Record::decode_value(&future_value).is_err());
+        }
+    }
+
+    #[test]
+    fn database_keys_sort_by_name() {
+        let keys = ["a", "a-", "a0", "b"].map(|name| Table::Database.build_key(name));
+        assert!(keys.windows(2).all(|pair| pair[0].get_successor() <= pair[1]));
+    }
 }

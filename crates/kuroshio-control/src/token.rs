@@ -192,3 +192,50 @@ impl Grant {
         matches!(self, Self::ClusterAdmin)
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub(crate) const TOKEN_ID: &str = "0123456789abcdef";
+
+    pub(crate) fn issue_token(secret_byte: u8) -> IssuedToken {
+        let scopes = vec!["game".parse().unwrap(), "studio-*".parse().unwrap()];
+        let definition = TokenDefinition { description: String::new(), scopes, access: Access::Write };
+        IssuedToken::new(TOKEN_ID, &[secret_byte; TOKEN_SECRET_BYTES], definition, 0)
+    }
+
+    #[test]
+    fn grant_requires_both_scope_and_access() {
+        let grant = Grant::Scoped(issue_token(1).record);
+        for name in ["game", "studio-", "studio-1"] {
+            assert!(grant.permits(name, Access::Read) && grant.permits(name, Access::Write), "{name}");
+            assert!(!grant.permits(name, Access::Admin), "{name}");
+        }
+        for name in ["gam", "game2", "studio", "my-studio-1"] {
+            assert!(!grant.permits(name, Access::Read), "{name}");
+        }
+        assert!(!grant.is_cluster_admin());
+    }
+
+    #[test]
+    fn scope_text_round_trips() {
+        for text in ["*", "a", "a-*"] {
+            assert_eq!(text.parse::<DatabaseScope>().unwrap().to_string(), text);
+        }
+        for text in ["", "**", "a*b", "a/*"] {
+            assert!(text.parse::<DatabaseScope>().is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_well_formed_token_has_an_id() {
+        let IssuedToken { token, record } = issue_token(0xab);
+        assert_eq!(parse_token_id(&token), Some(TOKEN_ID));
+        assert_eq!(record.hash, TokenHash::from_token(&token));
+        assert_ne!(record.hash, issue_token(0xac).record.hash);
+        for malformed in ["", "kuro_", &token[1..], &token[..token.len() - 1], &token.replace("ab", "AB")] {
+            assert_eq!(parse_token_id(malformed), None, "{malformed:?}");
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The initial placement and the validation of a cluster specification.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, Survive};
+use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
+
+/// Plans regions that lie on a line, at the squares of their indexes.
+fn plan_test_cluster(region_count: u16, nodes_per_region: u16, zone_count: u16) -> ClusterSpec {
+    let regions = (0..region_count).map(|from| RegionSpec {
+        name: format!("region-{from}"),
+        rtt_ms: (0..region_count).map(|to| f64::from((from * from).abs_diff(to * to))).collect(),
+    });
+    let ids = (0..region_count)
+        .flat_map(|region| (0..nodes_per_region).map(move |index| NodeId::new(RegionId(region), index)));
+    let nodes = ids.map(|id| NodeSpec {
+        id,
+        name: format!("node-{id}"),
+        zone: format!("zone-{}", id.get_index() % zone_count),
+        peer_address: format!("node-{id}:1"),
+        client_url: format!("http://node-{id}"),
+        disk: DiskId(id.0.into()),
+        core_count: 1,
+    });
+    let spec = ClusterSpec::plan_cluster(regions.collect(), nodes.collect(), 2, "secret").unwrap();
+    assert_eq!(spec.validate_spec(), Ok(()));
+    spec
+}
+
+fn list_founder_regions(spec: &ClusterSpec, id: ShardId) -> Vec<u16> {
+    let shard = spec.shards.iter().find(|shard| shard.id == id).unwrap();
+    shard.founders.iter().map(|node| node.get_region().0).collect()
+}
+
+#[test]
+fn zone_shards_span_zones_and_balance_nodes() {
+    for (node_count, zone_count) in
+        [(1, 1), (2, 2), (3, 1), (3, 3), (5, 5), (6, 2), (6, 3), (12, 4), (111, 3)]
+    {
+        let spec = plan_test_cluster(3, node_count, zone_count);
+        let (mut leader_counts, mut replica_counts) = (BTreeMap::new(), BTreeMap::new());
+        for shard in spec.shards.iter().filter(|shard| shard.survive == Survive::Zone) {
+            let zones: BTreeSet<_> =
+                shard.founders.iter().map(|&id| &spec.get_node(id).unwrap().zone).collect();
+            assert_eq!(zones.len(), usize::from(zone_count.min(3)));
+            assert_eq!(
+                list_founder_regions(&spec, shard.id),
+                vec![shard.id.get_region().0; node_count.min(3).into()]
+            );
+            *leader_counts.entry(shard.founders[0]).or_insert(0) += 1;
+            shard.founders.iter().for_each(|&id| *replica_counts.entry(id).or_insert(0u16) += 1);
+        }
+        for node in &spec.nodes {
+            assert_eq!(leader_counts[&node.id], 2);
+            let replica_count = replica_counts[&node.id];
+            assert!(
+                replica_count.abs_diff(2 * node_count.min(3)) <= 1,
+                "{replica_count} on 1 of {node_count} nodes"
+            );
+        }
+    }
+}
+
+#[test]
+fn region_shards_use_the_two_nearest_regions() {
+    let spec = plan_test_cluster(5, 3, 3);
+    let shards = spec.shards.iter().filter(|shard| shard.survive == Survive::Region);
+    let placements: Vec<_> = shards.map(|shard| list_founder_regions(&spec, shard.id)).collect();
+    assert_eq!(placements, [[0, 1, 2], [0, 1, 2], [1, 0, 2], [2, 1, 0], [3, 2, 4], [4, 3, 2]]);
+}
+
+#[test]
+fn catalog_uses_the_regions_and_nodes_that_exist() {
+    for (region_count, node_count, expected) in
+        [(1, 1, vec![0]), (1, 3, vec![0, 0, 0]), (2, 1, vec![0, 1]), (2, 3, vec![0, 1, 0])]
+    {
+        let spec = plan_test_cluster(region_count, node_count, 3);
+        assert_eq!(list_founder_regions(&spec, ShardId::CATALOG), expected);
+        assert!(spec.shards.iter().all(|shard| shard.survive == Survive::Zone));
+    }
+}
+
+#[test]
+fn validation_names_the_invalid_field() {
+    type Edit = fn(&mut ClusterSpec);
+    let cases: [(Edit, &str); 10] = [
+        (|spec| spec.regions.clear(), "regions has 0 elements"),
+        (|spec| spec.regions[1].name = "region-0".into(), r#"region name "region-0" occurs twice"#),
+        (|spec| spec.regions[0].rtt_ms.push(1.0), "has 3 elements, expected 2"),
+        (|spec| spec.regions[0].rtt_ms[1] = f64::NAN, "contains NaN"),
+        (|spec| spec.nodes.truncate(2), r#"region "region-1" has 0 nodes"#),
+        (|spec| spec.nodes[1].id = spec.nodes[0].id, "node id 0.0 occurs twice"),
+        (|spec| spec.nodes[0].zone = "z".repeat(513), "zone of node 0.0 has 513 bytes"),
+        (|spec| spec.shards[1].founders.push(NodeId(77)), "founder 0.77, which is not in nodes"),
+        (|spec| spec.shards[1].founders.clear(), "shard 0.1 has no first founder"),
+        (|spec| drop(spec.shards.remove(0)), "lacks the catalog shard"),
+    ];
+    for (edit, expected) in cases {
+        let mut spec = plan_test_cluster(2, 2, 2);
+        edit(&mut spec);
+        let error = spec.validate_spec().unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
+
+    let ClusterSpec { regions, nodes, .. } = plan_test_cluster(2, 2, 2);
+    for (shards_per_node, admin_token, expected) in [
+        (0, "secret", "shards_per_node is 0"),
+        (40_000, "secret", "80000 shards"),
+        (1, "", "admin_token is empty"),
+    ] {
+        let error = ClusterSpec::plan_cluster(regions.clone(), nodes.clone(), shards_per_node, admin_token)
+            .unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
+}
