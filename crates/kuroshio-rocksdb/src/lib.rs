@@ -1,0 +1,15 @@
+//! The production [`StateStore`](kuroshio_storage::StateStore), on RocksDB.
+//!
+//! Each table is a column family. RocksDB's write-ahead log is off, because the Raft log serves as one, and
+//! all column families flush atomically. After a crash the store therefore holds a prefix of the write
+//! batches, each one whole.
+
+mod error;
+mod options;
+mod snapshot;
+mod statistics;
+mod store;
+
+pub use options::RocksOptions;
+pub use statistics::RocksStatistics;
+pub use store::RocksStore;

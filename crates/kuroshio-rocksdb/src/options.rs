@@ -1,0 +1,176 @@
+//! The configuration of RocksDB. `journal/state-store.md` has the measurements behind it.
+//!
+//! One block cache holds data, index and filter blocks, and the memtables are charged to it, so its capacity
+//! is the memory budget of the whole store.
+
+use kuroshio_storage::{StorageError, Table};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompactionStyle,
+    DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, Env, LogLevel, Options, WriteBufferManager,
+};
+
+use crate::error::convert_error;
+
+const MIN_MEMORY_BYTES: usize = 8 << 20;
+const MAX_BACKGROUND_THREAD_COUNT: usize = 256;
+const MAX_OPEN_FILES: i32 = 512;
+/// Larger memtables make each insertion slower, and each flush longer.
+const MAX_MEMTABLE_BYTES: usize = 64 << 20;
+/// A compaction thread gets a third of the CPU share of a foreground thread. RocksDB's own setting, 19, gets
+/// 1.5%, which starves compaction on a saturated machine until writes stall.
+const COMPACTION_NICE_INCREMENT: i32 = 5;
+
+/// The resources of a [`RocksStore`](crate::RocksStore).
+#[derive(Debug, Clone)]
+pub struct RocksOptions {
+    /// The budget for the block cache, memtables, indexes and filters together; at least 8 MiB. Memory is
+    /// allocated as it is used.
+    pub memory_bytes: usize,
+    /// The number of low-priority compaction threads, which all stores of a process share. One more thread,
+    /// at normal priority, flushes memtables.
+    pub background_thread_count: usize,
+}
+
+impl Default for RocksOptions {
+    fn default() -> Self {
+        Self { memory_bytes: 256 << 20, background_thread_count: 2 }
+    }
+}
+
+/// Returns the name of the column family of `table`. It is part of the file format.
+pub(crate) fn get_family_name(table: Table) -> &'static str {
+    match table {
+        Table::Replica => "replica",
+        Table::Metadata => "metadata",
+        Table::Data => "data",
+        Table::Requests => "requests",
+        Table::Feed => "feed",
+    }
+}
+
+impl RocksOptions {
+    pub(crate) fn validate_limits(&self) -> Result<(), StorageError> {
+        let Self { memory_bytes, background_thread_count } = *self;
+        if memory_bytes < MIN_MEMORY_BYTES {
+            let message = format!("memory_bytes is {memory_bytes}, expected at least {MIN_MEMORY_BYTES}");
+            return Err(StorageError::Io(message));
+        }
+        if !(1..=MAX_BACKGROUND_THREAD_COUNT).contains(&background_thread_count) {
+            return Err(StorageError::Io(format!(
+                "background_thread_count is {background_thread_count}, expected 1..={MAX_BACKGROUND_THREAD_COUNT}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Starts the compaction threads from a thread with a raised nice value, which on Linux they inherit.
+    pub(crate) fn start_compaction_threads(&self) -> Result<(), StorageError> {
+        let thread_count = self.background_thread_count as i32;
+        let starter = std::thread::spawn(move || {
+            if cfg!(target_os = "linux") {
+                // SAFETY: `nice` takes no pointer. If it fails, the threads run at normal priority.
+                unsafe { libc::nice(COMPACTION_NICE_INCREMENT) };
+            }
+            Env::new().map(|mut environment| environment.set_low_priority_background_threads(thread_count))
+        });
+        starter.join().expect("starting the compaction threads does not panic").map_err(convert_error)
+    }
+
+    pub(crate) fn build_database_options(&self, cache: &Cache) -> Result<Options, StorageError> {
+        // These settings have no setter. Writers insert in parallel only within one write group, so the
+        // size limit of a group must admit the batches of all shards.
+        let settings = format!(
+            "max_background_flushes=1;max_background_compactions={};allow_fallocate=false;\
+             max_write_batch_group_size_bytes={}",
+            self.background_thread_count,
+            256 << 20
+        );
+        let mut options = Options::default().get_options_from_string(settings).map_err(convert_error)?;
+        options.create_if_missing(true);
+        options.create_missing_column_families(true);
+        options.set_atomic_flush(true);
+        let memtable_budget = WriteBufferManager::new_write_buffer_manager_with_cache(
+            self.memory_bytes / 2,
+            false,
+            cache.clone(),
+        );
+        options.set_write_buffer_manager(&memtable_budget);
+        // A writer that waits for another shard's batch would spin for nothing: a batch takes milliseconds.
+        options.set_enable_write_thread_adaptive_yield(false);
+        // Otherwise the reader that releases the last reference to a file deletes it.
+        options.set_avoid_unnecessary_blocking_io(true);
+        // Gradual writeback keeps a flush or a compaction from delaying the log's syncs.
+        options.set_bytes_per_sync(1 << 20);
+        options.set_max_open_files(MAX_OPEN_FILES);
+        options.set_table_cache_num_shard_bits(2);
+        options.set_max_file_opening_threads(1);
+        options.set_max_manifest_file_size(16 << 20);
+        options.set_log_level(LogLevel::Warn);
+        options.set_max_log_file_size(1 << 20);
+        options.set_keep_log_file_num(3);
+        options.set_stats_dump_period_sec(0);
+        options.set_stats_persist_period_sec(0);
+        Ok(options)
+    }
+
+    /// Describes the column family of each table, and the default one, which holds the format version.
+    pub(crate) fn build_families(&self, cache: &Cache) -> Result<Vec<ColumnFamilyDescriptor>, StorageError> {
+        (Table::ALL.into_iter().map(|table| (get_family_name(table), table)))
+            .chain([(DEFAULT_COLUMN_FAMILY_NAME, Table::Replica)])
+            .map(|(name, table)| {
+                Ok(ColumnFamilyDescriptor::new(name, self.build_table_options(table, cache)?))
+            })
+            .collect()
+    }
+
+    fn build_table_options(&self, table: Table, cache: &Cache) -> Result<Options, StorageError> {
+        let memtable_bytes = MAX_MEMTABLE_BYTES.min(self.memory_bytes / 6);
+        let mut options = Options::default();
+        options.set_block_based_table_factory(&build_block_options(table, cache));
+        options.set_compression_type(DBCompressionType::None);
+        options.set_write_buffer_size(memtable_bytes);
+        options.set_max_write_buffer_number(4);
+        options.set_arena_block_size(256 << 10);
+        options.set_max_bytes_for_level_base(4 * memtable_bytes as u64);
+        // Files grow with their level, so that `MAX_OPEN_FILES` covers a large store.
+        options.set_target_file_size_multiplier(2);
+        // A write stall ends the epochs of the node's leaders, which costs more than slower reads do.
+        options.set_level_zero_slowdown_writes_trigger(48);
+        options.set_level_zero_stop_writes_trigger(64);
+        if matches!(table, Table::Data | Table::Requests) {
+            options.set_memtable_prefix_bloom_ratio(0.02);
+            options.set_memtable_whole_key_filtering(true);
+        }
+        // Each read after a range deletion sorts all range deletions of the memtable again.
+        let mut settings = String::from("memtable_max_range_deletions=4096;");
+        match table {
+            Table::Replica | Table::Metadata | Table::Data => {
+                // A queue leaves runs of tombstones that every scan of its head must skip.
+                options.add_compact_on_deletion_collector_factory(16_384, 8192, 0.0);
+                // Recently written keys stay readable without I/O after their memtable is flushed.
+                settings += "block_based_table_factory={prepopulate_block_cache=kFlushOnly}";
+            }
+            Table::Requests | Table::Feed => {
+                options.set_compaction_style(DBCompactionStyle::Universal);
+                options.set_level_zero_file_num_compaction_trigger(12);
+            }
+        }
+        options.get_options_from_string(settings).map_err(convert_error)
+    }
+}
+
+fn build_block_options(table: Table, cache: &Cache) -> BlockBasedOptions {
+    let mut options = BlockBasedOptions::default();
+    options.set_block_cache(cache);
+    options.set_cache_index_and_filter_blocks(true);
+    // With partitions, a cache miss loads 4 KiB of a file's index or filter instead of all of it.
+    options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    options.set_pin_top_level_index_and_filter(true);
+    if table == Table::Feed {
+        options.set_block_size(32 << 10);
+    } else {
+        options.set_bloom_filter(10.0, false);
+        options.set_partition_filters(true);
+    }
+    options
+}

@@ -1,0 +1,93 @@
+//! Reads from a RocksDB snapshot.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use kuroshio_storage::{Direction, ReadError, ReadMode, ScanVisitor, StoreSnapshot, Table};
+use rocksdb::{DB, ReadOptions, ReadTier, Snapshot};
+use self_cell::self_cell;
+
+use crate::error::convert_read_error;
+use crate::store::get_family;
+
+/// The number of tombstones and obsolete versions that one step of a `CachedOnly` scan may skip. It bounds
+/// the time for which the scan occupies an event loop.
+const MAX_CACHED_SKIP_COUNT: u64 = 4096;
+
+struct SnapshotState<'a> {
+    /// The options of point reads, by `ReadMode`. They refer to `snapshot`, so they are dropped first.
+    point_options: [OnceLock<ReadOptions>; 2],
+    snapshot: Snapshot<'a>,
+}
+
+impl SnapshotState<'_> {
+    fn build_read_options(&self, mode: ReadMode) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(&self.snapshot);
+        if mode == ReadMode::CachedOnly {
+            options.set_read_tier(ReadTier::BlockCache);
+            options.set_max_skippable_internal_keys(MAX_CACHED_SKIP_COUNT);
+        }
+        options
+    }
+}
+
+self_cell!(
+    /// A snapshot that keeps its database open.
+    pub(crate) struct RocksSnapshot {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: SnapshotState,
+    }
+);
+
+impl RocksSnapshot {
+    pub(crate) fn from_database(database: Arc<DB>) -> Self {
+        Self::new(database, |database| SnapshotState {
+            point_options: Default::default(),
+            snapshot: database.snapshot(),
+        })
+    }
+}
+
+impl StoreSnapshot for RocksSnapshot {
+    fn get_value(&self, table: Table, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        let (database, state) = (self.borrow_owner(), self.borrow_dependent());
+        let options = state.point_options[mode as usize].get_or_init(|| state.build_read_options(mode));
+        let value = database.get_pinned_cf_opt(get_family(database, table), key, options);
+        Ok(value.map_err(convert_read_error)?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    fn scan_range(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        mode: ReadMode,
+        visitor: &mut ScanVisitor<'_>,
+    ) -> Result<(), ReadError> {
+        if start >= end {
+            return Ok(());
+        }
+        let database = self.borrow_owner();
+        let mut options = self.borrow_dependent().build_read_options(mode);
+        options.set_iterate_lower_bound(start);
+        options.set_iterate_upper_bound(end);
+        let mut iterator = database.raw_iterator_cf_opt(get_family(database, table), options);
+        match direction {
+            Direction::Forward => iterator.seek(start),
+            Direction::Reverse => iterator.seek_to_last(),
+        }
+        while let Some((key, value)) = iterator.item() {
+            if visitor(key, value).is_break() {
+                return Ok(());
+            }
+            match direction {
+                Direction::Forward => iterator.next(),
+                Direction::Reverse => iterator.prev(),
+            }
+        }
+        iterator.status().map_err(convert_read_error)
+    }
+}

@@ -1,0 +1,62 @@
+//! The sizes, memory use and stalls of the store, for metrics.
+
+use std::time::Duration;
+
+use kuroshio_storage::{StorageError, Table};
+use rocksdb::properties::{self, PropName};
+
+use crate::RocksStore;
+use crate::error::convert_error;
+use crate::store::get_family;
+
+/// The gauges and counters of a [`RocksStore`].
+#[derive(Debug, Clone, Default)]
+pub struct RocksStatistics {
+    /// The size of the live files of each table, in the order of [`Table::ALL`].
+    pub table_file_bytes: [u64; Table::ALL.len()],
+    /// The used part of [`RocksOptions::memory_bytes`](crate::RocksOptions::memory_bytes).
+    pub memory_bytes: u64,
+    /// The part of `memory_bytes` that memtables occupy.
+    pub memtable_bytes: u64,
+    /// RocksDB's estimate of the bytes that compaction has yet to rewrite.
+    pub pending_compaction_bytes: u64,
+    /// Whether writes are being delayed or stopped until flushes or compactions catch up.
+    pub is_write_stalled: bool,
+    /// The completed calls of `write_batch`.
+    pub write_count: u64,
+    /// The total duration of those calls, including stalls.
+    pub write_time: Duration,
+    /// The calls of `flush_writes` that performed a flush.
+    pub flush_count: u64,
+}
+
+impl RocksStore {
+    /// Returns the current statistics. It performs no I/O.
+    pub fn get_statistics(&self) -> Result<RocksStatistics, StorageError> {
+        let get_property = |table, name: &PropName| {
+            let value = self.database.property_int_value_cf(get_family(&self.database, table), name);
+            Ok::<_, StorageError>(value.map_err(convert_error)?.unwrap_or(0))
+        };
+        let mut statistics = {
+            let progress = self.progress.lock();
+            RocksStatistics {
+                write_count: progress.write_count,
+                write_time: progress.write_time,
+                flush_count: progress.flush_count,
+                ..RocksStatistics::default()
+            }
+        };
+        // These three properties describe the whole database, whichever column family is named.
+        statistics.memory_bytes = get_property(Table::Data, properties::BLOCK_CACHE_USAGE)?;
+        statistics.is_write_stalled = get_property(Table::Data, properties::IS_WRITE_STOPPED)? > 0
+            || get_property(Table::Data, properties::ACTUAL_DELAYED_WRITE_RATE)? > 0;
+        for table in Table::ALL {
+            statistics.table_file_bytes[table as usize] =
+                get_property(table, properties::LIVE_SST_FILES_SIZE)?;
+            statistics.memtable_bytes += get_property(table, properties::SIZE_ALL_MEM_TABLES)?;
+            statistics.pending_compaction_bytes +=
+                get_property(table, properties::ESTIMATE_PENDING_COMPACTION_BYTES)?;
+        }
+        Ok(statistics)
+    }
+}

@@ -1,0 +1,150 @@
+//! Opens the database, writes to it and flushes it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use kuroshio_storage::{StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation};
+use parking_lot::Mutex;
+use rocksdb::{Cache, ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteOptions};
+
+use crate::RocksOptions;
+use crate::error::convert_error;
+use crate::options::get_family_name;
+use crate::snapshot::RocksSnapshot;
+
+/// The key, in the default column family, of the version of the layout of all tables.
+const FORMAT_VERSION_KEY: &str = "format_version";
+const FORMAT_VERSION: &str = "1";
+
+pub(crate) fn get_family(database: &DB, table: Table) -> &ColumnFamily {
+    database.cf_handle(get_family_name(table)).expect("the store opens the column family of every table")
+}
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// A snapshot that includes every completed write. Readers share it until the next write completes.
+    snapshot: Option<Arc<RocksSnapshot>>,
+    pub write_count: u64,
+    pub write_time: Duration,
+    pub flush_count: u64,
+}
+
+/// The state store of a node. The database closes when the store and all its snapshots are dropped.
+pub struct RocksStore {
+    pub(crate) database: Arc<DB>,
+    pub(crate) progress: Mutex<Progress>,
+    write_options: WriteOptions,
+    /// The `write_count` at the start of the last flush. The lock is held during a flush, so that all
+    /// callers that arrive meanwhile share the next one.
+    flushed_write_count: Mutex<u64>,
+}
+
+impl RocksStore {
+    /// Opens the store in the directory `path`, or creates it.
+    pub fn open(path: impl AsRef<Path>, options: RocksOptions) -> Result<Self, StorageError> {
+        options.validate_limits()?;
+        check_current_file(path.as_ref())?;
+        options.start_compaction_threads()?;
+        let cache = Cache::new_hyper_clock_cache(options.memory_bytes, 0);
+        let (database_options, families) =
+            (options.build_database_options(&cache)?, options.build_families(&cache)?);
+        let database = DB::open_cf_descriptors(&database_options, path, families).map_err(convert_error)?;
+        let mut write_options = WriteOptions::default();
+        write_options.disable_wal(true);
+        // Each insertion of a sorted batch resumes the skip list search at the previous key.
+        write_options.set_memtable_insert_hint_per_batch(true);
+        let store = Self {
+            database: Arc::new(database),
+            progress: Mutex::default(),
+            write_options,
+            flushed_write_count: Mutex::new(0),
+        };
+        store.check_format_version()?;
+        Ok(store)
+    }
+
+    /// Verifies the format version, or durably records it in a new store.
+    fn check_format_version(&self) -> Result<(), StorageError> {
+        match self.database.get(FORMAT_VERSION_KEY).map_err(convert_error)? {
+            Some(version) if version == FORMAT_VERSION.as_bytes() => Ok(()),
+            Some(version) => Err(StorageError::UnsupportedFormat(format!(
+                "the state store has format version {}, expected {FORMAT_VERSION}",
+                version.escape_ascii()
+            ))),
+            None => (self.database.put_opt(FORMAT_VERSION_KEY, FORMAT_VERSION, &self.write_options))
+                .and_then(|()| self.database.flush())
+                .map_err(convert_error),
+        }
+    }
+}
+
+/// Without its `CURRENT` file, RocksDB would take a directory with data for a new database.
+fn check_current_file(path: &Path) -> Result<(), StorageError> {
+    let mut entries = path.read_dir().into_iter().flatten().flatten();
+    if !path.join("CURRENT").exists() && entries.any(|entry| entry.path().extension() == Some("sst".as_ref()))
+    {
+        return Err(StorageError::Corruption(format!(
+            "{} has table files but no CURRENT file",
+            path.display()
+        )));
+    }
+    Ok(())
+}
+
+impl StateStore for RocksStore {
+    fn take_snapshot(&self) -> Arc<dyn StoreSnapshot> {
+        let create_snapshot = || Arc::new(RocksSnapshot::from_database(self.database.clone()));
+        self.progress.lock().snapshot.get_or_insert_with(create_snapshot).clone()
+    }
+
+    fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let start_time = Instant::now();
+        let families = Table::ALL.map(|table| get_family(&self.database, table));
+        let mut encoded = rocksdb::WriteBatch::with_capacity_bytes(batch.get_size_bytes() * 5 / 4);
+        for (table, operation) in batch.iter_operations() {
+            let family = families[table as usize];
+            match operation {
+                WriteOperation::Put(key, value) => encoded.put_cf(family, key, value),
+                WriteOperation::Delete(key) => encoded.delete_cf(family, key),
+                WriteOperation::DeleteRange(start, end) if start < end => {
+                    encoded.delete_range_cf(family, start, end)
+                }
+                WriteOperation::DeleteRange(..) => {}
+            }
+        }
+        self.database.write_opt(encoded, &self.write_options).map_err(convert_error)?;
+        let mut progress = self.progress.lock();
+        progress.write_count += 1;
+        progress.write_time += start_time.elapsed();
+        // Releasing a snapshot takes RocksDB's mutex, so it happens after the lock is released.
+        let stale_snapshot = progress.snapshot.take();
+        drop(progress);
+        drop(stale_snapshot);
+        Ok(())
+    }
+
+    fn flush_writes(&self) -> Result<(), StorageError> {
+        let required_write_count = self.progress.lock().write_count;
+        let mut flushed_write_count = self.flushed_write_count.lock();
+        if *flushed_write_count < required_write_count {
+            let write_count = self.progress.lock().write_count;
+            let families = Table::ALL.map(|table| get_family(&self.database, table));
+            self.database.flush_cfs_opt(&families, &FlushOptions::default()).map_err(convert_error)?;
+            *flushed_write_count = write_count;
+            self.progress.lock().flush_count += 1;
+        }
+        Ok(())
+    }
+
+    fn get_durable_value(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        let mut options = ReadOptions::default();
+        options.set_read_tier(ReadTier::Persisted);
+        let value = self.database.get_cf_opt(get_family(&self.database, table), key, &options);
+        Ok(value.map_err(convert_error)?.map(Bytes::from))
+    }
+}

@@ -1,0 +1,175 @@
+//! Crashes, damage, caching, memory use and the format version of the RocksDB store.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use kuroshio_rocksdb::{RocksOptions, RocksStore};
+use kuroshio_storage::{ReadError, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch};
+
+const OPTIONS: RocksOptions = RocksOptions { memory_bytes: 16 << 20, background_thread_count: 2 };
+
+/// Sets the counter of `shard` in every table, and adds `padding_bytes` under a new key.
+fn write_counter(store: &RocksStore, shard: u8, counter: u64, padding_bytes: usize) {
+    let mut batch = WriteBatch::default();
+    for table in Table::ALL {
+        batch.put_key(table, &[shard], &counter.to_be_bytes());
+    }
+    batch.put_key(Table::Data, &[&[shard][..], &counter.to_be_bytes()].concat(), &vec![7; padding_bytes]);
+    store.write_batch(&batch).unwrap();
+}
+
+/// Returns the counter of `shard`, and asserts that all tables agree on it.
+fn read_counter(snapshot: &dyn StoreSnapshot, shard: u8) -> u64 {
+    let values = Table::ALL.map(|table| snapshot.get_value(table, &[shard], ReadMode::Blocking).unwrap());
+    assert!(values.iter().all(|value| *value == values[0]), "the tables disagree: {values:?}");
+    values[0].as_ref().map_or(0, |value| u64::from_be_bytes(value[..].try_into().unwrap()))
+}
+
+fn find_largest_table_file(directory: &Path) -> PathBuf {
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let table_files = paths.filter(|path| path.extension() == Some("sst".as_ref()));
+    table_files.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+}
+
+fn create_flushed_store() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(directory.path(), OPTIONS).unwrap();
+    write_counter(&store, 0, 1, 100_000);
+    store.flush_writes().unwrap();
+    directory
+}
+
+/// Runs itself in a child process, which writes until it is killed and prints its durable counters.
+#[test]
+fn kill_leaves_whole_batches_including_the_durable_ones() {
+    const CHILD_VARIABLE: &str = "KUROSHIO_TEST_STORE_DIRECTORY";
+    const SHARD_COUNT: u8 = 3;
+    if let Some(path) = std::env::var_os(CHILD_VARIABLE) {
+        let store = &RocksStore::open(path, OPTIONS).unwrap();
+        return std::thread::scope(|scope| {
+            for shard in 0..SHARD_COUNT {
+                scope.spawn(move || {
+                    for counter in read_counter(&*store.take_snapshot(), shard) + 1.. {
+                        write_counter(store, shard, counter, 20_000);
+                        assert_eq!(read_counter(&*store.take_snapshot(), shard), counter);
+                        if counter % 200 == 0 {
+                            store.flush_writes().unwrap();
+                            println!("durable {shard} {counter}");
+                        } else if let Some(value) = store.get_durable_value(Table::Replica, &[shard]).unwrap()
+                        {
+                            println!("durable {shard} {}", u64::from_be_bytes(value[..].try_into().unwrap()));
+                        }
+                    }
+                });
+            }
+        });
+    }
+    let directory = tempfile::tempdir().unwrap();
+    for line_count in [100, 317, 555, 901] {
+        let mut child = Command::new(std::env::current_exe().unwrap())
+            .args(["--exact", "kill_leaves_whole_batches_including_the_durable_ones", "--nocapture"])
+            .env(CHILD_VARIABLE, directory.path())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut output = BufReader::new(child.stdout.take().unwrap());
+        let reports: Vec<(u8, u64)> = ((&mut output).lines())
+            .filter_map(|line| {
+                let line = line.unwrap();
+                let (shard, counter) = line.strip_prefix("durable ")?.split_once(' ')?;
+                Some((shard.parse().unwrap(), counter.parse().unwrap()))
+            })
+            .take(line_count)
+            .collect();
+        child.kill().unwrap();
+        assert_eq!(String::from_utf8_lossy(&child.wait_with_output().unwrap().stderr), "");
+        assert_eq!(reports.len(), line_count);
+        let snapshot = RocksStore::open(directory.path(), OPTIONS).unwrap().take_snapshot();
+        for (shard, counter) in reports {
+            assert!(read_counter(&*snapshot, shard) >= counter);
+        }
+    }
+}
+
+#[test]
+fn durable_value_changes_only_at_a_flush_and_redundant_flushes_are_skipped() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(directory.path(), OPTIONS).unwrap();
+    for counter in 1..=2u64 {
+        let previous = store.get_durable_value(Table::Replica, &[0]).unwrap();
+        write_counter(&store, 0, counter, 0);
+        assert_eq!(store.get_durable_value(Table::Replica, &[0]).unwrap(), previous);
+        std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| store.flush_writes().unwrap());
+            }
+        });
+        assert_eq!(
+            store.get_durable_value(Table::Replica, &[0]).unwrap().unwrap()[..],
+            counter.to_be_bytes()
+        );
+        assert_eq!(store.get_statistics().unwrap().flush_count, counter);
+    }
+}
+
+#[test]
+fn cached_only_read_fails_until_its_block_is_cached() {
+    let directory = create_flushed_store();
+    let store = RocksStore::open(directory.path(), OPTIONS).unwrap();
+    let read_value = |mode| store.take_snapshot().get_value(Table::Data, &[0], mode);
+    assert_eq!(read_value(ReadMode::CachedOnly), Err(ReadError::NotCached));
+    let value = read_value(ReadMode::Blocking).unwrap();
+    assert_eq!(read_value(ReadMode::CachedOnly), Ok(value));
+
+    write_counter(&store, 0, 2, 0);
+    store.flush_writes().unwrap();
+    assert_eq!(read_value(ReadMode::CachedOnly).unwrap().unwrap()[..], 2u64.to_be_bytes());
+}
+
+#[test]
+fn memory_use_stays_near_the_budget() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(directory.path(), OPTIONS).unwrap();
+    let mut peak_bytes = 0;
+    for counter in 0..20_000 {
+        write_counter(&store, 0, counter, 4000);
+        let statistics = store.get_statistics().unwrap();
+        peak_bytes = peak_bytes.max(statistics.memory_bytes.max(statistics.memtable_bytes) as usize);
+    }
+    let expected = OPTIONS.memory_bytes / 2..OPTIONS.memory_bytes * 3 / 2;
+    assert!(expected.contains(&peak_bytes), "peak_bytes is {peak_bytes}, expected {expected:?}");
+    assert!(store.get_statistics().unwrap().table_file_bytes[Table::Data as usize] > 60_000_000);
+}
+
+#[test]
+fn damaged_block_is_reported_as_corruption() {
+    let directory = create_flushed_store();
+    let path = find_largest_table_file(directory.path());
+    let mut content = fs::read(&path).unwrap();
+    content[1000] ^= 1;
+    fs::write(path, content).unwrap();
+    let snapshot = RocksStore::open(directory.path(), OPTIONS).unwrap().take_snapshot();
+    let result = snapshot.get_value(Table::Data, &[0, 0, 0, 0, 0, 0, 0, 0, 1], ReadMode::Blocking);
+    assert!(matches!(result, Err(ReadError::Storage(StorageError::Corruption(_)))), "result is {result:?}");
+}
+
+#[test]
+fn missing_file_is_reported_as_corruption() {
+    for find_path in [find_largest_table_file, |directory: &Path| directory.join("CURRENT")] {
+        let directory = create_flushed_store();
+        fs::remove_file(find_path(directory.path())).unwrap();
+        let error = RocksStore::open(directory.path(), OPTIONS).err();
+        assert!(matches!(error, Some(StorageError::Corruption(_))), "error is {error:?}");
+    }
+}
+
+#[test]
+fn unknown_format_version_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    rocksdb::DB::open_default(directory.path()).unwrap().put("format_version", "2").unwrap();
+    let expected = StorageError::UnsupportedFormat("the state store has format version 2, expected 1".into());
+    assert_eq!(RocksStore::open(directory.path(), OPTIONS).err(), Some(expected));
+}
