@@ -5,7 +5,7 @@ use kuroshio_proto::{DatabaseSettings, RequestError, Unknown, UnknownReason};
 use tokio::time::{sleep, timeout};
 use tonic::{Response, Status};
 
-pub use kuroshio_grpc::v1::Survive;
+pub use kuroshio_grpc::v1::{DatabaseSettings as SettingsUpdate, Survive};
 
 use crate::Client;
 use crate::connection::GatewayStub;
@@ -13,9 +13,22 @@ use crate::retry::draw_backoff;
 
 const CREATION_CHUNK_LENGTH: usize = 1000;
 
-/// What an administrator specifies about a database.
+/// A request that a database exist.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DatabaseDefinition {
+    /// The name.
+    pub name: String,
+    /// The name of the region in which the database commits.
+    pub home_region: String,
+    /// If `None`, a new database survives the loss of a zone and an existing one keeps its value.
+    pub survive: Option<Survive>,
+    /// The quotas and retentions to set.
+    pub settings: SettingsUpdate,
+}
+
+/// What the catalog stores about a database.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DatabaseRecord {
     /// The name.
     pub name: String,
     /// The name of the region in which the database commits.
@@ -29,33 +42,33 @@ pub struct DatabaseDefinition {
 /// The current state of a database.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DatabaseDescription {
-    /// The definition.
-    pub definition: DatabaseDefinition,
+    /// The catalog's record.
+    pub record: DatabaseRecord,
     /// The name of the leader's node, if there is a leader.
     pub leader: Option<String>,
     /// The names of the nodes that hold a replica.
     pub replicas: Vec<String>,
-    /// The latest durable sequence number.
-    pub sequence: u64,
-    /// The size that counts toward `max_size_bytes`.
-    pub size_bytes: u64,
+    /// The latest durable sequence number, if there is a leader.
+    pub sequence: Option<u64>,
+    /// The size that counts toward `max_size_bytes`, if there is a leader.
+    pub size_bytes: Option<u64>,
 }
 
 impl DatabaseDefinition {
-    /// Defines a database with the default placement and settings.
+    /// Defines a database without a preference for its placement and settings.
     pub fn new(name: impl Into<String>, home_region: impl Into<String>) -> Self {
-        let settings = DatabaseSettings::default();
-        Self { name: name.into(), home_region: home_region.into(), survive: Survive::Zone, settings }
+        let settings = SettingsUpdate::default();
+        Self { name: name.into(), home_region: home_region.into(), survive: None, settings }
     }
 }
 
 impl From<DatabaseDefinition> for v1::DatabaseDefinition {
     fn from(DatabaseDefinition { name, home_region, survive, settings }: DatabaseDefinition) -> Self {
-        Self { name, home_region, survive: survive.into(), settings: Some(settings.into()) }
+        Self { name, home_region, survive: survive.map(Into::into), settings: Some(settings) }
     }
 }
 
-impl From<v1::DatabaseDefinition> for DatabaseDefinition {
+impl From<v1::DatabaseDefinition> for DatabaseRecord {
     fn from(definition: v1::DatabaseDefinition) -> Self {
         Self {
             survive: definition.survive(),
@@ -67,7 +80,7 @@ impl From<v1::DatabaseDefinition> for DatabaseDefinition {
 }
 
 impl Client {
-    /// Creates a database, or replaces the settings of an existing one. Returns false if it existed, which
+    /// Creates a database, or updates the given settings of an existing one. Returns false if it existed, which
     /// includes its creation by an earlier attempt of this call.
     pub async fn create_database(&self, definition: DatabaseDefinition) -> Result<bool, RequestError> {
         let request = v1::DatabaseDefinition::from(definition);
@@ -96,8 +109,8 @@ impl Client {
         let send = |mut stub: GatewayStub, request| async move { stub.describe_database(request).await };
         let v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes } =
             self.call_unary(v1::DatabaseName { name: name.into() }, send).await?;
-        let definition = definition.unwrap_or_default().into();
-        Ok(DatabaseDescription { definition, leader, replicas, sequence, size_bytes })
+        let record = definition.unwrap_or_default().into();
+        Ok(DatabaseDescription { record, leader, replicas, sequence, size_bytes })
     }
 
     /// Returns up to `limit` databases whose names follow `after`, and the `after` of the next page if there is one.
@@ -105,7 +118,7 @@ impl Client {
         &self,
         after: Option<&str>,
         limit: u32,
-    ) -> Result<(Vec<DatabaseDefinition>, Option<String>), RequestError> {
+    ) -> Result<(Vec<DatabaseRecord>, Option<String>), RequestError> {
         let request = v1::ListDatabasesRequest { after: after.map(Into::into), limit: Some(limit) };
         let send = |mut stub: GatewayStub, request| async move { stub.list_databases(request).await };
         let page = self.call_unary(request, send).await?;
@@ -119,6 +132,7 @@ impl Client {
         self.call_unary(v1::DatabaseName { name: name.into() }, send).await.map(drop)
     }
 
+    /// Calls `send` until it succeeds or fails for good. The request must be safe to repeat.
     pub(crate) async fn call_unary<Request: Clone, Reply, Call>(
         &self,
         request: Request,
@@ -128,8 +142,7 @@ impl Client {
         Call: Future<Output = Result<Response<Reply>, Status>>,
     {
         let (stubs, total_timeout) = (&self.0.stubs, self.0.config.total_timeout);
-        let message = format!("no reply within the total_timeout of {total_timeout:?}");
-        let mut last_failure = Unknown::new(UnknownReason::Timeout, message);
+        let mut last_failure = self.describe_timeout();
         let attempts = async {
             let (mut index, mut failure_count) = (rand::random_range(0..stubs.len()), 0);
             loop {
@@ -147,5 +160,24 @@ impl Client {
             }
         };
         timeout(total_timeout, attempts).await.unwrap_or_else(|_| Err(last_failure.into()))
+    }
+
+    /// Calls `send` once, for a request that is not safe to repeat.
+    pub(crate) async fn call_unary_once<Reply, Call>(
+        &self,
+        send: impl FnOnce(GatewayStub) -> Call,
+    ) -> Result<Reply, RequestError>
+    where
+        Call: Future<Output = Result<Response<Reply>, Status>>,
+    {
+        let index = self.0.shared.dispatcher.lock().choose_gateway(0).unwrap_or(0);
+        let call = timeout(self.0.config.total_timeout, send(self.0.stubs[index].clone()));
+        let result = call.await.map_err(|_| self.describe_timeout())?;
+        result.map(Response::into_inner).map_err(|status| parse_status(&status))
+    }
+
+    fn describe_timeout(&self) -> Unknown {
+        let message = format!("no reply within the total_timeout of {:?}", self.0.config.total_timeout);
+        Unknown::new(UnknownReason::Timeout, message)
     }
 }

@@ -31,6 +31,7 @@ mod database;
 mod dispatcher;
 mod outcome;
 mod retry;
+mod token;
 mod transaction;
 
 pub use admin::*;
@@ -48,4 +49,5 @@ pub use kuroshio_proto::{
     Versionstamp, key, limits,
 };
 pub use outcome::{CommitOutcome, NotCommitted};
+pub use token::*;
 pub use transaction::{Transaction, TransactionError, TransactionOutput};

@@ -5,6 +5,7 @@
 //! so a client may send any request, and any retry, to any node.
 
 mod connection;
+mod grpc;
 mod http;
 pub mod service;
 
@@ -72,7 +73,9 @@ pub async fn serve_clients(
 ) {
     let GatewayContext { cluster, catalog, inspector, tls, extra_routes, limits } = context;
     let service = Arc::new(Service::new(cluster, catalog, &limits));
-    let router = http::build_router(service.clone(), inspector).merge(extra_routes);
+    let router = http::build_router(service.clone(), inspector)
+        .merge(grpc::build_router(service.clone()))
+        .merge(extra_routes);
     let router = http::add_error_fallbacks(router);
     let server =
         connection::serve_connections(listener, router, tls, &service.shutdown, limits.shutdown_timeout);

@@ -8,11 +8,11 @@ impl From<DatabaseSettings> for v1::DatabaseSettings {
     fn from(settings: DatabaseSettings) -> Self {
         Self {
             max_size_bytes: Some(settings.max_size_bytes),
-            max_commits_per_s: settings.max_commits_per_s,
+            max_commits_per_s: Some(settings.max_commits_per_s.unwrap_or(0)),
             request_retention_ms: Some(settings.request_retention_ms),
             feed_retention_ms: Some(settings.feed_retention_ms),
             max_feed_bytes: Some(settings.max_feed_bytes),
-            initial_sequence: settings.initial_sequence,
+            initial_sequence: Some(settings.initial_sequence),
         }
     }
 }
@@ -22,11 +22,11 @@ impl From<v1::DatabaseSettings> for DatabaseSettings {
         let defaults = Self::default();
         Self {
             max_size_bytes: settings.max_size_bytes.unwrap_or(defaults.max_size_bytes),
-            max_commits_per_s: settings.max_commits_per_s,
+            max_commits_per_s: settings.max_commits_per_s.filter(|&rate| rate > 0),
             request_retention_ms: settings.request_retention_ms.unwrap_or(defaults.request_retention_ms),
             feed_retention_ms: settings.feed_retention_ms.unwrap_or(defaults.feed_retention_ms),
             max_feed_bytes: settings.max_feed_bytes.unwrap_or(defaults.max_feed_bytes),
-            initial_sequence: settings.initial_sequence,
+            initial_sequence: settings.initial_sequence.unwrap_or(defaults.initial_sequence),
         }
     }
 }

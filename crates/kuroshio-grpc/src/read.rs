@@ -21,19 +21,16 @@ impl v1::ReadRequest {
             consistency: consistency.into(),
         }
     }
-}
 
-impl TryFrom<v1::ReadRequest> for DatabaseOperation {
-    type Error = InvalidRequest;
-
-    fn try_from(request: v1::ReadRequest) -> Result<Self, InvalidRequest> {
-        let consistency = match require_field(request.consistency.try_into().ok(), "consistency")? {
+    /// Returns the name of the database and the validated request.
+    pub fn parse_request(self) -> Result<(String, ReadRequest), InvalidRequest> {
+        let consistency = match require_field(self.consistency.try_into().ok(), "consistency")? {
             v1::Consistency::Strong => Consistency::Strong,
             v1::Consistency::Eventual => Consistency::Eventual,
         };
         let read = ReadRequest {
-            keys: parse_list(request.keys, "keys", parse_key)?,
-            ranges: parse_list(request.ranges, "ranges", |read| {
+            keys: parse_list(self.keys, "keys", parse_key)?,
+            ranges: parse_list(self.ranges, "ranges", |read| {
                 let v1::RangeRead { range, limit, reverse, count_only } = read;
                 Ok(RangeRead { range: parse_range(range)?, limit, reverse, count_only })
             })?,
@@ -41,7 +38,16 @@ impl TryFrom<v1::ReadRequest> for DatabaseOperation {
             is_unpaged: false,
         };
         read.validate_limits()?;
-        Ok(Self { database: request.database, operation: Operation::Read(read) })
+        Ok((self.database, read))
+    }
+}
+
+impl TryFrom<v1::ReadRequest> for DatabaseOperation {
+    type Error = InvalidRequest;
+
+    fn try_from(request: v1::ReadRequest) -> Result<Self, InvalidRequest> {
+        let (database, read) = request.parse_request()?;
+        Ok(Self { database, operation: Operation::Read(read) })
     }
 }
 

@@ -47,6 +47,17 @@ impl Reservation {
         self.size_bytes += size_bytes;
         Ok(())
     }
+
+    /// Shrinks the reservation by `size_bytes`, which it must hold.
+    pub fn release_bytes(&mut self, size_bytes: usize) {
+        assert!(
+            size_bytes <= self.size_bytes,
+            "size_bytes {size_bytes} exceeds the reserved {}",
+            self.size_bytes
+        );
+        self.size_bytes -= size_bytes;
+        self.budget.reserved_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
+    }
 }
 
 impl Drop for Reservation {

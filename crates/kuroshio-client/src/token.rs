@@ -1,0 +1,84 @@
+//! The administration of tokens, which requires the admin token.
+
+use kuroshio_grpc::v1;
+pub use kuroshio_grpc::v1::Access;
+use kuroshio_proto::RequestError;
+
+use crate::Client;
+use crate::connection::GatewayStub;
+
+/// What a token permits.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TokenDefinition {
+    /// Each scope is a database name, or a prefix followed by `*`.
+    pub databases: Vec<String>,
+    /// The highest level of access to them.
+    pub access: Access,
+    /// Free text for operators.
+    pub description: String,
+}
+
+/// What the catalog stores about a token.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TokenRecord {
+    /// The public id, by which the token is rotated and revoked.
+    pub id: String,
+    /// What the token permits.
+    pub definition: TokenDefinition,
+    /// The Unix time of the creation or the latest rotation.
+    pub issued_at_ms: u64,
+}
+
+/// A token that was just created or rotated.
+#[derive(Clone)]
+pub struct IssuedToken {
+    /// The bearer token. This is its only copy.
+    pub token: String,
+    /// The stored record.
+    pub record: TokenRecord,
+}
+
+impl From<v1::TokenRecord> for TokenRecord {
+    fn from(v1::TokenRecord { id, definition, issued_at_ms }: v1::TokenRecord) -> Self {
+        let definition = definition.unwrap_or_default();
+        let (access, v1::TokenDefinition { databases, description, .. }) = (definition.access(), definition);
+        Self { id, definition: TokenDefinition { databases, access, description }, issued_at_ms }
+    }
+}
+
+impl From<v1::IssuedToken> for IssuedToken {
+    fn from(issued: v1::IssuedToken) -> Self {
+        Self { token: issued.token, record: issued.record.unwrap_or_default().into() }
+    }
+}
+
+impl Client {
+    /// Issues a token. It is not retried, because each attempt would issue another token.
+    pub async fn create_token(&self, definition: TokenDefinition) -> Result<IssuedToken, RequestError> {
+        let TokenDefinition { databases, access, description } = definition;
+        let request = v1::TokenDefinition { databases, access: access.into(), description };
+        Ok(self.call_unary_once(|mut stub| async move { stub.create_token(request).await }).await?.into())
+    }
+
+    /// Lists all tokens.
+    pub async fn list_tokens(&self) -> Result<Vec<TokenRecord>, RequestError> {
+        let send = |mut stub: GatewayStub, request| async move { stub.list_tokens(request).await };
+        Ok(self.call_unary(v1::Empty {}, send).await?.tokens.into_iter().map(Into::into).collect())
+    }
+
+    /// Replaces the secret of the token `id`, or returns `None` if there is no such token. It is not retried,
+    /// because a delayed attempt would invalidate the result of a later one.
+    pub async fn rotate_token(&self, id: &str) -> Result<Option<IssuedToken>, RequestError> {
+        let request = v1::TokenId { id: id.into() };
+        let response =
+            self.call_unary_once(|mut stub| async move { stub.rotate_token(request).await }).await?;
+        Ok(response.issued.map(Into::into))
+    }
+
+    /// Invalidates the token `id`. Returns false if there is no such token, which includes its revocation by an
+    /// earlier attempt of this call.
+    pub async fn revoke_token(&self, id: &str) -> Result<bool, RequestError> {
+        let send = |mut stub: GatewayStub, request| async move { stub.revoke_token(request).await };
+        Ok(self.call_unary(v1::TokenId { id: id.into() }, send).await?.revoked)
+    }
+}

@@ -1,0 +1,239 @@
+//! The batching stream. It is one state machine that the stream's own task polls for reply batches.
+//!
+//! Each batch of requests is validated, authorized and routed from the node's copy of the catalog, and then
+//! submitted in one call. Each poll sends whatever results have arrived. So a request costs no task, future,
+//! timer or lock, and batches grow with load without a batching delay. Only a feed request and a database name
+//! that is not cached get a task, so that they do not delay the stream.
+//!
+//! Backpressure: requests are read only while replies can be sent and the [`ReplyQueue`] has capacity.
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::{Stream, StreamExt};
+use kuroshio_grpc::v1::{ReplyBatch, StreamReply};
+use kuroshio_grpc::{
+    DatabaseOperation, HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_stream_request,
+};
+use kuroshio_proto::{
+    ChangesRequest, InvalidRequest, Operation, RequestError, Response, ShardRequest, Unknown, UnknownReason,
+};
+use kuroshio_routing::{Submission, decode_result};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, Sleep, sleep};
+use tokio_util::sync::WaitForCancellationFutureOwned;
+use tonic::{Status, Streaming};
+
+use super::reply_queue::{PendingRequest, ReplyQueue};
+use super::{CALL_OVERHEAD_BYTES, get_required_access};
+use crate::service::{Service, Session};
+
+/// The memory that a routed request holds, here and in the router, besides its encoding.
+const ROUTED_OVERHEAD_BYTES: usize = 256;
+/// The requests and replies after which the task lets others on its thread run.
+const YIELD_WORK_COUNT: usize = 512;
+
+/// The way in which an authorized request gets its result.
+enum Dispatch {
+    Routed(ShardRequest),
+    Unresolved(Box<DatabaseOperation>),
+    Feed(Box<(String, ChangesRequest)>),
+}
+
+pub struct Exchange {
+    service: Arc<Service>,
+    session: Session,
+    /// `None` once the client has ended its side.
+    request_batches: Option<Streaming<RequestBatch>>,
+    queue: Arc<ReplyQueue>,
+    /// The replies to the requests of the latest batch that were not admitted.
+    refusals: Vec<StreamReply>,
+    /// Aborted when the stream is dropped.
+    tasks: JoinSet<()>,
+    heartbeat_timer: Pin<Box<Sleep>>,
+    /// `None` once the node is shutting down.
+    shutdown_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
+    work_count: usize,
+}
+
+impl Exchange {
+    pub fn new(
+        service: Arc<Service>,
+        session: Session,
+        batches: Streaming<RequestBatch>,
+    ) -> Result<Self, Unknown> {
+        Ok(Self {
+            session,
+            request_batches: Some(batches),
+            queue: Arc::new(ReplyQueue::new(service.reserve_bytes(0)?)),
+            refusals: Vec::new(),
+            tasks: JoinSet::new(),
+            heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
+            shutdown_signal: Some(Box::pin(service.shutdown.clone().cancelled_owned())),
+            work_count: 0,
+            service,
+        })
+    }
+
+    /// Handles at most one batch of requests, and returns whether there was one.
+    fn read_batch(&mut self, context: &mut Context<'_>) -> Result<bool, Status> {
+        let Some(batches) = self.request_batches.as_mut().filter(|_| self.queue.has_capacity()) else {
+            return Ok(false);
+        };
+        match batches.poll_next_unpin(context)? {
+            Poll::Ready(Some(batch)) => {
+                return self.handle_batch(batch).map(|()| true).map_err(convert_to_status);
+            }
+            Poll::Ready(None) => self.request_batches = None,
+            Poll::Pending => {}
+        }
+        Ok(false)
+    }
+
+    fn handle_batch(&mut self, batch: RequestBatch) -> Result<(), InvalidRequest> {
+        self.work_count += batch.requests.len() + 1;
+        if self.queue.count_unanswered() == 0 {
+            self.restart_heartbeat_timer();
+        }
+        let mut pending_requests = Vec::with_capacity(batch.requests.len());
+        let mut dispatches = Vec::with_capacity(batch.requests.len());
+        for encoded_request in batch.requests {
+            let encoded_bytes = encoded_request.len();
+            let (client_tag, request) = decode_stream_request(encoded_request)?;
+            match request.map_err(RequestError::from).and_then(|request| self.plan_dispatch(request)) {
+                Ok(dispatch) => {
+                    let is_routed = matches!(dispatch, Dispatch::Routed(_));
+                    let size_bytes =
+                        encoded_bytes + if is_routed { ROUTED_OVERHEAD_BYTES } else { CALL_OVERHEAD_BYTES };
+                    pending_requests.push(PendingRequest { client_tag, size_bytes });
+                    dispatches.push(dispatch);
+                }
+                Err(error) => self.refusals.push(StreamReply::new(client_tag, Err(error))),
+            }
+        }
+        match self.queue.admit_requests(&pending_requests) {
+            Ok(tags) => self.dispatch_requests(tags, dispatches),
+            Err(refusal) => self.refusals.extend(
+                pending_requests
+                    .iter()
+                    .map(|request| StreamReply::new(request.client_tag, Err(refusal.clone().into()))),
+            ),
+        }
+        Ok(())
+    }
+
+    fn plan_dispatch(&self, request: DatabaseOperation) -> Result<Dispatch, RequestError> {
+        if self.shutdown_signal.is_none() {
+            return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into());
+        }
+        self.session.authorize_access(&request.database, get_required_access(&request.operation))?;
+        if let Operation::Changes(changes) = request.operation {
+            return Ok(Dispatch::Feed(Box::new((request.database, changes))));
+        }
+        Ok(match self.service.catalog.get_cached_database(&request.database) {
+            Some(record) => Dispatch::Routed(ShardRequest::new(record.route, &request.operation)),
+            None => Dispatch::Unresolved(Box::new(request)),
+        })
+    }
+
+    fn dispatch_requests(&mut self, tags: Vec<u64>, dispatches: Vec<Dispatch>) {
+        while self.tasks.try_join_next().is_some() {}
+        let mut submissions = Vec::with_capacity(tags.len());
+        let mut unresolved_operations = BTreeMap::<_, Vec<_>>::new();
+        for (tag, dispatch) in tags.into_iter().zip(dispatches) {
+            match dispatch {
+                Dispatch::Routed(request) => submissions.push(Submission { tag, request }),
+                Dispatch::Unresolved(request) => {
+                    let DatabaseOperation { database, operation } = *request;
+                    unresolved_operations.entry(database).or_default().push((tag, operation));
+                }
+                Dispatch::Feed(request) => self.spawn_feed_request(tag, request.0, request.1),
+            }
+        }
+        if !submissions.is_empty() {
+            self.service.cluster.submit_requests(
+                submissions,
+                self.service.request_timeout,
+                self.queue.clone(),
+            );
+        }
+        for (name, operations) in unresolved_operations {
+            self.spawn_resolution(name, operations);
+        }
+    }
+
+    fn spawn_feed_request(&mut self, tag: u64, name: String, request: ChangesRequest) {
+        let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
+        self.tasks.spawn(async move {
+            let result = service.poll_changes(session, &name, request).await;
+            queue.deliver_result([tag], &result.map(|page| Response::Changes(page.into())));
+        });
+    }
+
+    fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation)>) {
+        let (service, queue) = (self.service.clone(), self.queue.clone());
+        self.tasks.spawn(async move {
+            match service.catalog.resolve_database(&name).await {
+                Ok(record) => {
+                    let build_submission = |(tag, operation)| Submission {
+                        tag,
+                        request: ShardRequest::new(record.route, &operation),
+                    };
+                    let submissions = operations.into_iter().map(build_submission).collect();
+                    service.cluster.submit_requests(submissions, service.request_timeout, queue);
+                }
+                Err(error) => queue.deliver_result(operations.iter().map(|(tag, _)| *tag), &Err(error)),
+            }
+        });
+    }
+
+    fn take_replies(&mut self, context: &Context<'_>) -> Vec<StreamReply> {
+        let mut replies = std::mem::take(&mut self.refusals);
+        let results = self.queue.take_results(context.waker());
+        replies
+            .extend(results.into_iter().map(|(tag, result)| StreamReply::new(tag, decode_result(&result))));
+        replies
+    }
+
+    fn restart_heartbeat_timer(&mut self) {
+        self.heartbeat_timer.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL);
+    }
+}
+
+impl Stream for Exchange {
+    type Item = Result<ReplyBatch, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let this = &mut *self;
+        this.shutdown_signal.take_if(|signal| signal.as_mut().poll(context).is_ready());
+        let replies = loop {
+            if this.work_count >= YIELD_WORK_COUNT {
+                this.work_count = 0;
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            this.service.refresh_session(&mut this.session).map_err(convert_to_status)?;
+            let has_read_batch = this.read_batch(context)?;
+            let replies = this.take_replies(context);
+            if !replies.is_empty() {
+                break replies;
+            }
+            if this.queue.count_unanswered() == 0 {
+                if this.request_batches.is_none() || this.shutdown_signal.is_none() {
+                    return Poll::Ready(None);
+                }
+            } else if this.heartbeat_timer.as_mut().poll(context).is_ready() {
+                break Vec::new();
+            }
+            if !has_read_batch {
+                this.work_count = 0;
+                return Poll::Pending;
+            }
+        };
+        this.work_count += replies.len();
+        this.restart_heartbeat_timer();
+        Poll::Ready(Some(Ok(ReplyBatch { replies })))
+    }
+}
