@@ -55,3 +55,40 @@ impl FrameDecoder {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn refuses_a_length_above_the_limit_before_its_message_arrives() {
+        let header = (MAX_MESSAGE_BYTES as u32 + 1).to_be_bytes();
+        let error = FrameDecoder::default().decode_chunk(&header, &mut Vec::new()).unwrap_err();
+        assert_eq!(error.to_string(), "message length is 134217729 bytes, expected at most 134217728");
+    }
+
+    proptest! {
+        #[test]
+        fn decodes_any_division_of_a_stream(expected in vec(vec(any::<u8>(), 0..20), 0..20), chunk_bytes in 1..40usize) {
+            let frames = expected.iter().map(|message| [&encode_frame_header(message)[..], message].concat());
+            let stream: Vec<u8> = frames.flatten().collect();
+            let (mut decoder, mut messages) = (FrameDecoder::default(), Vec::new());
+            for chunk in stream.chunks(chunk_bytes) {
+                decoder.decode_chunk(chunk, &mut messages).unwrap();
+            }
+            prop_assert_eq!(messages, expected);
+        }
+
+        #[test]
+        fn returns_only_frames_of_arbitrary_input(stream in vec(prop_oneof![5 => Just(0), 2 => 0..8u8, 1 => any::<u8>()], 0..200)) {
+            let mut messages = Vec::new();
+            FrameDecoder::default().decode_chunk(&stream, &mut messages).ok();
+            let frames = messages.iter().map(|message| [&encode_frame_header(message)[..], message].concat());
+            prop_assert!(stream.starts_with(&frames.flatten().collect::<Vec<u8>>()));
+        }
+    }
+}

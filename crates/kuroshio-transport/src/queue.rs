@@ -68,3 +68,26 @@ impl MessageQueue {
         self.dropped_count
     }
 }
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    #[test]
+    fn bounds_empty_messages_and_expires_only_old_ones() {
+        let start = Instant::now();
+        let capacity = QUEUE_LIMIT_BYTES / MESSAGE_OVERHEAD_BYTES;
+        let mut queue = MessageQueue::default();
+        (1..capacity).for_each(|_| queue.push_message(start, Bytes::new()));
+        queue.push_message(start + Duration::from_secs(2), "last accepted".into());
+        queue.push_message(start + Duration::from_secs(2), "refused".into());
+        assert_eq!(queue.get_dropped_count(), 1);
+
+        queue.drop_expired(start + Duration::from_secs(3), Duration::from_secs(2));
+        let mut batch = Vec::new();
+        queue.pop_batch(usize::MAX, &mut batch);
+        assert_eq!(batch, ["last accepted"]);
+        assert_eq!((queue.get_size_bytes(), queue.get_dropped_count()), (0, capacity as u64));
+    }
+}

@@ -42,7 +42,8 @@ pub trait MessageHandler: Send + Sync {
     fn handle_messages(&self, from: NodeId, messages: Vec<Bytes>);
 
     /// Reports, once per outage, that the connection to `peer` was reset, refused or timed out. Between
-    /// regions it also reports a peer that has not acknowledged data for one round trip plus 300 ms.
+    /// regions it also reports a peer that acknowledges none of a continuous flow of messages for one
+    /// round trip plus about 300 ms.
     fn handle_disconnect(&self, peer: NodeId);
 }
 
@@ -200,6 +201,82 @@ fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
         match UdpSocket::bind(listener.local_addr()?) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse && remaining_attempt_count > 0 => {}
             result => return Ok((listener, result?)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use std::time::Duration;
+
+    use kuroshio_proto::RegionId;
+
+    use super::*;
+    use crate::{ClusterAuthority, RedundancyConfig};
+
+    const INITIATOR: NodeId = NodeId::new(RegionId(0), 1);
+    const ACCEPTORS: [NodeId; 2] = [NodeId::new(RegionId(0), 2), NodeId::new(RegionId(1), 1)];
+
+    struct DiscardingHandler;
+
+    impl MessageHandler for DiscardingHandler {
+        fn handle_messages(&self, _from: NodeId, _messages: Vec<Bytes>) {}
+
+        fn handle_disconnect(&self, _peer: NodeId) {}
+    }
+
+    /// Connects with TLS configurations that the public API would refuse, and returns the initiator's error.
+    async fn wait_for_refusal(
+        acceptor_node: NodeId,
+        modify: impl Fn(&ClusterAuthority, &mut TlsConfigs),
+    ) -> Arc<str> {
+        let authority = ClusterAuthority::generate().unwrap();
+        let [initiator, acceptor] = [INITIATOR, acceptor_node].map(|node| {
+            let config = TransportConfig {
+                node,
+                listen_address: ([127, 0, 0, 1], 0).into(),
+                credentials: authority.issue_node_credentials(node).unwrap(),
+                redundancy: RedundancyConfig::default(),
+                emulation: None,
+            };
+            Transport::start(config, Arc::new(DiscardingHandler)).unwrap()
+        });
+        modify(&authority, &mut initiator.context.tls.write());
+        initiator.set_peer_address(acceptor_node, acceptor.get_local_address().to_string());
+        initiator.keep_warm(acceptor_node);
+        loop {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            assert_eq!(acceptor.list_links(), [], "the acceptor admitted the initiator");
+            if let Some(error) = initiator.get_link_status(acceptor_node).unwrap().last_error {
+                return error;
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn refuses_an_unknown_protocol_version() {
+        for node in ACCEPTORS {
+            let error = wait_for_refusal(node, |_, tls| {
+                Arc::make_mut(&mut tls.client).alpn_protocols = vec!["kuroshio/999".into()];
+            });
+            assert_eq!(&*error.await, "the peer does not support protocol version kuroshio/1");
+        }
+    }
+
+    #[tokio::test]
+    async fn refuses_an_initiator_with_the_certificate_of_another_node() {
+        let other_node = NodeId::new(RegionId(0), 7);
+        for node in ACCEPTORS {
+            let error = wait_for_refusal(node, |authority, tls| {
+                *tls = TlsConfigs::new(other_node, &authority.issue_node_credentials(other_node).unwrap())
+                    .unwrap();
+            })
+            .await;
+            assert!(
+                node.get_region() == INITIATOR.get_region() || error.contains("not valid for node 0.1"),
+                "{error}"
+            );
         }
     }
 }

@@ -172,3 +172,60 @@ impl ControllerFactory for DelayControllerFactory {
         Box::new(DelayController::new(now))
     }
 }
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    /// Acknowledges 1,000 bytes per millisecond with a constant RTT, and loses `loss_percent` in addition.
+    fn acknowledge_packets(
+        controller: &mut DelayController,
+        now: &mut Instant,
+        duration_ms: u64,
+        rtt_ms: u64,
+        loss_percent: u64,
+    ) {
+        for _ in 0..duration_ms {
+            *now += Duration::from_millis(1);
+            controller.on_congestion_event(*now, *now, false, 10 * loss_percent);
+            controller.record_acknowledgment(*now, *now - Duration::from_millis(rtt_ms), 1000);
+        }
+    }
+
+    fn start_controller() -> (DelayController, Instant) {
+        let mut now = Instant::now() + Duration::from_secs(1);
+        let mut controller = DelayController::new(now);
+        acknowledge_packets(&mut controller, &mut now, 1000, 100, 0);
+        (controller, now)
+    }
+
+    #[test]
+    fn ignores_random_loss_and_a_transient_stall() {
+        let (mut controller, mut now) = start_controller();
+        acknowledge_packets(&mut controller, &mut now, 5000, 100, 5);
+        acknowledge_packets(&mut controller, &mut now, 400, 200, 0);
+        acknowledge_packets(&mut controller, &mut now, 500, 100, 0);
+        assert_eq!((controller.window(), controller.bottleneck), (INITIAL_WINDOW_BYTES, None));
+    }
+
+    #[test]
+    fn reduces_the_window_to_the_bandwidth_delay_product_and_recovers() {
+        for (rtt_ms, loss_percent) in [(150, 0), (100, 50)] {
+            let (mut controller, mut now) = start_controller();
+            acknowledge_packets(&mut controller, &mut now, 750, rtt_ms, loss_percent);
+            assert!((99_000..=101_000).contains(&controller.window()), "window is {}", controller.window());
+            assert!(DelayController::get_bottleneck(&controller).is_some());
+            acknowledge_packets(&mut controller, &mut now, 2000, 100, 0);
+            assert!(controller.window() >= INITIAL_WINDOW_BYTES);
+        }
+    }
+
+    #[test]
+    fn adopts_a_permanently_longer_path() {
+        let (mut controller, mut now) = start_controller();
+        acknowledge_packets(&mut controller, &mut now, 6000, 150, 0);
+        assert_eq!(controller.base_rtt, Duration::from_millis(150));
+        assert!(controller.window() >= INITIAL_WINDOW_BYTES);
+    }
+}

@@ -79,3 +79,53 @@ impl CopyLimiter {
         self.backlog_since.is_some_and(|since| now >= since + duration)
     }
 }
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    #[test]
+    fn a_lasting_backlog_suspends_copies_and_then_reports_congestion() {
+        let start = Instant::now();
+        let mut limiter = CopyLimiter::new();
+        // Each step: the time and the backlog, then the expected copy limit and congestion.
+        let steps = [
+            (0, 1 << 20, 3, false),
+            (20, 1 << 20, 0, false),
+            (100, 1 << 20, 0, true),
+            (110, 10_000, 0, false),
+            (120, 0, 3, false),
+        ];
+        for (time_ms, backlog_bytes, copy_limit, is_congested) in steps {
+            let now = start + Duration::from_millis(time_ms);
+            limiter.record_backlog(now, backlog_bytes);
+            assert_eq!((limiter.get_copy_limit(now), limiter.is_congested(now)), (copy_limit, is_congested));
+        }
+    }
+
+    #[test]
+    fn a_bottleneck_limits_copies_for_longer_when_it_recurs() {
+        let start = Instant::now();
+        let mut limiter = CopyLimiter::new();
+        // Each step: the time, the time of the bottleneck and the message rate, then the expected limit.
+        let steps = [
+            (0, 0, 700.0, 0),
+            (1, 0, 300.0, 1),
+            (2, 0, 700.0, 3),
+            (3, 3, 700.0, 0),
+            (6, 3, 700.0, 0),
+            (7, 3, 700.0, 3),
+        ];
+        for (time_s, measured_at_s, message_bytes_per_s, copy_limit) in steps {
+            let [now, measured_at] =
+                [time_s, measured_at_s].map(|seconds| start + Duration::from_secs(seconds));
+            limiter.record_rates(
+                now,
+                message_bytes_per_s,
+                Some(Bottleneck { bytes_per_s: 1000.0, measured_at }),
+            );
+            assert_eq!(limiter.get_copy_limit(now), copy_limit, "time_s {time_s}");
+        }
+    }
+}

@@ -95,3 +95,67 @@ impl Emulator {
         self.paths.iter().filter_map(|path| Some(path.packets.front()?.0)).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    fn build_packet() -> Packet {
+        Packet { destination: ([127, 0, 0, 1], 1).into(), payload: vec![0; 1000 - PACKET_OVERHEAD_BYTES] }
+    }
+
+    /// Submits one packet per millisecond, and returns whether each was accepted.
+    fn submit_packets(config: &Emulation, packet_count: u64) -> Vec<bool> {
+        let start = Instant::now();
+        let mut emulator = Emulator::new(start, &Emulation { rtt_ms: vec![0.0], ..config.clone() }, 1);
+        let submit_packet = |index| {
+            emulator.submit_packet(start + Duration::from_millis(index), RegionId(0), build_packet());
+            emulator.paths[0].packets.pop_front().is_some()
+        };
+        (0..packet_count).map(submit_packet).collect()
+    }
+
+    #[test]
+    fn releases_a_packet_after_half_of_the_round_trip() {
+        let start = Instant::now();
+        let mut emulator =
+            Emulator::new(start, &Emulation { rtt_ms: vec![0.0, 125.0], ..Default::default() }, 1);
+        assert!(emulator.submit_packet(start, RegionId(1), build_packet()).is_none());
+        assert!(emulator.submit_packet(start, RegionId(2), build_packet()).is_some());
+        let due_at = start + Duration::from_micros(62_500);
+        assert_eq!(emulator.get_next_deadline(), Some(due_at));
+        let mut output = Vec::new();
+        emulator.release_packets(due_at - Duration::from_nanos(1), &mut output);
+        assert_eq!(output.len(), 0);
+        emulator.release_packets(due_at, &mut output);
+        assert_eq!(output.len(), 1);
+    }
+
+    #[test]
+    fn drops_the_configured_fraction_independently_or_in_outages() {
+        for (loss_burst_ms, expected_run_length) in [(0.0, 1.0..1.1), (20.0, 19.5..21.0)] {
+            let results = submit_packets(
+                &Emulation { loss_percent: 3.0, loss_burst_ms, ..Default::default() },
+                1_000_000,
+            );
+            let lost_count = results.iter().filter(|&&is_accepted| !is_accepted).count();
+            let run_count = results.chunk_by(bool::eq).filter(|run| !run[0]).count();
+            assert!((27_000..33_000).contains(&lost_count), "lost_count is {lost_count}");
+            assert!(
+                expected_run_length.contains(&(lost_count as f64 / run_count as f64)),
+                "run_count is {run_count}"
+            );
+        }
+        let total_loss = Emulation { loss_percent: 100.0, loss_burst_ms: 20.0, ..Default::default() };
+        assert!(!submit_packets(&total_loss, 1000).contains(&true));
+    }
+
+    #[test]
+    fn limits_the_bandwidth() {
+        let results =
+            submit_packets(&Emulation { bandwidth_mbit_per_s: Some(4.0), ..Default::default() }, 10_000);
+        // Half of the offered 8 Mbit/s, plus a full queue.
+        assert_eq!(results.iter().filter(|&&is_accepted| is_accepted).count(), 5050);
+    }
+}

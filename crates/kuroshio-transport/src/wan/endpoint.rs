@@ -23,7 +23,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A connection or handshake ends after this long without a packet from the peer.
 const SILENCE_TIMEOUT_MS: u32 = 5000;
 /// Acknowledgments do not affect message latency, so they are infrequent.
-const MAX_ACK_DELAY: Duration = Duration::from_millis(50);
+pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(50);
 const PACKETS_PER_ACK: u32 = 32;
 const INITIAL_RTT: Duration = Duration::from_millis(150);
 const DATAGRAM_SEND_BUFFER_BYTES: usize = 1 << 20;

@@ -47,3 +47,36 @@ impl LossEstimator {
         (0..MAX_COPY_COUNT).find(is_sufficient).unwrap_or(MAX_COPY_COUNT)
     }
 }
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    /// Records 1,000 units per second, of which every `period`-th loses `failed_count` transmissions.
+    fn record_units(
+        estimator: &mut LossEstimator,
+        now: &mut Instant,
+        count: u32,
+        period: u32,
+        failed_count: usize,
+    ) -> usize {
+        for index in 1..=count {
+            *now += Duration::from_millis(1);
+            estimator.record_unit(*now, if index % period == 0 { failed_count } else { 0 });
+        }
+        estimator.get_required_copy_count()
+    }
+
+    #[test]
+    fn follows_the_residual_loss() {
+        let mut now = Instant::now();
+        let mut estimator = LossEstimator::new(now, 2);
+        assert_eq!(estimator.get_required_copy_count(), 2);
+        assert_eq!(record_units(&mut estimator, &mut now, 2000, 100, 1), 2, "too few samples");
+        assert_eq!(record_units(&mut estimator, &mut now, 1000, 100, 1), 1, "independent loss");
+        assert_eq!(record_units(&mut estimator, &mut now, 500, 100, 2), 2, "short outages");
+        assert_eq!(record_units(&mut estimator, &mut now, 500, 100, 3), 3, "long outages");
+        assert_eq!(record_units(&mut estimator, &mut now, 100_000, 100, 0), 0, "no loss");
+    }
+}

@@ -14,6 +14,7 @@ mod datagram;
 mod driver;
 mod emulation;
 mod endpoint;
+mod failure_detector;
 mod link;
 mod loss_estimator;
 mod receiver;

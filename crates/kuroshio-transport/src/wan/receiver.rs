@@ -132,3 +132,137 @@ fn restore_message(layout: FragmentLayout, fragments: &BTreeMap<usize, Bytes>) -
     message.truncate(message_bytes);
     message.into()
 }
+
+#[cfg(test)]
+mod tests {
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::super::datagram::encode_datagram;
+    use super::super::sender::RedundantSender;
+    use super::*;
+    use crate::{MAX_REDUNDANT_MESSAGE_BYTES, RedundancyConfig};
+
+    const DATAGRAM_BYTES: usize = 1000;
+
+    fn create_receiver(now: Instant) -> RedundantReceiver {
+        RedundantReceiver::new(LossEstimator::new(now, 2))
+    }
+
+    fn generate_message(seed: usize, length: usize) -> Bytes {
+        (0..length).map(|index| ((index * 31 + seed) % 251) as u8).collect()
+    }
+
+    /// Returns the first transmission and the copies of `messages`.
+    fn encode_messages(now: Instant, copy_count: usize, messages: &[Bytes]) -> Vec<Bytes> {
+        let mut sender =
+            RedundantSender::new(&RedundancyConfig { copy_count, ..Default::default() }, DATAGRAM_BYTES);
+        sender.emit_messages(now, messages);
+        sender.emit_eligible_copies(now + Duration::from_secs(1));
+        assert!(sender.datagrams.iter().all(|datagram| datagram.len() <= DATAGRAM_BYTES));
+        sender.datagrams
+    }
+
+    fn receive_all(receiver: &mut RedundantReceiver, now: Instant, datagrams: &[Bytes]) -> Vec<Bytes> {
+        let mut messages = Vec::new();
+        for datagram in datagrams {
+            receiver.handle_datagram(now, datagram.clone(), &mut messages).unwrap();
+        }
+        messages
+    }
+
+    #[test]
+    fn never_delivers_an_abandoned_or_old_unit() {
+        let start = Instant::now();
+        let messages: Vec<_> = (0..3).map(|index| generate_message(index, 900)).collect();
+        let datagrams = encode_messages(start, 0, &messages);
+        let mut receiver = create_receiver(start);
+        assert_eq!(receive_all(&mut receiver, start, &datagrams[1..2]), messages[1..2]);
+        let later = start + PENDING_TIMEOUT * 2;
+        assert_eq!(receive_all(&mut receiver, later, &datagrams[2..]), messages[2..]);
+        assert_eq!(receive_all(&mut receiver, later, &datagrams), Vec::<Bytes>::new());
+    }
+
+    #[test]
+    fn bounds_gaps_and_incomplete_messages() {
+        let now = Instant::now();
+        let mut receiver = create_receiver(now);
+        let layout = FragmentLayout { message_bytes: 100_000, original_count: 100, parity_count: 0 };
+        for sequence in (0..1000).chain([1 << 40]) {
+            let header = Header { sequence, transmission_index: 0, copy_count: 0, requested_copy_count: 0 };
+            for index in 0..99 {
+                let payload = Payload::Fragment { layout, index, data: vec![0; 1000].into() };
+                receive_all(&mut receiver, now, &[encode_datagram(header, &payload)]);
+            }
+            let fragment_count: usize = receiver.pending.values().map(|unit| unit.fragments.len()).sum();
+            assert_eq!(fragment_count, receiver.fragment_count);
+            assert!(
+                fragment_count * 1000 <= MAX_FRAGMENT_MEMORY_BYTES
+                    && receiver.pending.len() <= MAX_PENDING_COUNT
+            );
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn delivers_each_message_once_in_any_datagram_order(
+            lengths in vec(prop_oneof![0..100usize, 980..1000usize, 0..6000usize], 1..20),
+            swaps in vec(any::<(Index, Index)>(), 0..100),
+        ) {
+            let now = Instant::now();
+            let mut expected: Vec<_> = lengths.iter().enumerate().map(|(seed, &length)| generate_message(seed, length)).collect();
+            let mut datagrams = encode_messages(now, 3, &expected);
+            let datagram_count = datagrams.len();
+            swaps.iter().for_each(|(left, right)| datagrams.swap(left.index(datagram_count), right.index(datagram_count)));
+            let mut messages = receive_all(&mut create_receiver(now), now, &datagrams);
+            messages.sort();
+            expected.sort();
+            prop_assert_eq!(messages, expected);
+        }
+
+        #[test]
+        fn parity_replaces_any_lost_fragments(
+            length in prop_oneof![1000..5000usize, 1000..=MAX_REDUNDANT_MESSAGE_BYTES, Just(MAX_REDUNDANT_MESSAGE_BYTES)],
+            losses in vec(any::<Index>(), 32),
+        ) {
+            let now = Instant::now();
+            let expected = [generate_message(0, length)];
+            let mut datagrams = encode_messages(now, 1, &expected);
+            let Ok((_, Payload::Fragment { layout, .. })) = decode_datagram(datagrams[0].clone()) else {
+                panic!("a message of {length} bytes was not fragmented");
+            };
+            for loss in &losses[..layout.parity_count] {
+                datagrams.remove(loss.index(datagrams.len()));
+            }
+            let mut receiver = create_receiver(now);
+            prop_assert!(receive_all(&mut receiver, now, &datagrams[1..]).is_empty());
+            prop_assert!(receive_all(&mut receiver, now, &datagrams[..1]) == expected);
+        }
+
+        #[test]
+        fn corrupt_datagrams_give_an_error_or_bounded_output(
+            lengths in vec(0..4000usize, 1..6),
+            corruptions in vec((any::<Index>(), 0..16usize, prop_oneof![0..5u8, any::<u8>()], prop::bool::weighted(0.2)), 1..20),
+        ) {
+            let now = Instant::now();
+            let messages: Vec<_> = lengths.iter().map(|&length| generate_message(0, length)).collect();
+            let mut datagrams: Vec<Vec<u8>> = encode_messages(now, 1, &messages).into_iter().map(Vec::from).collect();
+            for (index, offset, value, is_truncation) in corruptions {
+                let datagram = index.get_mut(&mut datagrams);
+                if is_truncation {
+                    datagram.truncate(offset);
+                } else if let Some(byte) = datagram.get_mut(offset) {
+                    *byte = value;
+                }
+            }
+            let input_bytes: usize = datagrams.iter().map(Vec::len).sum();
+            let (mut receiver, mut output) = (create_receiver(now), Vec::new());
+            for datagram in datagrams {
+                receiver.handle_datagram(now, datagram.into(), &mut output).ok();
+            }
+            prop_assert!(output.iter().map(Bytes::len).sum::<usize>() <= input_bytes);
+        }
+    }
+}

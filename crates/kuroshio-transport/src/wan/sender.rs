@@ -181,3 +181,29 @@ pub(super) fn initialize_parity_tables() {
     let parity = reed_solomon_simd::encode(2, 1, [[0; 2]; 2]).expect("the parameters are valid");
     reed_solomon_simd::decode(2, 1, [(0, [0; 2])], [(0, &parity[0])]).expect("two fragments are sufficient");
 }
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    #[test]
+    fn sends_each_copy_between_its_delay_and_its_deadline() {
+        let start = Instant::now();
+        let get_time = |ms| start + Duration::from_millis(ms);
+        let config =
+            RedundancyConfig { copy_delays_ms: [3, 22, 55], piggyback_window_ms: 7, ..Default::default() };
+        let mut sender = RedundantSender::new(&config, 1200);
+        sender.emit_messages(start, &["first".into(), "second".into()]);
+        // Each step: the time, then the expected datagram count and deadline.
+        for (time_ms, datagram_count, deadline_ms) in
+            [(2, 1, Some(10)), (3, 2, Some(29)), (21, 2, Some(29)), (22, 3, None)]
+        {
+            sender.emit_eligible_copies(get_time(time_ms));
+            assert_eq!(
+                (sender.datagrams.len(), sender.get_copy_deadline()),
+                (datagram_count, deadline_ms.map(get_time))
+            );
+        }
+    }
+}

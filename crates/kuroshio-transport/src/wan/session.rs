@@ -14,6 +14,7 @@ use quinn_proto::Connection;
 
 use super::congestion::DelayController;
 use super::copy_limiter::CopyLimiter;
+use super::failure_detector::FailureDetector;
 use super::link::{LinkEnvironment, MAX_POLL_INTERVAL};
 use super::loss_estimator::LossEstimator;
 use super::receiver::RedundantReceiver;
@@ -28,8 +29,6 @@ use crate::{RedundancyConfig, RedundancyMode};
 const BATCH_BYTES: usize = 16 << 10;
 /// On a congested link, an older message is dropped, because its sender has retried it.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
-/// A peer is unresponsive if it sends no packet for one RTT plus this time after it was sent data.
-const RESPONSE_TIMEOUT: Duration = Duration::from_millis(300);
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(200);
 /// The approximate number of recent packets in `LinkStatus::loss_fraction`.
 const LOSS_SAMPLE_PACKET_COUNT: f64 = 2000.0;
@@ -56,8 +55,7 @@ pub(super) struct Session {
     batch: Vec<Bytes>,
     established_at: Instant,
     last_message_at: Instant,
-    /// Set when data is sent, and cleared when any packet arrives.
-    response_deadline: Option<Instant>,
+    failure_detector: FailureDetector,
     statistics_updated_at: Instant,
     /// The bytes of first transmissions since `statistics_updated_at`.
     message_bytes: usize,
@@ -94,7 +92,7 @@ impl Session {
             batch: Vec::new(),
             established_at: now,
             last_message_at: now,
-            response_deadline: None,
+            failure_detector: FailureDetector::default(),
             statistics_updated_at: now,
             message_bytes: 0,
             totals: Totals::default(),
@@ -113,7 +111,8 @@ impl Session {
 
     /// Keep-alive packets cause the polls that check for an idle connection, so that has no deadline.
     pub fn get_deadline(&self) -> Instant {
-        let deadlines = self.sender.get_copy_deadline().into_iter().chain(self.response_deadline);
+        let deadlines =
+            self.sender.get_copy_deadline().into_iter().chain(self.failure_detector.get_deadline());
         deadlines.fold(self.statistics_updated_at + MAX_POLL_INTERVAL, Instant::min)
     }
 
@@ -125,7 +124,7 @@ impl Session {
         context: &Context,
         has_stream_event: bool,
     ) -> Result<(), ConnectionError> {
-        self.response_deadline = None;
+        self.failure_detector.record_response();
         let mut messages = Vec::new();
         while let Some(datagram) = connection.datagrams().recv() {
             let header = self.receiver.handle_datagram(now, datagram, &mut messages)?;
@@ -182,7 +181,7 @@ impl Session {
 
             if has_stream_data || !self.batch.is_empty() {
                 self.last_message_at = now;
-                self.response_deadline.get_or_insert_with(|| now + connection.rtt() + RESPONSE_TIMEOUT);
+                self.failure_detector.record_send(now, connection.rtt());
             }
             self.submit_datagrams(now, connection);
             environment.collect_packets(now, connection);
@@ -231,8 +230,7 @@ impl Session {
         let peer = self.peer.clone();
         let mut state = peer.state.lock();
         let is_selected = state.is_selected(Channel::Primary, &self.signal);
-        let is_unresponsive =
-            self.response_deadline.take_if(|deadline| *deadline <= now).is_some() && is_selected;
+        let is_unresponsive = self.failure_detector.poll_failure(now) && is_selected;
         if now >= self.statistics_updated_at + STATISTICS_INTERVAL {
             self.update_statistics(now, connection, &mut state.status);
         }

@@ -1,4 +1,6 @@
 //! Tests of the public API over loopback sockets.
 
+mod authentication;
 mod delivery;
 mod harness;
+mod reconnection;

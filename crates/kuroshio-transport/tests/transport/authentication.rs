@@ -1,0 +1,106 @@
+//! Certificates, their rotation, and invalid configurations.
+
+use std::sync::Arc;
+
+use kuroshio_proto::NodeId;
+use kuroshio_transport::{ClusterAuthority, Emulation, Transport, TransportConfig};
+
+use crate::harness::*;
+
+/// Returns the error with which a message of `local` to `peer` fails.
+async fn wait_for_refusal(local: &TestNode, peer: NodeId) -> Arc<str> {
+    let mut error = None;
+    wait_until("the refusal", || {
+        local.send_text(peer, "message");
+        error = local.get_status(peer).last_error.filter(|error| !error.contains("response timeout"));
+        error.is_some()
+    })
+    .await;
+    error.unwrap()
+}
+
+#[tokio::test]
+async fn refuses_a_certificate_of_another_authority_on_either_side() {
+    let [cluster, foreign] = [(); 2].map(|()| ClusterAuthority::generate().unwrap());
+    for peer in PEERS {
+        for foreign_node in [LOCAL, peer] {
+            // The foreign node trusts both authorities, so only its peer can refuse.
+            let [local, remote] = [LOCAL, peer].map(|node| {
+                let mut config = build_config(&cluster, node);
+                if node == foreign_node {
+                    let cluster_pem = config.credentials.authority_pem;
+                    config = build_config(&foreign, node);
+                    config.credentials.authority_pem += &cluster_pem;
+                }
+                TestNode::start(config)
+            });
+            local.add_peer(&remote);
+            let error = wait_for_refusal(&local, peer).await;
+            assert!(error.contains("certificate") || error.contains("alert"), "{error}");
+            assert_eq!(remote.get_message_count(), 0);
+            assert_eq!(remote.transport.list_links(), []);
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuses_an_acceptor_with_another_node_id() {
+    for peer in PEERS {
+        let (local, remote) = start_pair(peer, |_| {});
+        let expected_node = NodeId::new(peer.get_region(), 9);
+        local.transport.set_peer_address(expected_node, remote.config.listen_address.to_string());
+        let error = wait_for_refusal(&local, expected_node).await;
+        assert!(error.contains("not valid for name \"node-9."), "{error}");
+        assert_eq!(remote.get_message_count(), 0);
+    }
+}
+
+#[tokio::test]
+async fn uses_rotated_credentials_for_new_connections() {
+    for peer in PEERS {
+        let (local, remote) = start_pair(peer, |_| {});
+        let authority = ClusterAuthority::generate().unwrap();
+        remote.transport.set_credentials(authority.issue_node_credentials(peer).unwrap()).unwrap();
+        wait_for_refusal(&local, peer).await;
+        local.transport.set_credentials(authority.issue_node_credentials(LOCAL).unwrap()).unwrap();
+        local.deliver_text(&remote, "after rotation").await;
+    }
+}
+
+#[tokio::test]
+async fn a_reloaded_authority_issues_compatible_certificates() {
+    let authority = ClusterAuthority::generate().unwrap();
+    let reloaded = ClusterAuthority::from_pem(&authority.to_pem().replace('\n', "\r\n")).unwrap();
+    assert_eq!(reloaded.to_pem(), authority.to_pem());
+    let local = TestNode::start(build_config(&authority, LOCAL));
+    let remote = TestNode::start(build_config(&reloaded, SAME_REGION));
+    local.add_peer(&remote);
+    local.deliver_text(&remote, "message").await;
+
+    let error = ClusterAuthority::from_pem(&local.config.credentials.authority_pem).err().unwrap();
+    assert_eq!(error.to_string(), "invalid authority_pem: no PRIVATE KEY section");
+    assert!(!format!("{:?}", local.config).contains("PRIVATE KEY"));
+}
+
+#[tokio::test]
+async fn names_the_invalid_field_of_a_configuration() {
+    let authority = ClusterAuthority::generate().unwrap();
+    let other = TestNode::start(build_config(&authority, SAME_REGION));
+    let assert_refused = |modify: &dyn Fn(&mut TransportConfig), expected_prefix: &str| {
+        let mut config = build_config(&authority, LOCAL);
+        modify(&mut config);
+        let error = Transport::start(config, Arc::new(Recorder::default())).err().unwrap().to_string();
+        assert!(error.starts_with(expected_prefix), "{error}");
+    };
+    assert_refused(&|config| config.node = OTHER_REGION, "invalid certificate_pem");
+    assert_refused(
+        &|config| config.credentials.key_pem = other.config.credentials.key_pem.clone(),
+        "invalid key_pem",
+    );
+    assert_refused(&|config| config.credentials.authority_pem.clear(), "invalid authority_pem");
+    assert_refused(&|config| config.redundancy.copy_count = 4, "copy_count is 4, expected 0..=3");
+    assert_refused(&|config| config.redundancy.copy_delays_ms = [9, 3, 20], "copy_delays_ms is [9, 3, 20]");
+    let emulation = Emulation { rtt_ms: vec![f64::NAN], ..Emulation::default() };
+    assert_refused(&|config| config.emulation = Some(emulation.clone()), "rtt_ms is NaN");
+    assert_refused(&|config| config.listen_address = other.config.listen_address, "cannot listen on");
+}
