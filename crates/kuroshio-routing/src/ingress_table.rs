@@ -16,6 +16,8 @@ pub(crate) struct PeerState {
     pub is_suspect: bool,
     /// Whether the link's send queue is over its bound.
     pub is_congested: bool,
+    /// The round-trip time that the transport measures, or 0.
+    pub measured_rtt_us: u64,
     /// The earliest time of the next `Ping`.
     pub next_ping_us: u64,
 }
@@ -50,7 +52,10 @@ impl IngressTable {
     }
 
     pub fn get_rtt_us(&self, peer: NodeId) -> u64 {
-        self.regions.get(&peer.get_region()).map_or(DEFAULT_RTT_US, |region| region.rtt_us)
+        match self.peers.get(&peer) {
+            Some(state) if state.measured_rtt_us > 0 => state.measured_rtt_us,
+            _ => self.regions.get(&peer.get_region()).map_or(DEFAULT_RTT_US, |region| region.rtt_us),
+        }
     }
 
     pub fn get_peer(&mut self, peer: NodeId) -> &mut PeerState {

@@ -200,9 +200,11 @@ impl<C> Router<C> {
         self.shards.entry(shard).or_default().local_view = None;
     }
 
-    /// Records whether the link to `peer` is congested. New requests for a congested link are refused.
-    pub fn set_link_congestion(&mut self, peer: NodeId, is_congested: bool) {
-        self.ingresses.get_peer(peer).is_congested = is_congested;
+    /// Records the measured round-trip time to `peer` (0 if unknown) and whether the link is congested. New
+    /// requests for a congested link are refused.
+    pub fn set_link_status(&mut self, peer: NodeId, rtt_us: u64, is_congested: bool) {
+        let state = self.ingresses.get_peer(peer);
+        (state.measured_rtt_us, state.is_congested) = (rtt_us, is_congested);
     }
 
     /// Accepts a request of a local `caller`, which gets exactly one [`RouterOutput::Result`].

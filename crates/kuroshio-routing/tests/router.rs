@@ -227,7 +227,7 @@ fn requests_over_the_memory_bound_or_for_a_congested_link_are_refused() {
     network.submit_request(GATEWAY, 1, false);
     network.submit_request(GATEWAY, 2, false);
     network.run_for_ms(200);
-    network.get_router(GATEWAY).set_link_congestion(MEMBERS[1], true);
+    network.get_router(GATEWAY).set_link_status(MEMBERS[1], RTT_US, true);
     network.submit_request(GATEWAY, 3, false);
     network.run_for_ms(200);
     assert_eq!(network.executed, [codec::encode(&1u64)]);
