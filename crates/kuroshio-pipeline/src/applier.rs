@@ -1,0 +1,119 @@
+//! Turns committed entries into store writes, on every replica.
+//!
+//! An entry counts only if Raft committed it in the term in which it was evaluated, and a batch only directly
+//! after its predecessor. The writes of a run of entries are borrowed from the entry bytes, sorted, and
+//! folded to the last write of each key.
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use kuroshio_proto::{DatabaseId, ShardId};
+use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, WriteBatch};
+
+use crate::format::descriptor::Descriptor;
+use crate::format::entry::{BatchRecord, Position, RecordWrite, decode_entry};
+use crate::format::feed_record::FeedRecordReader;
+use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::job::convert_blocking_error;
+
+const MAX_CACHED_POSITION_COUNT: usize = 100_000;
+
+/// Applies the entries of one shard, in log order.
+#[derive(Debug)]
+pub struct Applier {
+    shard: ShardId,
+    /// Saves a descriptor read per database and run.
+    positions: HashMap<DatabaseId, Position>,
+}
+
+impl Applier {
+    /// Starts at whatever state the store holds. Replace the applier if anything else writes to the shard.
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, positions: HashMap::default() }
+    }
+
+    /// Adds the effects of `entries`, each with its Raft term, to `write_batch`. `snapshot` must include the
+    /// write batches of all earlier calls.
+    ///
+    /// Fails if an entry is malformed, or if a batch of the entry's own term does not follow its predecessor:
+    /// the leader has released that batch's outcomes, so skipping it would lose them.
+    pub fn build_write_batch(
+        &mut self,
+        snapshot: &dyn StoreSnapshot,
+        entries: &[(u64, Bytes)],
+        write_batch: &mut WriteBatch,
+    ) -> Result<(), StorageError> {
+        if self.positions.len() > MAX_CACHED_POSITION_COUNT {
+            self.positions.clear();
+        }
+        let mut writes: Vec<(DatabaseId, RecordWrite<'_>)> = Vec::new();
+        for (raft_term, entry) in entries {
+            let (evaluation_term, batches) = decode_entry(entry)?;
+            if evaluation_term != *raft_term {
+                continue;
+            }
+            for batch in batches {
+                let batch = batch?;
+                let key_space = KeySpace { shard: self.shard, database: batch.database };
+                self.advance_position(StoreView { snapshot, key_space, mode: ReadMode::Blocking }, &batch)?;
+                if batch.is_deletion {
+                    for section in Section::CLEARED_BY_DELETION {
+                        writes.retain(|(database, write)| (*database, write.0) != (batch.database, section));
+                        let (start, end) =
+                            (key_space.build_key(section, &[]), key_space.build_end_key(section));
+                        write_batch.delete_range(section.get_table(), &start, &end);
+                    }
+                }
+                collect_writes(&batch, |write| writes.push((batch.database, write)))?;
+            }
+        }
+
+        // The sort is stable, so the first write of each key is then the newest one.
+        writes.reverse();
+        writes.sort_by_key(|&(database, (section, suffix, _))| (database, section, suffix));
+        writes.dedup_by_key(|&mut (database, (section, suffix, _))| (database, section, suffix));
+        for (database, (section, suffix, value)) in writes {
+            let key = KeySpace { shard: self.shard, database }.build_key(section, suffix);
+            match value {
+                Some(value) => write_batch.put_key(section.get_table(), &key, value),
+                None => write_batch.delete_key(section.get_table(), &key),
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_position(&mut self, view: StoreView<'_>, batch: &BatchRecord<'_>) -> Result<(), StorageError> {
+        let next_position = Position::from(&Descriptor::decode_record(batch.descriptor)?);
+        let position = match self.positions.insert(batch.database, next_position) {
+            Some(position) => position,
+            None => Position::from(&Descriptor::load_from(view).map_err(convert_blocking_error)?),
+        };
+        if position != batch.predecessor {
+            return Err(StorageError::Corruption(format!(
+                "a batch of database {} on shard {} follows {:?}, expected {position:?}",
+                batch.database.0, self.shard, batch.predecessor
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn collect_writes<'a>(
+    batch: &BatchRecord<'a>,
+    mut push_write: impl FnMut(RecordWrite<'a>),
+) -> Result<(), StorageError> {
+    push_write((Section::Descriptor, &[], Some(batch.descriptor)));
+    for write in batch.iter_writes() {
+        let write = write?;
+        push_write(write);
+        if let (Section::Feed, _, Some(record)) = write {
+            let mut reader = FeedRecordReader::new(record)?;
+            while reader.peek_versionstamp().is_some() {
+                reader.read_event(|key, row| {
+                    push_write((Section::Rows, key, row));
+                    Ok(())
+                })?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! Memory accounting and admission.
+//!
+//! Admission uses a dynamic threshold: a database may hold at most twice the memory that is still free on
+//! the node. One database can therefore use two thirds of the limit, `n` overloaded databases converge to
+//! equal shares, and `1 / (2n + 1)` of the limit stays free for the others. Every request has a minimum
+//! cost, so the byte limit also bounds the number of bundles.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use kuroshio_proto::{Check, KeyRange, Mutation, Operation};
+
+/// Fits more than 80,000 small bundles of one database.
+const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
+const REQUEST_OVERHEAD_BYTES: usize = 320;
+const OPERATION_OVERHEAD_BYTES: usize = 128;
+
+/// The memory that the pipelines of one node share.
+#[derive(Debug)]
+pub struct NodeBudget {
+    max_in_flight_bytes: usize,
+    max_cache_bytes: usize,
+    in_flight_bytes: AtomicUsize,
+    cache_bytes: AtomicUsize,
+    pipeline_count: AtomicUsize,
+    is_disk_full: AtomicBool,
+}
+
+impl NodeBudget {
+    /// Gives a third of `memory_bytes` to requests in flight (at least 64 MiB), and two thirds to caches.
+    pub fn new(memory_bytes: usize) -> Arc<Self> {
+        Self::with_limits((memory_bytes / 3).max(MIN_IN_FLIGHT_BYTES), memory_bytes / 3 * 2)
+    }
+
+    /// Sets the limits of requests in flight and of caches separately.
+    pub fn with_limits(max_in_flight_bytes: usize, max_cache_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            max_in_flight_bytes,
+            max_cache_bytes,
+            in_flight_bytes: AtomicUsize::new(0),
+            cache_bytes: AtomicUsize::new(0),
+            pipeline_count: AtomicUsize::new(0),
+            is_disk_full: AtomicBool::new(false),
+        })
+    }
+
+    /// While `is_disk_full` holds, bundles that can grow a tenant database are refused.
+    pub fn set_disk_full(&self, is_disk_full: bool) {
+        self.is_disk_full.store(is_disk_full, Relaxed);
+    }
+
+    /// Returns the memory charged to requests in flight on all pipelines.
+    pub fn get_in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes.load(Relaxed)
+    }
+
+    /// Returns the memory of the caches of all pipelines.
+    pub fn get_cache_bytes(&self) -> usize {
+        self.cache_bytes.load(Relaxed)
+    }
+}
+
+/// One pipeline's use of one node-wide total.
+#[derive(Default)]
+pub(crate) struct Usage {
+    pub own_bytes: usize,
+    published_bytes: usize,
+}
+
+impl Usage {
+    fn publish_to(&mut self, total: &AtomicUsize) {
+        if self.own_bytes != self.published_bytes {
+            total.fetch_add(self.own_bytes.wrapping_sub(self.published_bytes), Relaxed);
+            self.published_bytes = self.own_bytes;
+        }
+    }
+
+    fn get_node_bytes(&self, total: &AtomicUsize) -> usize {
+        total.load(Relaxed) - self.published_bytes + self.own_bytes
+    }
+}
+
+/// One pipeline's part of a [`NodeBudget`]. It writes the shared totals once per loop iteration.
+pub(crate) struct BudgetShare {
+    node: Arc<NodeBudget>,
+    pub in_flight: Usage,
+    pub cache: Usage,
+}
+
+impl BudgetShare {
+    pub fn new(node: Arc<NodeBudget>) -> Self {
+        node.pipeline_count.fetch_add(1, Relaxed);
+        Self { node, in_flight: Usage::default(), cache: Usage::default() }
+    }
+
+    /// Returns whether a database may grow to `database_bytes` in flight.
+    pub fn can_admit(&self, database_bytes: usize) -> bool {
+        let node_bytes = self.in_flight.get_node_bytes(&self.node.in_flight_bytes);
+        database_bytes / 2 <= self.node.max_in_flight_bytes.saturating_sub(node_bytes)
+    }
+
+    /// Returns whether the node's caches are full and this pipeline holds more than an equal part.
+    pub fn must_shrink_cache(&self) -> bool {
+        self.cache.get_node_bytes(&self.node.cache_bytes) > self.node.max_cache_bytes
+            && self.cache.own_bytes > self.node.max_cache_bytes / self.node.pipeline_count.load(Relaxed)
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.node.is_disk_full.load(Relaxed)
+    }
+
+    pub fn publish_usage(&mut self) {
+        self.in_flight.publish_to(&self.node.in_flight_bytes);
+        self.cache.publish_to(&self.node.cache_bytes);
+    }
+}
+
+impl Drop for BudgetShare {
+    fn drop(&mut self) {
+        self.in_flight.own_bytes = 0;
+        self.cache.own_bytes = 0;
+        self.publish_usage();
+        self.node.pipeline_count.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Estimates the memory that `operation` occupies until it is answered and applied.
+pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
+    let get_range_bytes = |range: &KeyRange| range.start.len() + range.end.len();
+    let add_operation = |total: usize, payload_bytes: usize| total + OPERATION_OVERHEAD_BYTES + payload_bytes;
+    match operation {
+        Operation::Commit { bundle, .. } => {
+            let check_sizes = bundle.checks.iter().map(|check| match check {
+                Check::Versionstamp { key, .. } | Check::Counter { key, .. } => key.len(),
+                Check::Equals { key, expected } => key.len() + expected.get_size_bytes(),
+                Check::RangeUnchanged(token) => get_range_bytes(&token.range),
+                Check::CountAtMost { range, .. } => get_range_bytes(range),
+            });
+            let mutation_sizes = bundle.mutations.iter().map(|mutation| match mutation {
+                Mutation::Set { key, value, .. }
+                | Mutation::Push { prefix: key, value, .. }
+                | Mutation::SetVersionstamped { prefix: key, value, .. } => {
+                    key.len() + value.get_size_bytes()
+                }
+                Mutation::Delete { key } | Mutation::Counter { key, .. } => key.len(),
+                Mutation::DeleteRange { range } => get_range_bytes(range),
+                Mutation::Pop { prefix, into, .. } => prefix.len() + into.as_ref().map_or(0, |key| key.len()),
+            });
+            check_sizes.chain(mutation_sizes).fold(REQUEST_OVERHEAD_BYTES, add_operation)
+        }
+        Operation::Read(read) => {
+            let range_sizes = read.ranges.iter().map(|read| get_range_bytes(&read.range));
+            read.keys
+                .iter()
+                .map(|key| key.len())
+                .chain(range_sizes)
+                .fold(REQUEST_OVERHEAD_BYTES, add_operation)
+        }
+        Operation::Changes(changes) => {
+            add_operation(REQUEST_OVERHEAD_BYTES, changes.prefix.as_ref().map_or(0, |key| key.len()))
+        }
+        _ => REQUEST_OVERHEAD_BYTES,
+    }
+}

@@ -1,0 +1,44 @@
+//! Tuning parameters. None of them changes an outcome.
+
+/// The tuning parameters of a [`Pipeline`](crate::Pipeline).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PipelineConfig {
+    /// Whether a database evaluates a batch before its previous batch is durable. Without speculation a
+    /// bundle waits for up to two commit latencies; turn it off only to measure that.
+    pub speculation: bool,
+    /// The admitted, unapplied bundles of one database.
+    pub max_database_bundle_count: usize,
+    /// The bundles in one batch.
+    pub max_batch_bundle_count: usize,
+    /// The size after which a batch, and a Raft entry, takes no further content.
+    pub max_entry_bytes: usize,
+    /// The batches of one database that fetch their keys at the same time.
+    pub max_unresolved_batch_count: usize,
+    /// The size of a database's evaluated, unapplied batches at which its evaluation pauses.
+    pub max_unapplied_bytes: usize,
+    /// The jobs of one database that run at the same time, so that it cannot occupy every worker thread.
+    pub max_database_job_count: usize,
+    /// The store reads in one job. Work of at most this size is first tried on the event loop.
+    pub job_read_count: usize,
+    /// The number of bundles from which a batch's dependency chains are resolved by concurrent jobs.
+    pub parallel_bundle_count: usize,
+    /// The jobs over which the chains of one batch are spread.
+    pub parallel_job_count: usize,
+}
+
+impl Default for PipelineConfig {
+    fn default() -> Self {
+        Self {
+            speculation: true,
+            max_database_bundle_count: 500_000,
+            max_batch_bundle_count: 1024,
+            max_entry_bytes: 1 << 20,
+            max_unresolved_batch_count: 32,
+            max_unapplied_bytes: 128 << 20,
+            max_database_job_count: 8,
+            job_read_count: 32,
+            parallel_bundle_count: usize::MAX,
+            parallel_job_count: 4,
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! The state that all databases of one pipeline share.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kuroshio_proto::{DatabaseId, Now, ShardId};
+use kuroshio_storage::{StateStore, StoreSnapshot};
+
+use crate::budget::BudgetShare;
+use crate::format::layout::KeySpace;
+use crate::gate::Gate;
+use crate::job::{PipelineJob, Task};
+use crate::maintenance::Schedule;
+use crate::writer::Writer;
+use crate::{PipelineConfig, PipelineMetrics};
+
+/// The deadline of a long poll, and its arrival number.
+pub(crate) type PollKey = (u64, u64);
+
+pub(crate) struct Context {
+    pub shard: ShardId,
+    pub term: u64,
+    pub config: PipelineConfig,
+    pub now: Now,
+    /// It never decreases.
+    pub quorum_time_ms: u64,
+    pub store: Arc<dyn StateStore>,
+    /// Shared by the tasks of one call of `advance`, so it lies between the applied and the committed state.
+    pub snapshot: Option<Arc<dyn StoreSnapshot>>,
+    pub budget: BudgetShare,
+    pub gate: Gate,
+    pub writer: Writer,
+    pub schedule: Schedule,
+    pub poll_timers: BTreeSet<(PollKey, DatabaseId)>,
+    pub ready_jobs: VecDeque<PipelineJob>,
+    /// The jobs that are ready or running.
+    pub unfinished_job_count: usize,
+    pub metrics: PipelineMetrics,
+}
+
+impl Context {
+    pub fn get_key_space(&self, database: DatabaseId) -> KeySpace {
+        KeySpace { shard: self.shard, database }
+    }
+
+    pub fn get_snapshot(&mut self) -> &Arc<dyn StoreSnapshot> {
+        self.snapshot.get_or_insert_with(|| self.store.take_snapshot())
+    }
+
+    pub fn build_job(&mut self, database: DatabaseId, task: Task) -> PipelineJob {
+        let snapshot = Arc::clone(self.get_snapshot());
+        PipelineJob { key_space: self.get_key_space(database), snapshot, task: Box::new(task) }
+    }
+
+    pub fn start_job(&mut self, job: PipelineJob) {
+        self.metrics.job_count += 1;
+        self.unfinished_job_count += 1;
+        self.ready_jobs.push_back(job);
+    }
+}

@@ -1,0 +1,197 @@
+//! Admission and dedupe: the stages before the sequencer.
+//!
+//! A copy of an id in flight joins the first copy. Any other id reaches the sequencer only after the filter
+//! of recent ids, or a store lookup, has shown that it has no record. The sequencer then tests the horizon,
+//! which is at least that of the lookup's snapshot, so a trimmed id is never taken for a new one.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use kuroshio_proto::{BundleHash, InvalidRequest, Operation, RequestId, UnknownReason};
+use kuroshio_storage::StorageError;
+use smallvec::smallvec;
+
+use super::Database;
+use crate::budget::estimate_cost_bytes;
+use crate::context::Context;
+use crate::evaluator::Work;
+use crate::format::request_record::{RequestRecord, share_bucket};
+use crate::gate::{Query, QueryKind, Waiter, encode_database_not_found, encode_result, encode_unknown};
+use crate::job::Task;
+use crate::recent_ids::IdStatus;
+use crate::requests::{Request, RequestIndex};
+use crate::sequencer::{Input, Refusal};
+
+impl Database {
+    pub fn handle_request(&mut self, waiter: Waiter, operation: Operation, context: &mut Context) {
+        self.request_count += 1;
+        self.is_referenced = true;
+        let cost_bytes = estimate_cost_bytes(&operation);
+        let mut control = None;
+        let kind = match operation {
+            Operation::Commit { request_id, bundle_hash, bundle } => {
+                let work = Work::Bundle(bundle);
+                return self.admit_work(waiter, request_id, Some(bundle_hash), work, cost_bytes, context);
+            }
+            Operation::Cancel(request_id) => {
+                return self.admit_work(waiter, request_id, None, Work::Cancellation, cost_bytes, context);
+            }
+            Operation::Lookup(request_id) => QueryKind::Lookup(request_id),
+            Operation::Read(request) => QueryKind::Read { request: Arc::new(request), start_time_ms: None },
+            Operation::Changes(request) => {
+                let deadline_us = context.now.monotonic_us + u64::from(request.wait_ms) * 1000;
+                QueryKind::Changes { request, deadline_us }
+            }
+            Operation::Describe => QueryKind::Describe,
+            Operation::Configure { revision, settings } => {
+                control = Some((revision, Some(settings)));
+                QueryKind::Describe
+            }
+            Operation::Delete { revision } => {
+                control = Some((revision, None));
+                QueryKind::Describe
+            }
+            Operation::Shard(_) => {
+                let error = InvalidRequest::new("operation is Shard, expected an operation on a database");
+                return context.gate.send_reply(waiter, encode_result(&Err(error.into())));
+            }
+        };
+        let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
+        let query = Query { waiter, kind, cost_bytes, is_confirmed: false };
+        match control {
+            Some((revision, settings)) => {
+                self.arrivals.push(Input::Control(Box::new((revision, settings, query))))
+            }
+            None => self.queue_query(query),
+        }
+    }
+
+    fn admit_work(
+        &mut self,
+        waiter: Waiter,
+        id: RequestId,
+        bundle_hash: Option<BundleHash>,
+        work: Work,
+        cost_bytes: usize,
+        context: &mut Context,
+    ) {
+        if let Some(request) = self.requests.find_request(&id) {
+            context.metrics.duplicate_count += 1;
+            return request.join_waiter(waiter, bundle_hash, &mut context.gate);
+        }
+        let max_bundle_count = context.config.max_database_bundle_count;
+        if self.requests.get_request_count() >= max_bundle_count {
+            let message = format!("the database has {max_bundle_count} bundles in flight, the maximum");
+            return refuse_as_overloaded(waiter, message, context);
+        }
+        let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
+        let waiters = smallvec![(waiter, bundle_hash)];
+        let request = Request { id, bundle_hash, work: Some(work), cost_bytes, waiters, record: None };
+        self.arrivals.push(Input::Request(self.requests.insert_request(request)));
+    }
+
+    /// Charges `cost_bytes` and returns the waiter, or refuses the request.
+    fn reserve_memory(&mut self, waiter: Waiter, cost_bytes: usize, context: &mut Context) -> Option<Waiter> {
+        if context.budget.can_admit(self.in_flight_bytes + cost_bytes) {
+            self.charge_memory(cost_bytes, context);
+            return Some(waiter);
+        }
+        let message = format!(
+            "the database has {} bytes in flight, and its share of the node has no room for {cost_bytes} more",
+            self.in_flight_bytes
+        );
+        refuse_as_overloaded(waiter, message, context);
+        None
+    }
+
+    pub(super) fn deduplicate_arrivals(&mut self, context: &mut Context) -> Result<(), StorageError> {
+        let mut uncertain_ids = Vec::new();
+        for input in std::mem::take(&mut self.arrivals) {
+            if let Input::Request(index) = input {
+                let id = &self.requests[index].id;
+                if let IdStatus::Uncertain(load) = self.recent_ids.classify_id(id, context.now.monotonic_us) {
+                    uncertain_ids.push((id.clone(), index));
+                    if let Some(load) = load {
+                        self.dispatch_task(Task::LoadSlice(load), None, context)?;
+                    }
+                    continue;
+                }
+            }
+            self.sequencer.push_input(input);
+        }
+
+        context.metrics.id_lookup_count += uncertain_ids.len() as u64;
+        uncertain_ids.sort_unstable_by(|first, second| first.0.cmp(&second.0));
+        let reads = uncertain_ids.chunk_by(|first, second| share_bucket(&first.0, &second.0)).collect_vec();
+        for task_reads in reads.chunks(context.config.job_read_count.max(1)) {
+            let (ids, indexes) = task_reads.iter().copied().flatten().cloned().unzip();
+            let task = Task::FindRequests { ids, indexes, records: Vec::new() };
+            self.dispatch_task(task, Some(reads.len()), context)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn complete_id_lookups(
+        &mut self,
+        indexes: Vec<RequestIndex>,
+        records: Vec<Option<RequestRecord>>,
+        context: &mut Context,
+    ) {
+        let mut new_indexes = Vec::new();
+        for (index, record) in indexes.into_iter().zip(records) {
+            match record {
+                Some(record) => {
+                    context.metrics.duplicate_count += 1;
+                    self.remove_request(index, context).publish_record(record, &mut context.gate);
+                }
+                None => new_indexes.push(index),
+            }
+        }
+        new_indexes.sort_by_key(|&index| context.gate.get_arrival_number(&self.requests[index].waiters[0].0));
+        new_indexes.into_iter().for_each(|index| self.sequencer.push_input(Input::Request(index)));
+    }
+
+    pub(super) fn refuse_request(&mut self, index: RequestIndex, refusal: Refusal, context: &mut Context) {
+        let reply = match refusal {
+            Refusal::DatabaseNotFound => {
+                // A newer leader may have created the database.
+                for (waiter, _) in self.remove_request(index, context).waiters {
+                    let kind = QueryKind::Decided(encode_database_not_found());
+                    context
+                        .gate
+                        .hold_query(self.id, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
+                }
+                return;
+            }
+            Refusal::DiskFull => encode_unknown(
+                UnknownReason::DiskFull,
+                "the leader's disk is at its free-space reserve; only removals are accepted".to_owned(),
+            ),
+            Refusal::RateLimited { max_commits_per_s } => encode_unknown(
+                UnknownReason::RateLimited,
+                format!("the database exceeds max_commits_per_s {max_commits_per_s}"),
+            ),
+        };
+        context.metrics.refused_count += 1;
+        self.fail_request(index, &reply, context);
+    }
+
+    /// Removes a request that has no record, and sends `reply` to all its waiters.
+    pub(super) fn fail_request(&mut self, index: RequestIndex, reply: &Bytes, context: &mut Context) {
+        for (waiter, _) in self.remove_request(index, context).waiters {
+            context.gate.send_reply(waiter, reply.clone());
+        }
+    }
+
+    pub(super) fn remove_request(&mut self, index: RequestIndex, context: &mut Context) -> Request {
+        let request = self.requests.remove_request(index);
+        self.release_memory(request.cost_bytes, context);
+        request
+    }
+}
+
+fn refuse_as_overloaded(waiter: Waiter, message: String, context: &mut Context) {
+    context.metrics.refused_count += 1;
+    context.gate.send_reply(waiter, encode_unknown(UnknownReason::Overloaded, message));
+}

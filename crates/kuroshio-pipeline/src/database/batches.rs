@@ -1,0 +1,430 @@
+//! The life of a batch: fetch, resolve, commit and apply.
+//!
+//! Many batches fetch their keys at once. They are resolved in sequence order against the overlay, without
+//! waiting for earlier ones to be durable. Resolving ends a batch early if its output is large, if a bundle
+//! needs a further fetch or if the database has used its turn; the remainder becomes the next batch.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use kuroshio_proto::{Outcome, RejectionReason, RequestId, Response, Versionstamp};
+use kuroshio_storage::StorageError;
+
+use super::Database;
+use crate::chains::ChainGroup;
+use crate::context::Context;
+use crate::evaluator::{Access, Evaluation, Missing};
+use crate::fetch::Fetch;
+use crate::format::descriptor::{Contents, Descriptor, Header, select_earliest};
+use crate::format::entry::Position;
+use crate::format::request_record::RequestRecord;
+use crate::gate::{encode_request_id_expired, encode_result};
+use crate::job::Task;
+use crate::maintenance::{Floors, compute_expiry_delay_ms};
+use crate::overlay::Overlay;
+use crate::requests::RequestIndex;
+use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
+
+/// The bundles, writes and range keys that a database evaluates before the other databases get a turn.
+const TURN_OPERATION_COUNT: usize = 8192;
+/// The size that a permanent request record adds to its id and outcome in the size quota.
+const REQUEST_OVERHEAD_BYTES: usize = 32;
+
+/// A stamped batch that is not completely evaluated.
+pub(super) struct UnresolvedBatch {
+    header: Header,
+    bundles: Arc<Vec<StampedWork>>,
+    final_effect: FinalEffect,
+    outputs: Vec<GatedOutput>,
+    next_index: usize,
+    unfinished_task_count: usize,
+    /// The applied sequence number when the unfinished range fetches took their snapshot.
+    snapshot_sequence: Option<u64>,
+    is_parallel_candidate: bool,
+    /// The results of concurrent evaluation, by bundle index. Empty if evaluation is serial.
+    evaluations: Vec<Option<Evaluation>>,
+}
+
+/// A batch in a Raft entry that is not applied yet.
+pub(super) struct EvaluatedBatch {
+    pub descriptor: Descriptor,
+    /// Empty if the batch has no feed event.
+    pub feed_record: Bytes,
+    pub floors: Floors,
+    bundle_count: u64,
+    size_bytes: usize,
+    /// Moved to the request table at commit.
+    records: Vec<(RequestIndex, RequestRecord)>,
+    requests: Vec<RequestIndex>,
+    outputs: Vec<GatedOutput>,
+    is_deletion: bool,
+    ends_maintenance: bool,
+}
+
+impl Database {
+    /// Cuts and resolves batches as far as possible. Returns `true` if the database used its whole turn.
+    pub(super) fn evaluate_batches(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+        let mut operation_count = 0;
+        while operation_count < TURN_OPERATION_COUNT {
+            let is_resolvable = self.unapplied_bytes < context.config.max_unapplied_bytes
+                && self.unresolved_batches.front().is_some_and(|batch| batch.unfinished_task_count == 0);
+            if is_resolvable {
+                self.resolve_first_batch(&mut operation_count, context)?;
+            } else if !self.start_batch(context)? {
+                return Ok(false);
+            }
+        }
+        Ok(self.has_queued_work())
+    }
+
+    /// Cuts a batch and starts its fetches. Returns whether there was one.
+    fn start_batch(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+        let may_start = if context.config.speculation {
+            self.unresolved_batches.len() < context.config.max_unresolved_batch_count
+        } else {
+            self.unresolved_batches.is_empty() && self.committed_batch_count == self.evaluated_batches.len()
+        };
+        if !may_start {
+            return Ok(false);
+        }
+        let mut refusals = Vec::new();
+        let batch = self.sequencer.cut_batch(self.id, &mut self.requests, &mut refusals, context);
+        refusals.into_iter().for_each(|(index, refusal)| self.refuse_request(index, refusal, context));
+        let Some(SequencedBatch { header, bundles, final_effect, outputs }) = batch else { return Ok(false) };
+
+        let (mut keys, mut ranges) = (Vec::new(), Vec::new());
+        for bundle in &bundles {
+            bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
+                Access::Key { key, needs_value } => {
+                    if self.overlay.pin_key(key, needs_value, header.sequence) {
+                        keys.push((key.clone(), needs_value));
+                    }
+                }
+                Access::Range(access) => {
+                    if !access.range.is_empty() && !self.overlay.is_covered(&access.range.start) {
+                        ranges.push(access);
+                    }
+                }
+            });
+        }
+        self.unresolved_batches.push_back(UnresolvedBatch {
+            header,
+            is_parallel_candidate: bundles.len() >= context.config.parallel_bundle_count,
+            bundles: Arc::new(bundles),
+            final_effect,
+            outputs,
+            next_index: 0,
+            unfinished_task_count: 0,
+            snapshot_sequence: None,
+            evaluations: Vec::new(),
+        });
+        let fetches =
+            Fetch::plan_fetches(keys, ranges.into_iter().unique(), false, context.config.job_read_count);
+        self.start_fetches(self.unresolved_batches.len() - 1, fetches, context)?;
+        Ok(true)
+    }
+
+    fn start_fetches(
+        &mut self,
+        batch_index: usize,
+        fetches: Vec<Fetch>,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let batch = &mut self.unresolved_batches[batch_index];
+        batch.unfinished_task_count = fetches.len();
+        batch.snapshot_sequence =
+            fetches.iter().any(Fetch::has_ranges).then_some(self.applied.header.sequence);
+        let read_count = fetches.iter().map(Fetch::count_reads).sum();
+        let batch_number = self.resolved_batch_count + batch_index as u64;
+        fetches.into_iter().try_for_each(|fetch| {
+            self.dispatch_task(Task::Fetch { batch_number, fetch }, Some(read_count), context)
+        })
+    }
+
+    pub(super) fn complete_fetch(&mut self, batch_number: u64, fetch: Fetch, context: &mut Context) {
+        let batch = &mut self.unresolved_batches[(batch_number - self.resolved_batch_count) as usize];
+        context.metrics.fetched_key_count +=
+            fetch.insert_rows(&mut self.overlay, batch.header.sequence) as u64;
+        batch.unfinished_task_count -= 1;
+        if batch.unfinished_task_count == 0 && batch.snapshot_sequence.take().is_some() {
+            self.release_overlay_versions();
+        }
+    }
+
+    pub(super) fn complete_chains(&mut self, batch_number: u64, group: ChainGroup) {
+        let batch = &mut self.unresolved_batches[(batch_number - self.resolved_batch_count) as usize];
+        batch.unfinished_task_count -= 1;
+        for (index, evaluation) in group.into_evaluations() {
+            batch.evaluations[index] = Some(evaluation);
+        }
+    }
+
+    fn release_overlay_versions(&mut self) {
+        let snapshot_sequences = self.unresolved_batches.iter().filter_map(|batch| batch.snapshot_sequence);
+        self.overlay.release_versions(snapshot_sequences.fold(self.applied.header.sequence, u64::min));
+    }
+
+    /// Starts the concurrent evaluation of the first batch, and returns whether it has several chains.
+    fn start_chains(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+        let batch = &mut self.unresolved_batches[0];
+        let job_count = context.config.parallel_job_count;
+        let groups = ChainGroup::plan_groups(&batch.bundles, batch.header.time_ms, &self.overlay, job_count);
+        if groups.is_empty() {
+            return Ok(false);
+        }
+        context.metrics.parallel_batch_count += 1;
+        batch.unfinished_task_count = groups.len();
+        batch.evaluations.resize_with(batch.bundles.len(), || None);
+        let batch_number = self.resolved_batch_count;
+        for group in groups {
+            self.dispatch_task(Task::EvaluateChains { batch_number, group }, None, context)?;
+        }
+        Ok(true)
+    }
+
+    fn resolve_first_batch(
+        &mut self,
+        operation_count: &mut usize,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        if std::mem::take(&mut self.unresolved_batches[0].is_parallel_candidate)
+            && self.start_chains(context)?
+        {
+            return Ok(());
+        }
+        let mut batch = self.unresolved_batches.pop_front().expect("the caller found a batch");
+        let predecessor = Position::from(&self.evaluated);
+        let first_index = batch.next_index;
+        let first_versionstamp =
+            Versionstamp { sequence: predecessor.sequence + 1, term: context.term as u16 };
+        context.writer.builder.begin_batch(first_versionstamp, batch.header.time_ms);
+
+        let mut floors = Floors::default();
+        let mut missing = None;
+        while let Some(bundle) = batch.bundles.get(batch.next_index) {
+            let evaluation = match batch.evaluations.get_mut(batch.next_index).and_then(Option::take) {
+                Some(evaluation) => Ok(evaluation),
+                None => {
+                    bundle.work.evaluate_against(&self.overlay, bundle.versionstamp, batch.header.time_ms)
+                }
+            };
+            let mut evaluation = match evaluation {
+                Ok(evaluation) => evaluation,
+                Err(data) => {
+                    missing = Some(data);
+                    break;
+                }
+            };
+            let size_bytes =
+                self.evaluated.contents.size_bytes.saturating_add_signed(evaluation.size_change_bytes);
+            if evaluation.size_change_bytes > 0 && size_bytes > batch.header.settings.max_size_bytes {
+                evaluation.reject_bundle(RejectionReason::QuotaExceeded);
+                // Concurrent evaluation assumed that this bundle's writes apply.
+                batch.evaluations.clear();
+            }
+            *operation_count += 1 + evaluation.writes.len() + evaluation.range_key_count;
+            self.record_evaluation(bundle, evaluation, first_versionstamp.sequence, &mut floors, context);
+            batch.next_index += 1;
+            let is_full = context.writer.builder.get_size_bytes() >= context.config.max_entry_bytes;
+            if is_full || *operation_count >= TURN_OPERATION_COUNT {
+                break;
+            }
+        }
+
+        let bundle_count = (batch.next_index - first_index) as u64;
+        if batch.next_index == batch.bundles.len() {
+            self.resolved_batch_count += 1;
+            self.overlay.limit_coverage();
+            self.evaluated.header = batch.header;
+            self.write_batch(predecessor, bundle_count, floors, batch.final_effect, batch.outputs, context);
+            return Ok(());
+        }
+        if bundle_count > 0 {
+            self.evaluated.header =
+                Header { sequence: predecessor.sequence + bundle_count, ..batch.header.clone() };
+            self.write_batch(predecessor, bundle_count, floors, FinalEffect::None, Vec::new(), context);
+        }
+        let (keys, range) = match missing {
+            Some(Missing::Keys(keys)) => (keys, None),
+            Some(Missing::Range(access)) => (Vec::new(), Some(access)),
+            None => (Vec::new(), None),
+        };
+        for (key, needs_value) in &keys {
+            self.overlay.pin_key(key, *needs_value, batch.header.sequence);
+        }
+        *operation_count += keys.len() + range.as_ref().map_or(0, |access| access.row_count);
+        self.unresolved_batches.push_front(batch);
+        self.start_fetches(0, Fetch::plan_fetches(keys, range, true, context.config.job_read_count), context)
+    }
+
+    /// Adds the effects and the outcome of `bundle` to the overlay and to the writer's open batch.
+    fn record_evaluation(
+        &mut self,
+        bundle: &StampedWork,
+        evaluation: Evaluation,
+        first_sequence: u64,
+        floors: &mut Floors,
+        context: &mut Context,
+    ) {
+        let (builder, contents) = (&mut context.writer.builder, &mut self.evaluated.contents);
+        let time_ms = evaluation.outcome.get_time_ms();
+        floors.time_ms = Some(time_ms);
+        contents.size_bytes = contents.size_bytes.strict_add_signed(evaluation.size_change_bytes);
+        match bundle.request {
+            Some(index) => {
+                context.metrics.rejected_bundle_count +=
+                    u64::from(matches!(evaluation.outcome, Outcome::NotCommitted(_)));
+                let outcome_bytes = builder.append_outcome(index, evaluation.outcome);
+                match &self.requests[index].id {
+                    RequestId::Timed(_) => {
+                        contents.oldest_request_time_ms =
+                            select_earliest(contents.oldest_request_time_ms, Some(time_ms));
+                    }
+                    RequestId::Permanent(text) => {
+                        contents.size_bytes += (REQUEST_OVERHEAD_BYTES + text.len() + outcome_bytes) as u64;
+                    }
+                }
+            }
+            None => context.metrics.expired_key_count += evaluation.writes.len() as u64,
+        }
+
+        builder.feed.begin_event(evaluation.writes.len());
+        for (key, row) in evaluation.writes {
+            builder.feed.append_change(&key, row.as_ref());
+            let deadline_ms = row.as_ref().and_then(|row| row.expires_at_ms);
+            let old_deadline_ms =
+                self.overlay.write_row(&key, row, bundle.versionstamp.sequence, first_sequence);
+            if deadline_ms != old_deadline_ms {
+                builder.replace_deadline(&key, old_deadline_ms, deadline_ms);
+                if let Some(deadline_ms) = deadline_ms {
+                    let delay_ms = compute_expiry_delay_ms(deadline_ms.saturating_sub(time_ms));
+                    let is_first = contents.earliest_deadline_ms.is_none();
+                    contents.expiry_delay_ms =
+                        if is_first { delay_ms } else { delay_ms.min(contents.expiry_delay_ms) };
+                    contents.earliest_deadline_ms =
+                        select_earliest(contents.earliest_deadline_ms, Some(deadline_ms));
+                    floors.deadline_ms = select_earliest(floors.deadline_ms, Some(deadline_ms));
+                }
+            }
+        }
+    }
+
+    /// Closes the writer's open batch, whose header is `self.evaluated.header`.
+    fn write_batch(
+        &mut self,
+        predecessor: Position,
+        bundle_count: u64,
+        floors: Floors,
+        final_effect: FinalEffect,
+        outputs: Vec<GatedOutput>,
+        context: &mut Context,
+    ) {
+        let builder = &mut context.writer.builder;
+        let Descriptor { batch_count, header, contents } = &mut self.evaluated;
+        *batch_count += 1;
+        let mut feed_record = Bytes::new();
+        if bundle_count > 0 {
+            let last_sequence = predecessor.sequence + bundle_count;
+            assert_eq!(last_sequence, header.sequence, "the batch must directly follow {predecessor:?}");
+            feed_record = builder.finish_feed_record(last_sequence);
+            contents.feed_bytes += feed_record.len() as u64;
+            contents.oldest_feed_time_ms = select_earliest(contents.oldest_feed_time_ms, floors.time_ms);
+        }
+        let records = builder.finish_request_records(&self.requests);
+        self.maintenance_floors = self.maintenance_floors.map(|earlier| earlier.merge_with(floors));
+        match &final_effect {
+            FinalEffect::Creation | FinalEffect::Deletion => {
+                *contents = Contents {
+                    feed_trimmed_sequence: header.sequence,
+                    request_floor_ms: contents.request_floor_ms,
+                    oldest_request_time_ms: contents.oldest_request_time_ms,
+                    ..Contents::default()
+                };
+            }
+            FinalEffect::Trim(Some(plan)) => {
+                builder.append_writes(&plan.writes);
+                plan.update_contents(
+                    contents,
+                    &self.maintenance_floors.expect("a maintenance run is active"),
+                );
+            }
+            FinalEffect::Trim(None) | FinalEffect::None => {}
+        }
+
+        let is_deletion = matches!(final_effect, FinalEffect::Deletion);
+        let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, is_deletion);
+        self.unapplied_bytes += size_bytes;
+        self.charge_memory(size_bytes, context);
+        context.metrics.batch_count += 1;
+        context.metrics.speculated_bundle_count += bundle_count;
+        self.evaluated_batches.push_back(EvaluatedBatch {
+            descriptor: self.evaluated.clone(),
+            feed_record,
+            floors,
+            bundle_count,
+            size_bytes,
+            requests: records.iter().map(|(index, _)| *index).collect(),
+            records,
+            outputs,
+            is_deletion,
+            ends_maintenance: matches!(final_effect, FinalEffect::Trim(_)),
+        });
+    }
+
+    /// Releases the outputs of the oldest uncommitted batch, which is now durable.
+    pub fn handle_batch_committed(&mut self, context: &mut Context) {
+        let batch = &mut self.evaluated_batches[self.committed_batch_count];
+        self.committed_batch_count += 1;
+        self.committed = batch.descriptor.clone();
+        context.metrics.speculated_bundle_count -= batch.bundle_count;
+        context.metrics.durable_bundle_count += batch.bundle_count;
+        for (index, record) in std::mem::take(&mut batch.records) {
+            self.requests[index].publish_record(record, &mut context.gate);
+        }
+        for output in std::mem::take(&mut batch.outputs) {
+            match output {
+                GatedOutput::Expired(index) => {
+                    let reply =
+                        encode_request_id_expired(&self.requests[index].id, self.committed.header.horizon_ms);
+                    self.fail_request(index, &reply, context);
+                }
+                GatedOutput::Status(query) => {
+                    let reply = encode_result(&Ok(Response::Database(self.committed.get_status())));
+                    self.answer_query(query, reply, context);
+                }
+                GatedOutput::RepeatedRead(query) => self.queue_query(query),
+            }
+        }
+        self.wake_long_polls(context);
+    }
+
+    /// Forgets the `batch_count` oldest batches, which are now visible in store snapshots.
+    pub fn handle_batches_applied(&mut self, batch_count: usize, context: &mut Context) {
+        self.committed_batch_count -= batch_count;
+        for _ in 0..batch_count {
+            let batch = self.evaluated_batches.pop_front().expect("an applied batch was evaluated");
+            self.unapplied_bytes -= batch.size_bytes;
+            self.release_memory(batch.size_bytes, context);
+            for index in batch.requests {
+                let request = self.remove_request(index, context);
+                self.recent_ids.insert_id(&request.id, context.now.monotonic_us);
+            }
+            if batch.is_deletion {
+                self.overlay = Overlay::default();
+                self.sequencer.resume_after_deletion();
+            }
+            if batch.ends_maintenance {
+                self.maintenance_floors = None;
+            }
+            self.applied = batch.descriptor;
+        }
+        if self.evaluated_batches.is_empty() {
+            self.evaluated_batches.shrink_to(2);
+            self.unresolved_batches.shrink_to(1);
+        }
+        self.release_overlay_versions();
+        self.schedule_maintenance(context);
+        self.account_cache(context);
+    }
+}

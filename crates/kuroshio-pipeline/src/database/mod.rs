@@ -1,0 +1,284 @@
+//! One database on the leader: it moves requests through the stages, and runs their tasks.
+//!
+//! Inputs only queue work. [`Database::advance_stages`] performs it, so that all requests of one loop
+//! iteration share a batch. Nothing here blocks or waits for another database.
+
+mod admission;
+mod batches;
+mod queries;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kuroshio_proto::limits::MAX_MUTATION_COUNT;
+use kuroshio_proto::{DatabaseId, Key};
+use kuroshio_storage::{ReadError, ReadMode, StorageError};
+
+use self::batches::{EvaluatedBatch, UnresolvedBatch};
+use crate::DatabaseLoad;
+use crate::context::{Context, PollKey};
+use crate::format::descriptor::Descriptor;
+use crate::format::layout::StoreView;
+use crate::gate::Query;
+use crate::job::{PipelineJob, Task};
+use crate::maintenance::{Floors, MaintenanceScan};
+use crate::overlay::Overlay;
+use crate::recent_ids::RecentIds;
+use crate::requests::RequestTable;
+use crate::sequencer::{Input, Sequencer};
+
+/// The memory of an idle database without rows.
+const DATABASE_OVERHEAD_BYTES: usize = 4096;
+/// Under memory pressure, the time after its last use at which a slice of recent ids is dropped.
+const PRESSURE_SLICE_IDLE_US: u64 = 500_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LoadState {
+    Unloaded,
+    Loading,
+    Loaded,
+}
+
+pub(crate) struct Database {
+    id: DatabaseId,
+    load_state: LoadState,
+    /// The descriptors after the newest evaluated, committed and applied batch.
+    evaluated: Descriptor,
+    committed: Descriptor,
+    applied: Descriptor,
+
+    /// Admitted inputs before dedupe.
+    arrivals: Vec<Input>,
+    requests: RequestTable,
+    recent_ids: RecentIds,
+    sequencer: Sequencer,
+    /// The reorder buffer: fetches finish in any order, and only the first batch is resolved.
+    unresolved_batches: VecDeque<UnresolvedBatch>,
+    resolved_batch_count: u64,
+    overlay: Overlay,
+    /// The unapplied batches, of which the first `committed_batch_count` are committed.
+    evaluated_batches: VecDeque<EvaluatedBatch>,
+    committed_batch_count: usize,
+    unapplied_bytes: usize,
+
+    ready_queries: Vec<Query>,
+    long_polls: BTreeMap<PollKey, Query>,
+    /// The jobs beyond `max_database_job_count`.
+    waiting_jobs: VecDeque<PipelineJob>,
+    running_job_count: usize,
+    /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not
+    /// applied at the start.
+    maintenance_floors: Option<Floors>,
+
+    in_flight_bytes: usize,
+    accounted_cache_bytes: usize,
+    request_count: u64,
+    is_referenced: bool,
+    /// Whether the database is in the pipeline's ready queue.
+    pub is_ready: bool,
+}
+
+impl Database {
+    pub fn new(id: DatabaseId) -> Self {
+        Self {
+            id,
+            load_state: LoadState::Unloaded,
+            evaluated: Descriptor::default(),
+            committed: Descriptor::default(),
+            applied: Descriptor::default(),
+            arrivals: Vec::new(),
+            requests: RequestTable::default(),
+            recent_ids: RecentIds::default(),
+            sequencer: Sequencer::default(),
+            unresolved_batches: VecDeque::new(),
+            resolved_batch_count: 0,
+            overlay: Overlay::default(),
+            evaluated_batches: VecDeque::new(),
+            committed_batch_count: 0,
+            unapplied_bytes: 0,
+            ready_queries: Vec::new(),
+            long_polls: BTreeMap::new(),
+            waiting_jobs: VecDeque::new(),
+            running_job_count: 0,
+            maintenance_floors: None,
+            in_flight_bytes: 0,
+            accounted_cache_bytes: 0,
+            request_count: 0,
+            is_referenced: false,
+            is_ready: false,
+        }
+    }
+
+    /// Performs the work that is possible now. Returns `true` if it stopped early to let other databases run.
+    pub fn advance_stages(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+        if self.load_state == LoadState::Unloaded {
+            self.load_state = LoadState::Loading;
+            self.dispatch_task(Task::LoadDescriptor(Descriptor::default()), Some(1), context)?;
+        }
+        let mut has_more_work = false;
+        if self.load_state == LoadState::Loaded {
+            self.deduplicate_arrivals(context)?;
+            self.execute_queries(context)?;
+            self.start_due_maintenance(context)?;
+            has_more_work = self.evaluate_batches(context)?;
+        }
+        self.account_cache(context);
+        Ok(has_more_work)
+    }
+
+    /// Returns whether a maintenance run can start now.
+    fn is_maintenance_due(&self, context: &Context) -> bool {
+        self.maintenance_floors.is_none()
+            && self.applied.get_maintenance_time_ms().is_some_and(|due_ms| due_ms <= context.quorum_time_ms)
+    }
+
+    /// Returns whether [`Self::advance_stages`] may have work after a commit or an apply.
+    pub fn has_queued_work(&self) -> bool {
+        !(self.ready_queries.is_empty() && self.sequencer.is_empty() && self.unresolved_batches.is_empty())
+    }
+
+    pub fn handle_job_result(&mut self, task: Task, context: &mut Context) {
+        match self.waiting_jobs.pop_front() {
+            Some(job) => context.start_job(job),
+            None => self.running_job_count -= 1,
+        }
+        self.complete_task(task, false, context);
+    }
+
+    /// Advances the CLOCK hand by one row. Returns `false` once the hand has passed the whole database.
+    pub fn advance_clock(&mut self, context: &mut Context) -> bool {
+        let has_more_rows = self.overlay.advance_clock();
+        if !has_more_rows {
+            self.recent_ids.drop_idle_slices(context.now.monotonic_us, PRESSURE_SLICE_IDLE_US);
+        }
+        self.account_cache(context);
+        has_more_rows
+    }
+
+    /// Returns whether the caller must drop the database: it is unused, and the store holds its whole state.
+    pub fn try_unload(&mut self, context: &mut Context) -> bool {
+        let is_unused = !std::mem::take(&mut self.is_referenced)
+            && !self.is_ready
+            && self.overlay.is_empty()
+            && self.in_flight_bytes == 0
+            && self.running_job_count == 0
+            && self.evaluated_batches.is_empty()
+            && !self.has_queued_work();
+        if is_unused {
+            context.budget.cache.own_bytes -= self.accounted_cache_bytes;
+        }
+        is_unused
+    }
+
+    /// Returns the load since the previous call.
+    pub fn take_load(&mut self) -> DatabaseLoad {
+        let request_count = std::mem::take(&mut self.request_count);
+        DatabaseLoad { database: self.id, request_count, size_bytes: self.committed.contents.size_bytes }
+    }
+
+    /// Completes `task` now if `read_count` is small and its data is cached, and otherwise starts a job.
+    fn dispatch_task(
+        &mut self,
+        mut task: Task,
+        read_count: Option<usize>,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        if read_count.is_some_and(|read_count| read_count <= context.config.job_read_count) {
+            let key_space = context.get_key_space(self.id);
+            let view =
+                StoreView { snapshot: &**context.get_snapshot(), key_space, mode: ReadMode::CachedOnly };
+            match task.execute_task(view) {
+                Ok(()) => {
+                    self.complete_task(task, true, context);
+                    return Ok(());
+                }
+                Err(ReadError::NotCached) => {}
+                Err(ReadError::Storage(error)) => return Err(error),
+            }
+        }
+        let job = context.build_job(self.id, task);
+        if self.running_job_count < context.config.max_database_job_count {
+            self.running_job_count += 1;
+            context.start_job(job);
+        } else {
+            self.waiting_jobs.push_back(job);
+        }
+        Ok(())
+    }
+
+    fn complete_task(&mut self, task: Task, is_inline: bool, context: &mut Context) {
+        match task {
+            Task::LoadDescriptor(descriptor) => {
+                self.load_state = LoadState::Loaded;
+                self.recent_ids = RecentIds::new(descriptor.header.id_time_limit_ms);
+                self.sequencer = Sequencer::new(descriptor.header.clone());
+                self.evaluated = descriptor.clone();
+                self.committed = descriptor.clone();
+                self.applied = descriptor;
+                self.schedule_maintenance(context);
+            }
+            Task::LoadSlice(load) => self.recent_ids.complete_slice(load),
+            Task::FindRequests { indexes, records, .. } => {
+                self.complete_id_lookups(indexes, records, context)
+            }
+            Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
+            Task::EvaluateChains { batch_number, group } => self.complete_chains(batch_number, group),
+            Task::Read { query, output, reply, .. } => {
+                let output = output.expect("an executed read has an output");
+                self.complete_read(query, output, reply, is_inline, context);
+            }
+            Task::ReadFeed { query, reply, .. } | Task::Lookup { query, reply, .. } => {
+                self.answer_query(query, reply, context);
+            }
+            Task::ScanForMaintenance(scan) => {
+                for keys in scan.overdue_keys.chunks(MAX_MUTATION_COUNT).map(<[Key]>::to_vec) {
+                    self.sequencer.push_input(Input::Expiry(keys, Vec::new()));
+                }
+                self.sequencer.push_input(Input::Trim(Box::new(scan.plan)));
+            }
+            Task::ScanSchedule(_) => unreachable!("the pipeline completes the schedule scan"),
+        }
+    }
+
+    fn start_due_maintenance(&mut self, context: &mut Context) -> Result<(), StorageError> {
+        if !self.is_maintenance_due(context) {
+            return Ok(());
+        }
+        let floors = self.evaluated_batches.iter().map(|batch| batch.floors);
+        self.maintenance_floors = Some(floors.fold(Floors::default(), Floors::merge_with));
+        let scan = MaintenanceScan::new(self.applied.clone(), context.quorum_time_ms);
+        self.dispatch_task(Task::ScanForMaintenance(Box::new(scan)), None, context)
+    }
+
+    /// Schedules the database again if the timer was early. The next turn starts a run that is due.
+    pub fn handle_maintenance_timer(&self, context: &mut Context) {
+        if !self.is_maintenance_due(context) {
+            self.schedule_maintenance(context);
+        }
+    }
+
+    /// An active maintenance run schedules the next one when its batch is applied.
+    fn schedule_maintenance(&self, context: &mut Context) {
+        if self.maintenance_floors.is_none()
+            && let Some(time_ms) = self.applied.get_maintenance_time_ms()
+        {
+            context.schedule.schedule_database(self.id, time_ms);
+        }
+    }
+
+    fn charge_memory(&mut self, size_bytes: usize, context: &mut Context) {
+        self.in_flight_bytes += size_bytes;
+        context.budget.in_flight.own_bytes += size_bytes;
+    }
+
+    fn release_memory(&mut self, size_bytes: usize, context: &mut Context) {
+        self.in_flight_bytes -= size_bytes;
+        context.budget.in_flight.own_bytes -= size_bytes;
+    }
+
+    fn account_cache(&mut self, context: &mut Context) {
+        let size_bytes =
+            DATABASE_OVERHEAD_BYTES + self.overlay.get_memory_bytes() + self.recent_ids.get_memory_bytes();
+        context.budget.cache.own_bytes += size_bytes;
+        context.budget.cache.own_bytes -= std::mem::replace(&mut self.accounted_cache_bytes, size_bytes);
+    }
+}

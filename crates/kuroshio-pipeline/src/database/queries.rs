@@ -1,0 +1,186 @@
+//! Reads, feed requests, lookups and descriptions. They see the committed state and never a speculative one.
+//!
+//! An answer that a newer leader could contradict waits for a read barrier. Only two answers are valid without
+//! one: an eventual read of an active database, and a feed page with events.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_proto::{ChangesResponse, Consistency, KeyRange, RequestId, Response, Unknown, UnknownReason};
+use kuroshio_storage::StorageError;
+
+use super::Database;
+use crate::context::{Context, PollKey};
+use crate::feed::FeedRead;
+use crate::gate::{
+    Query, QueryKind, encode_database_not_found, encode_request_id_expired, encode_result, encode_unknown,
+};
+use crate::job::Task;
+use crate::read::{CapturedRead, ReadOutput};
+
+/// The size of in-memory feed records whose decoding costs as much as one point read.
+const FEED_BYTES_PER_READ: usize = 1024;
+
+impl Database {
+    pub fn queue_query(&mut self, query: Query) {
+        self.ready_queries.push(query);
+    }
+
+    pub fn expire_long_poll(&mut self, key: PollKey) {
+        self.ready_queries.extend(self.long_polls.remove(&key));
+    }
+
+    /// Resumes the long polls that the committed state answers.
+    pub(super) fn wake_long_polls(&mut self, context: &mut Context) {
+        let header = &self.committed.header;
+        let woken_polls = self.long_polls.extract_if(.., |_, query| {
+            !header.is_active()
+                || matches!(&query.kind, QueryKind::Changes { request, .. } if request.after < Some(header.sequence))
+        });
+        for (key, query) in woken_polls {
+            context.poll_timers.remove(&(key, self.id));
+            self.ready_queries.push(query);
+        }
+    }
+
+    pub(super) fn execute_queries(&mut self, context: &mut Context) -> Result<(), StorageError> {
+        std::mem::take(&mut self.ready_queries)
+            .into_iter()
+            .try_for_each(|query| self.execute_query(query, context))
+    }
+
+    pub(super) fn answer_query(&mut self, query: Query, reply: Bytes, context: &mut Context) {
+        self.release_memory(query.cost_bytes, context);
+        context.gate.send_reply(query.waiter, reply);
+    }
+
+    pub(super) fn complete_read(
+        &mut self,
+        query: Query,
+        output: ReadOutput,
+        reply: Bytes,
+        is_inline: bool,
+        context: &mut Context,
+    ) {
+        // The result of a job may be older than a version that was written and evicted meanwhile.
+        if is_inline {
+            output.response.entries.iter().flatten().for_each(|entry| self.overlay.cache_entry(entry));
+        }
+        if output.overdue_keys.is_empty() {
+            self.answer_query(query, reply, context);
+        } else {
+            self.sequencer.push_overdue_read(output.overdue_keys, query);
+        }
+    }
+
+    fn execute_query(&mut self, mut query: Query, context: &mut Context) -> Result<(), StorageError> {
+        let header = &self.committed.header;
+        let trimmed_sequence = self.committed.contents.feed_trimmed_sequence;
+        let reply = match &mut query.kind {
+            QueryKind::Read { request, start_time_ms }
+                if header.is_active()
+                    && (query.is_confirmed || request.consistency == Consistency::Eventual) =>
+            {
+                // A repeated read keeps its start time, so it waits for at most one system bundle.
+                let current_time_ms = match request.consistency {
+                    Consistency::Strong => *start_time_ms.get_or_insert(context.quorum_time_ms),
+                    Consistency::Eventual => header.time_ms,
+                };
+                let request = Arc::clone(request);
+                let read = CapturedRead::capture_state(&request, &mut self.overlay, header, current_time_ms);
+                let read_count = read.count_reads(&request);
+                let task = Task::Read { query, request, read, output: None, reply: Bytes::new() };
+                return self.dispatch_task(task, Some(read_count), context);
+            }
+            QueryKind::Changes { request, deadline_us } if header.is_active() => match request.after {
+                Some(after) if (trimmed_sequence..header.sequence).contains(&after) => {
+                    let (limit, key_range) =
+                        (request.limit, request.prefix.as_ref().map(KeyRange::from_prefix));
+                    return self.read_feed(query, after, limit, key_range, context);
+                }
+                Some(after) if after < trimmed_sequence => encode_feed_trimmed(after, trimmed_sequence + 1),
+                Some(_) if context.now.monotonic_us < *deadline_us => {
+                    let key = (*deadline_us, context.gate.get_arrival_number(&query.waiter));
+                    context.poll_timers.insert((key, self.id));
+                    self.long_polls.insert(key, Query { is_confirmed: false, ..query });
+                    return Ok(());
+                }
+                after => {
+                    let response =
+                        ChangesResponse { events: Vec::new(), next_after: after.unwrap_or(header.sequence) };
+                    encode_result(&Ok(Response::Changes(response)))
+                }
+            },
+            _ if !query.is_confirmed => Bytes::new(),
+            QueryKind::Decided(reply) => reply.clone(),
+            QueryKind::Lookup(id) if header.is_active() => {
+                let id = id.clone();
+                return self.find_outcome(query, id, context);
+            }
+            QueryKind::Describe if header.is_active() => {
+                encode_result(&Ok(Response::Database(self.committed.get_status())))
+            }
+            _ => encode_database_not_found(),
+        };
+        if query.is_confirmed {
+            self.answer_query(query, reply, context);
+        } else {
+            context.gate.hold_query(self.id, query);
+        }
+        Ok(())
+    }
+
+    fn read_feed(
+        &mut self,
+        query: Query,
+        after: u64,
+        limit: u32,
+        key_range: Option<KeyRange>,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let last_sequence = self.committed.header.sequence.min(after.saturating_add(limit.into()));
+        let applied_sequence = self.applied.header.sequence;
+        let batches = &self.evaluated_batches;
+        let first_index = batches.partition_point(|batch| batch.descriptor.header.sequence <= after);
+        let last_index = batches.partition_point(|batch| batch.descriptor.header.sequence < last_sequence);
+        let unapplied_records: Vec<Bytes> = (first_index..(last_index + 1).min(self.committed_batch_count))
+            .map(|index| batches[index].feed_record.clone())
+            .filter(|record| !record.is_empty())
+            .collect();
+        let stored_event_count = applied_sequence.min(last_sequence).saturating_sub(after) as usize;
+        let read_count = stored_event_count
+            + unapplied_records.iter().map(Bytes::len).sum::<usize>() / FEED_BYTES_PER_READ;
+        let read = FeedRead { after, last_sequence, key_range, applied_sequence, unapplied_records };
+        self.dispatch_task(Task::ReadFeed { query, read, reply: Bytes::new() }, Some(read_count), context)
+    }
+
+    fn find_outcome(
+        &mut self,
+        query: Query,
+        id: RequestId,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        if let Some(request) = self.requests.find_request(&id) {
+            request.join_waiter(query.waiter, None, &mut context.gate);
+            self.release_memory(query.cost_bytes, context);
+            return Ok(());
+        }
+        let header = &self.committed.header;
+        let reply = if header.is_behind_horizon(&id) {
+            encode_request_id_expired(&id, header.horizon_ms)
+        } else {
+            encode_unknown(UnknownReason::NotSeen, format!("request_id {id} has no record"))
+        };
+        context.metrics.id_lookup_count += 1;
+        self.dispatch_task(Task::Lookup { query, id, reply }, Some(1), context)
+    }
+}
+
+fn encode_feed_trimmed(after: u64, oldest_sequence: u64) -> Bytes {
+    let message = format!("after is {after}, but the oldest retained event is {oldest_sequence}");
+    let unknown = Unknown {
+        oldest_sequence: Some(oldest_sequence),
+        ..Unknown::new(UnknownReason::FeedTrimmed, message)
+    };
+    encode_result(&Err(unknown.into()))
+}

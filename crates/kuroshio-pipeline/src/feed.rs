@@ -1,0 +1,98 @@
+//! Reads one page of the change feed from stored feed records and committed, unapplied ones.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use kuroshio_proto::limits::FEED_PAGE_BYTES;
+use kuroshio_proto::{Change, ChangesResponse, FeedEvent, Key, KeyRange};
+use kuroshio_storage::{Direction, ReadError, StorageError};
+
+use crate::format::feed_record::FeedRecordReader;
+use crate::format::layout::{Section, StoreView, Visit};
+use crate::format::row::Row;
+
+/// The size that an event or a change counts toward the page, besides its key and value.
+const ELEMENT_OVERHEAD_BYTES: usize = 16;
+
+/// A request for the events in `after + 1..=last_sequence`, which are committed and not trimmed.
+pub(crate) struct FeedRead {
+    pub after: u64,
+    pub last_sequence: u64,
+    /// The keys whose changes are returned, or `None` for all.
+    pub key_range: Option<KeyRange>,
+    /// The snapshot holds the events up to this number.
+    pub applied_sequence: u64,
+    /// The records of the requested events after `applied_sequence`.
+    pub unapplied_records: Vec<Bytes>,
+}
+
+impl FeedRead {
+    pub fn read_page(&self, view: StoreView<'_>) -> Result<ChangesResponse, ReadError> {
+        let response = ChangesResponse { events: Vec::new(), next_after: self.after };
+        let mut page = Page { read: self, response, size_bytes: 0 };
+        if self.after < self.applied_sequence {
+            let (start, end) = ((self.after + 1).to_be_bytes(), (self.applied_sequence + 1).to_be_bytes());
+            view.scan_section(Section::Feed, &start, Some(&end), Direction::Forward, |_, record| {
+                page.append_events(record)
+            })?;
+        }
+        for record in &self.unapplied_records {
+            if page.append_events(record)?.is_break() {
+                break;
+            }
+        }
+        if !page.is_complete() {
+            return Err(page.report_gap().into());
+        }
+        Ok(page.response)
+    }
+}
+
+struct Page<'a> {
+    read: &'a FeedRead,
+    response: ChangesResponse,
+    /// Includes the changes that the key range omits, so that it also bounds the work.
+    size_bytes: usize,
+}
+
+impl Page<'_> {
+    fn is_complete(&self) -> bool {
+        self.response.next_after == self.read.last_sequence || self.size_bytes >= FEED_PAGE_BYTES
+    }
+
+    fn report_gap(&self) -> StorageError {
+        StorageError::Corruption(format!("the feed has no event {}", self.response.next_after + 1))
+    }
+
+    fn append_events(&mut self, record: &[u8]) -> Visit {
+        let mut reader = FeedRecordReader::new(record)?;
+        while let Some(versionstamp) = reader.peek_versionstamp()
+            && !self.is_complete()
+        {
+            if versionstamp.sequence <= self.response.next_after {
+                reader.read_event(|_, _| Ok(()))?;
+                continue;
+            }
+            if versionstamp.sequence != self.response.next_after + 1 {
+                return Err(self.report_gap());
+            }
+            let mut changes = Vec::new();
+            reader.read_event(|key, row| {
+                self.size_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + row.map_or(0, <[u8]>::len);
+                if self.read.key_range.as_ref().is_none_or(|range| range.contains_key(key)) {
+                    let row = row.map(Row::decode_record).transpose()?;
+                    changes.push(Change {
+                        key: Key(Bytes::copy_from_slice(key)),
+                        value: row.as_ref().and_then(Row::get_value).cloned(),
+                        expires_at_ms: row.and_then(|row| row.expires_at_ms),
+                    });
+                }
+                Ok(())
+            })?;
+            self.size_bytes += ELEMENT_OVERHEAD_BYTES;
+            self.response.events.push(FeedEvent { versionstamp, time_ms: reader.time_ms, changes });
+            self.response.next_after = versionstamp.sequence;
+        }
+        Ok(if self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    }
+}

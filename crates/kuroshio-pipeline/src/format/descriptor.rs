@@ -1,0 +1,108 @@
+//! The descriptor: the per-database state that every batch replaces atomically with its effects.
+
+use kuroshio_proto::{DatabaseSettings, DatabaseStatus, RequestId, codec};
+use kuroshio_storage::{ReadError, StorageError};
+use serde::{Deserialize, Serialize};
+
+use super::layout::{Section, StoreView};
+use super::{FORMAT_VERSION, Reader};
+
+/// The life cycle of a database on a shard.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DatabaseState {
+    /// No descriptor is stored.
+    #[default]
+    Absent,
+    Active,
+    /// Only the descriptor and the request records remain.
+    Deleted,
+}
+
+/// The part of a descriptor that the sequencer decides, before evaluation.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// The number of moves between shards. With the Raft term it forms the epoch.
+    pub generation: u64,
+    pub state: DatabaseState,
+    pub revision: u64,
+    pub settings: DatabaseSettings,
+    pub sequence: u64,
+    /// The commit time of `sequence`. It changes only together with `sequence`.
+    pub time_ms: u64,
+    /// A UUIDv7 with an earlier time and no record is never executed. It never decreases.
+    pub horizon_ms: u64,
+    /// No recorded UUIDv7 carries this time or a later one.
+    pub id_time_limit_ms: u64,
+}
+
+impl Header {
+    pub fn is_active(&self) -> bool {
+        self.state == DatabaseState::Active
+    }
+
+    pub fn is_behind_horizon(&self, request_id: &RequestId) -> bool {
+        request_id.get_time_ms().is_some_and(|time_ms| time_ms < self.horizon_ms)
+    }
+}
+
+/// The part of a descriptor that follows from evaluation and trimming.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// The size of the rows and of the permanent request records.
+    pub size_bytes: u64,
+    pub feed_bytes: u64,
+    /// The feed holds exactly the events after this number.
+    pub feed_trimmed_sequence: u64,
+    /// A lower bound of the feed's commit times. `None` if the feed is empty.
+    pub oldest_feed_time_ms: Option<u64>,
+    /// No UUIDv7 record has an earlier time bucket. Trimming starts here, and so skips tombstones.
+    pub request_floor_ms: u64,
+    /// The time from which the retention of the next UUIDv7 record to trim counts. `None` if there is none.
+    pub oldest_request_time_ms: Option<u64>,
+    /// A lower bound of the rows' deadlines, at which an expiry scan starts. `None` if no row has one.
+    pub earliest_deadline_ms: Option<u64>,
+    /// The time by which removals are deferred, so that one system bundle removes many keys.
+    pub expiry_delay_ms: u64,
+}
+
+/// The state of a database after one of its batches.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Descriptor {
+    /// The number of batches so far, including those that took no sequence number.
+    pub batch_count: u64,
+    pub header: Header,
+    pub contents: Contents,
+}
+
+impl Descriptor {
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        codec::encode_into(&(FORMAT_VERSION, self), output);
+    }
+
+    pub fn decode_record(record: &[u8]) -> Result<Self, StorageError> {
+        let mut reader = Reader(record);
+        reader.read_format_version()?;
+        reader.read_value()
+    }
+
+    /// Returns the stored descriptor, or that of an absent database.
+    pub fn load_from(view: StoreView<'_>) -> Result<Self, ReadError> {
+        match view.get_record(Section::Descriptor, &[])? {
+            Some(record) => Ok(Self::decode_record(&record)?),
+            None => Ok(Self::default()),
+        }
+    }
+
+    pub fn get_status(&self) -> DatabaseStatus {
+        DatabaseStatus {
+            sequence: self.header.sequence,
+            size_bytes: self.contents.size_bytes,
+            revision: self.header.revision,
+        }
+    }
+}
+
+/// Returns the earlier of two times, where `None` means never.
+pub(crate) fn select_earliest(first_ms: Option<u64>, second_ms: Option<u64>) -> Option<u64> {
+    first_ms.into_iter().chain(second_ms).min()
+}

@@ -1,0 +1,163 @@
+//! The keys of a database in the state store: `shard (4 bytes) | database (8) | section (1) | suffix`.
+//!
+//! Integers are big-endian. A database has no state outside its 12-byte prefix.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use kuroshio_proto::{DatabaseId, ShardId};
+use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot, Table};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+const PREFIX_BYTES: usize = 13;
+
+/// A store key, or the suffix of one.
+pub(crate) type StoreKey = SmallVec<[u8; 96]>;
+
+/// A kind of record. The discriminant is the section byte of its keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Section {
+    /// No suffix.
+    Descriptor,
+    /// Suffix: the tenant's key.
+    Rows,
+    /// Suffix: the last sequence number of the batch.
+    Feed,
+    /// Suffix: the start of the ids' time bucket, then the first sequence number of the batch.
+    TimedRequests,
+    /// Suffix: the request id.
+    PermanentRequests,
+    /// Suffix: the deadline, then the tenant's key. There is exactly one record per row with a deadline.
+    Deadlines,
+}
+
+impl Section {
+    /// The sections that the deletion of a database empties. Request records remain, so that a late retry is
+    /// not executed in a database that is created again.
+    pub const CLEARED_BY_DELETION: [Self; 3] = [Self::Rows, Self::Feed, Self::Deadlines];
+
+    pub fn get_table(self) -> Table {
+        match self {
+            Self::Descriptor => Table::Metadata,
+            Self::Rows => Table::Data,
+            Self::Feed => Table::Feed,
+            Self::TimedRequests | Self::PermanentRequests | Self::Deadlines => Table::Requests,
+        }
+    }
+}
+
+/// The location of one database's records.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct KeySpace {
+    pub shard: ShardId,
+    pub database: DatabaseId,
+}
+
+impl KeySpace {
+    pub fn build_key(self, section: Section, suffix: &[u8]) -> StoreKey {
+        let mut key = StoreKey::with_capacity(PREFIX_BYTES + suffix.len());
+        key.extend_from_slice(&self.shard.0.to_be_bytes());
+        key.extend_from_slice(&self.database.0.to_be_bytes());
+        key.push(section as u8);
+        key.extend_from_slice(suffix);
+        key
+    }
+
+    /// Returns the exclusive upper bound of the keys of `section`.
+    pub fn build_end_key(self, section: Section) -> StoreKey {
+        let mut key = self.build_key(section, &[]);
+        key[PREFIX_BYTES - 1] += 1;
+        key
+    }
+}
+
+/// Returns the suffix that consists of `number` and `tail`.
+pub(crate) fn join_suffix(number: u64, tail: &[u8]) -> StoreKey {
+    let mut suffix = StoreKey::from_slice(&number.to_be_bytes());
+    suffix.extend_from_slice(tail);
+    suffix
+}
+
+/// Reverses [`join_suffix`].
+pub(crate) fn split_suffix(suffix: &[u8]) -> Result<(u64, &[u8]), StorageError> {
+    match suffix.split_first_chunk() {
+        Some((number, tail)) => Ok((u64::from_be_bytes(*number), tail)),
+        None => Err(StorageError::Corruption(format!(
+            "key suffix has {} bytes, expected at least 8",
+            suffix.len()
+        ))),
+    }
+}
+
+/// The result of visiting one record.
+pub(crate) type Visit = Result<ControlFlow<()>, StorageError>;
+
+/// Reads the records of one database from one snapshot.
+#[derive(Clone, Copy)]
+pub(crate) struct StoreView<'a> {
+    pub snapshot: &'a dyn StoreSnapshot,
+    pub key_space: KeySpace,
+    pub mode: ReadMode,
+}
+
+impl StoreView<'_> {
+    pub fn get_record(self, section: Section, suffix: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.snapshot.get_value(section.get_table(), &self.key_space.build_key(section, suffix), self.mode)
+    }
+
+    /// Visits the suffix and value of the records from `start` to `end`, or to the end of the section.
+    pub fn scan_section(
+        self,
+        section: Section,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        mut visitor: impl FnMut(&[u8], &[u8]) -> Visit,
+    ) -> Result<(), ReadError> {
+        let start = self.key_space.build_key(section, start);
+        let end = match end {
+            Some(end) => self.key_space.build_key(section, end),
+            None => self.key_space.build_end_key(section),
+        };
+        self.scan_keys(section, &start, &end, direction, |key, value| visitor(&key[PREFIX_BYTES..], value))
+    }
+
+    /// Visits the descriptors of this database and of the shard's later ones.
+    pub fn scan_descriptors(
+        self,
+        mut visitor: impl FnMut(DatabaseId, &[u8]) -> Visit,
+    ) -> Result<(), ReadError> {
+        let section = Section::Descriptor;
+        let start = self.key_space.build_key(section, &[]);
+        let end = KeySpace { database: DatabaseId(u64::MAX), ..self.key_space }.build_end_key(section);
+        self.scan_keys(section, &start, &end, Direction::Forward, |key, value| {
+            visitor(DatabaseId(split_suffix(&key[size_of::<u32>()..])?.0), value)
+        })
+    }
+
+    fn scan_keys(
+        self,
+        section: Section,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        mut visitor: impl FnMut(&[u8], &[u8]) -> Visit,
+    ) -> Result<(), ReadError> {
+        let mut result = Ok(());
+        self.snapshot.scan_range(
+            section.get_table(),
+            start,
+            end,
+            direction,
+            self.mode,
+            &mut |key, value| {
+                visitor(key, value).unwrap_or_else(|error| {
+                    result = Err(error.into());
+                    ControlFlow::Break(())
+                })
+            },
+        )?;
+        result
+    }
+}

@@ -1,0 +1,51 @@
+//! The encodings of Raft entries and stored records.
+//!
+//! A record is a sequence of `postcard` values. Byte strings decode as slices of the input, so that a
+//! follower applies an entry without copying it. Malformed input is a [`StorageError::Corruption`].
+
+pub(crate) mod descriptor;
+pub(crate) mod entry;
+pub(crate) mod feed_record;
+pub(crate) mod layout;
+pub(crate) mod request_record;
+pub(crate) mod row;
+
+use kuroshio_proto::codec;
+use kuroshio_storage::StorageError;
+use serde::Deserialize;
+
+/// The first byte of every entry and descriptor. A descriptor's version covers all records of its database.
+const FORMAT_VERSION: u8 = 1;
+
+/// Appends `bytes` in the form that decodes as `&[u8]`.
+fn append_slice(bytes: &[u8], output: &mut Vec<u8>) {
+    codec::encode_into(&bytes.len(), output);
+    output.extend_from_slice(bytes);
+}
+
+/// The undecoded remainder of a record.
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, StorageError> {
+        let (value, remainder) = codec::decode_prefix(self.0).map_err(|error| {
+            StorageError::Corruption(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
+        })?;
+        self.0 = remainder;
+        Ok(value)
+    }
+
+    fn read_format_version(&mut self) -> Result<(), StorageError> {
+        match self.read_value::<u8>()? {
+            FORMAT_VERSION => Ok(()),
+            version => Err(StorageError::UnsupportedFormat(format!(
+                "pipeline format version is {version}, expected {FORMAT_VERSION}"
+            ))),
+        }
+    }
+
+    /// Decodes values until the input ends. The caller stops at the first error.
+    fn into_values<T: Deserialize<'a>>(mut self) -> impl Iterator<Item = Result<T, StorageError>> {
+        std::iter::from_fn(move || (!self.0.is_empty()).then(|| self.read_value()))
+    }
+}

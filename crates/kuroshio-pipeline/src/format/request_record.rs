@@ -1,0 +1,113 @@
+//! Request records: the bundle hash and the outcome of each request id.
+//!
+//! A permanent id has a store key of its own, which a Bloom filter can rule out. The UUIDv7s of one batch
+//! that fall in one time bucket share a store key, whose value is the commit time and then one
+//! `(id, hash, reply)` per bundle. A lookup scans the id's bucket.
+
+use std::ops::{ControlFlow, Range};
+
+use bytes::Bytes;
+use kuroshio_proto::{BundleHash, RequestId, codec};
+use kuroshio_storage::{Direction, ReadError, StorageError};
+
+use super::layout::{Section, StoreView};
+use super::{Reader, append_slice};
+
+/// Wider buckets save store keys and lengthen lookups: 8 ms holds 4,000 ids at 500,000 bundles/s.
+pub(crate) const BUCKET_MS: u64 = 8;
+
+/// The durable answer to a request id.
+#[derive(Debug, Clone)]
+pub(crate) struct RequestRecord {
+    /// `None` for a cancellation, which matches every bundle.
+    pub bundle_hash: Option<BundleHash>,
+    /// The outcome, encoded as an `OperationResult`.
+    pub reply: Bytes,
+}
+
+impl RequestRecord {
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        codec::encode_into(&self.bundle_hash, output);
+        append_slice(&self.reply, output);
+    }
+}
+
+/// Returns the start of the time bucket of a UUIDv7.
+pub(crate) fn get_bucket_ms(request_id: &RequestId) -> Option<u64> {
+    request_id.get_time_ms().map(|time_ms| time_ms - time_ms % BUCKET_MS)
+}
+
+/// Appends the value of a store key that holds the `records` of UUIDv7s.
+pub(crate) fn encode_timed_records<'a>(
+    time_ms: u64,
+    records: impl Iterator<Item = (&'a [u8; 16], &'a RequestRecord)>,
+    output: &mut Vec<u8>,
+) {
+    codec::encode_into(&time_ms, output);
+    for (uuid, record) in records {
+        append_slice(uuid, output);
+        record.encode_into(output);
+    }
+}
+
+/// Returns the commit time of a value that [`encode_timed_records`] produced.
+pub(crate) fn decode_commit_time_ms(value: &[u8]) -> Result<u64, StorageError> {
+    Reader(value).read_value()
+}
+
+/// Visits the id, hash and reply of each UUIDv7 in the buckets that start in `time_range_ms`.
+pub(crate) fn scan_timed_records(
+    view: StoreView<'_>,
+    time_range_ms: Range<u64>,
+    mut visitor: impl FnMut(&[u8], Option<BundleHash>, &[u8]) -> ControlFlow<()>,
+) -> Result<(), ReadError> {
+    let (start, end) = (time_range_ms.start.to_be_bytes(), time_range_ms.end.to_be_bytes());
+    view.scan_section(Section::TimedRequests, &start, Some(&end), Direction::Forward, |_, value| {
+        let mut reader = Reader(value);
+        reader.read_value::<u64>()?;
+        for record in reader.into_values() {
+            let (uuid, bundle_hash, reply) = record?;
+            if visitor(uuid, bundle_hash, reply).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    })
+}
+
+/// Returns whether one store read finds both ids.
+pub(crate) fn share_bucket(first: &RequestId, second: &RequestId) -> bool {
+    get_bucket_ms(first).is_some_and(|bucket_ms| get_bucket_ms(second) == Some(bucket_ms))
+}
+
+/// Returns the record of each of `request_ids`, which are sorted and distinct.
+pub(crate) fn find_records(
+    view: StoreView<'_>,
+    request_ids: &[RequestId],
+) -> Result<Vec<Option<RequestRecord>>, ReadError> {
+    let build_record =
+        |bundle_hash, reply: &[u8]| RequestRecord { bundle_hash, reply: reply.to_vec().into() };
+    let mut records = vec![None; request_ids.len()];
+    let mut first_index = 0;
+    for group in request_ids.chunk_by(share_bucket) {
+        if let Some(bucket_ms) = get_bucket_ms(&group[0]) {
+            let mut missing_count = group.len();
+            scan_timed_records(view, bucket_ms..bucket_ms + BUCKET_MS, |uuid, bundle_hash, reply| {
+                if let Ok(uuid) = uuid.try_into()
+                    && let Ok(index) = group.binary_search(&RequestId::Timed(uuid))
+                {
+                    records[first_index + index] = Some(build_record(bundle_hash, reply));
+                    missing_count -= 1;
+                }
+                if missing_count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+        } else if let RequestId::Permanent(text) = &group[0]
+            && let Some(value) = view.get_record(Section::PermanentRequests, text.as_bytes())?
+        {
+            let (bundle_hash, reply) = Reader(&value).read_value()?;
+            records[first_index] = Some(build_record(bundle_hash, reply));
+        }
+        first_index += group.len();
+    }
+    Ok(records)
+}

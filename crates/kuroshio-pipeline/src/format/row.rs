@@ -1,0 +1,84 @@
+//! A row: the value and metadata of one key.
+
+use kuroshio_proto::{Entry, Key, Value, Versionstamp, codec};
+use kuroshio_storage::{ReadError, StorageError};
+
+use super::Reader;
+use super::layout::{Section, StoreView};
+
+/// The size that a row adds to its key and value in the size quota.
+const ROW_OVERHEAD_BYTES: usize = 16;
+
+/// The value of a row, or only its size.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum RowValue {
+    Loaded(Value),
+    /// A stored value that is not a counter and was left out to save memory.
+    Omitted {
+        size_bytes: usize,
+    },
+}
+
+/// A row stays in the store after its deadline, until a sequenced write removes or replaces it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Row {
+    pub value: RowValue,
+    pub versionstamp: Versionstamp,
+    pub expires_at_ms: Option<u64>,
+}
+
+impl Row {
+    pub fn is_live_at(&self, time_ms: u64) -> bool {
+        self.expires_at_ms.is_none_or(|deadline_ms| deadline_ms > time_ms)
+    }
+
+    pub fn get_value(&self) -> Option<&Value> {
+        match &self.value {
+            RowValue::Loaded(value) => Some(value),
+            RowValue::Omitted { .. } => None,
+        }
+    }
+
+    pub fn get_value_bytes(&self) -> usize {
+        match &self.value {
+            RowValue::Loaded(value) => value.get_size_bytes(),
+            RowValue::Omitted { size_bytes } => *size_bytes,
+        }
+    }
+
+    /// Returns the size that the row counts toward the size quota.
+    pub fn get_quota_bytes(&self, key: &[u8]) -> usize {
+        ROW_OVERHEAD_BYTES + key.len() + self.get_value_bytes()
+    }
+
+    /// Returns `None` if the value is omitted.
+    pub fn to_entry(&self, key: &Key) -> Option<Entry> {
+        Some(Entry {
+            value: self.get_value()?.clone(),
+            key: key.clone(),
+            versionstamp: self.versionstamp,
+            expires_at_ms: self.expires_at_ms,
+        })
+    }
+
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        let value = self.get_value().expect("a written row has its value");
+        codec::encode_into(&(self.versionstamp, self.expires_at_ms, value), output);
+    }
+
+    pub fn decode_record(record: &[u8]) -> Result<Self, StorageError> {
+        let (versionstamp, expires_at_ms, value) = Reader(record).read_value()?;
+        Ok(Self { value: RowValue::Loaded(value), versionstamp, expires_at_ms })
+    }
+
+    pub fn load_from(view: StoreView<'_>, key: &[u8]) -> Result<Option<Self>, ReadError> {
+        Ok(view.get_record(Section::Rows, key)?.map(|record| Self::decode_record(&record)).transpose()?)
+    }
+}
+
+impl From<&Entry> for Row {
+    fn from(entry: &Entry) -> Self {
+        let value = RowValue::Loaded(entry.value.clone());
+        Self { value, versionstamp: entry.versionstamp, expires_at_ms: entry.expires_at_ms }
+    }
+}

@@ -1,0 +1,123 @@
+//! The output gate: every waiting party, and the only path by which a reply leaves the pipeline.
+//!
+//! A reply that depends on a batch is sent when that batch's entry is committed. A reply that depends on the
+//! absence of newer commits waits here for a read barrier, which proves that this node was still the leader
+//! after the request arrived.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_proto::{
+    ChangesRequest, DatabaseId, OperationResult, ReadRequest, ReplyAddress, RequestId, ShardReply, Unknown,
+    UnknownReason, codec,
+};
+use slab::Slab;
+
+/// The right to send one reply.
+#[derive(Debug)]
+pub(crate) struct Waiter(usize);
+
+/// A request that takes no sequence number.
+pub(crate) struct Query {
+    pub waiter: Waiter,
+    pub kind: QueryKind,
+    /// The memory charged to the database until the reply.
+    pub cost_bytes: usize,
+    /// Whether a read barrier was confirmed since the query arrived.
+    pub is_confirmed: bool,
+}
+
+pub(crate) enum QueryKind {
+    /// `start_time_ms` is the quorum time of the first execution.
+    Read {
+        request: Arc<ReadRequest>,
+        start_time_ms: Option<u64>,
+    },
+    Changes {
+        request: ChangesRequest,
+        deadline_us: u64,
+    },
+    Lookup(RequestId),
+    Describe,
+    /// A reply that is already decided, and needs only the barrier.
+    Decided(Bytes),
+}
+
+#[derive(Default)]
+pub(crate) struct Gate {
+    /// The arrival number and the address of each waiter.
+    waiters: Slab<(u64, ReplyAddress)>,
+    arrival_count: u64,
+    replies: Vec<(ReplyAddress, ShardReply)>,
+    /// In barrier order.
+    held_queries: VecDeque<(u64, DatabaseId, Query)>,
+    polled_barrier: u64,
+}
+
+impl Gate {
+    pub fn register_waiter(&mut self, address: ReplyAddress) -> Waiter {
+        self.arrival_count += 1;
+        Waiter(self.waiters.insert((self.arrival_count, address)))
+    }
+
+    pub fn get_arrival_number(&self, waiter: &Waiter) -> u64 {
+        self.waiters[waiter.0].0
+    }
+
+    /// Sends an encoded `OperationResult`.
+    pub fn send_reply(&mut self, waiter: Waiter, reply: Bytes) {
+        self.replies.push((self.waiters.remove(waiter.0).1, ShardReply::Done(reply)));
+    }
+
+    pub fn take_replies(&mut self) -> Vec<(ReplyAddress, ShardReply)> {
+        std::mem::take(&mut self.replies)
+    }
+
+    /// Holds `query` until a barrier that has not been polled yet is confirmed.
+    pub fn hold_query(&mut self, database: DatabaseId, query: Query) {
+        self.held_queries.push_back((self.polled_barrier + 1, database, query));
+    }
+
+    pub fn poll_barrier(&mut self) -> Option<u64> {
+        let barrier = self.held_queries.back()?.0;
+        (barrier > std::mem::replace(&mut self.polled_barrier, barrier)).then_some(barrier)
+    }
+
+    /// Returns the next query that `confirmed_barrier` releases.
+    pub fn release_query(&mut self, confirmed_barrier: u64) -> Option<(DatabaseId, Query)> {
+        let confirmed_barrier = confirmed_barrier.min(self.polled_barrier);
+        let (_, database, query) = self.held_queries.pop_front_if(|held| held.0 <= confirmed_barrier)?;
+        Some((database, Query { is_confirmed: true, ..query }))
+    }
+
+    pub fn get_waiter_count(&self) -> usize {
+        self.waiters.len()
+    }
+
+    /// Returns the addresses of the replies that were not taken, then the other waiters in arrival order.
+    pub fn into_addresses(mut self) -> Vec<ReplyAddress> {
+        let mut waiters: Vec<_> = self.waiters.drain().collect();
+        waiters.sort_unstable();
+        let answered = self.replies.into_iter().map(|(address, _)| address);
+        answered.chain(waiters.into_iter().map(|(_, address)| address)).collect()
+    }
+}
+
+pub(crate) fn encode_result(result: &OperationResult) -> Bytes {
+    codec::encode(result)
+}
+
+pub(crate) fn encode_unknown(reason: UnknownReason, message: String) -> Bytes {
+    encode_result(&Err(Unknown::new(reason, message).into()))
+}
+
+pub(crate) fn encode_database_not_found() -> Bytes {
+    encode_unknown(UnknownReason::DatabaseNotFound, "the database does not exist".to_owned())
+}
+
+pub(crate) fn encode_request_id_expired(request_id: &RequestId, horizon_ms: u64) -> Bytes {
+    let message =
+        format!("request_id {request_id} has no record and is older than the horizon {horizon_ms} ms");
+    encode_unknown(UnknownReason::RequestIdExpired, message)
+}

@@ -1,0 +1,137 @@
+//! Work that reads the store or uses much CPU. Small tasks are first tried on the event loop, without
+//! blocking; the others become jobs, which the host runs on any thread and in any order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_proto::{DatabaseId, ReadRequest, RequestId, Response};
+use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
+
+use crate::chains::ChainGroup;
+use crate::feed::FeedRead;
+use crate::fetch::Fetch;
+use crate::format::descriptor::Descriptor;
+use crate::format::layout::{KeySpace, StoreView};
+use crate::format::request_record::{RequestRecord, find_records};
+use crate::gate::{Query, encode_result};
+use crate::maintenance::{MaintenanceScan, ScheduleScan};
+use crate::read::{CapturedRead, ReadOutput};
+use crate::recent_ids::SliceLoad;
+use crate::requests::RequestIndex;
+
+/// The input of a piece of work, and after [`Task::execute_task`] its result.
+pub(crate) enum Task {
+    LoadDescriptor(Descriptor),
+    LoadSlice(SliceLoad),
+    FindRequests {
+        ids: Vec<RequestId>,
+        indexes: Vec<RequestIndex>,
+        records: Vec<Option<RequestRecord>>,
+    },
+    Fetch {
+        batch_number: u64,
+        fetch: Fetch,
+    },
+    EvaluateChains {
+        batch_number: u64,
+        group: ChainGroup,
+    },
+    /// `reply` is the result unless `output` has overdue keys.
+    Read {
+        query: Query,
+        request: Arc<ReadRequest>,
+        read: CapturedRead,
+        output: Option<ReadOutput>,
+        reply: Bytes,
+    },
+    ReadFeed {
+        query: Query,
+        read: FeedRead,
+        reply: Bytes,
+    },
+    /// `reply` starts as the answer for an id without a record.
+    Lookup {
+        query: Query,
+        id: RequestId,
+        reply: Bytes,
+    },
+    ScanForMaintenance(Box<MaintenanceScan>),
+    ScanSchedule(ScheduleScan),
+}
+
+impl Task {
+    /// A task that was tried inline may be executed again after `ReadError::NotCached`.
+    pub fn execute_task(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
+        match self {
+            Self::LoadDescriptor(descriptor) => *descriptor = Descriptor::load_from(view)?,
+            Self::LoadSlice(load) => load.read_fingerprints(view)?,
+            Self::FindRequests { ids, records, .. } => *records = find_records(view, ids)?,
+            Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
+            Self::EvaluateChains { group, .. } => group.evaluate_chains(),
+            Self::Read { request, read, output, reply, .. } => {
+                let ReadOutput { response, overdue_keys } = read.execute_read(request, view)?;
+                let result = Ok(Response::Read(response));
+                if overdue_keys.is_empty() {
+                    *reply = encode_result(&result);
+                }
+                if let Ok(Response::Read(response)) = result {
+                    *output = Some(ReadOutput { response, overdue_keys });
+                }
+            }
+            Self::ReadFeed { read, reply, .. } => {
+                *reply = encode_result(&Ok(Response::Changes(read.read_page(view)?)))
+            }
+            Self::Lookup { id, reply, .. } => {
+                if let Some(record) = find_records(view, std::slice::from_ref(id))?.pop().flatten() {
+                    *reply = record.reply;
+                }
+            }
+            Self::ScanForMaintenance(scan) => scan.scan_records(view)?,
+            Self::ScanSchedule(scan) => scan.scan_descriptors(view)?,
+        }
+        Ok(())
+    }
+}
+
+/// Blocking or CPU-heavy work. Pass its result to the pipeline that created it, or drop both.
+pub struct PipelineJob {
+    pub(crate) key_space: KeySpace,
+    pub(crate) snapshot: Arc<dyn StoreSnapshot>,
+    pub(crate) task: Box<Task>,
+}
+
+impl PipelineJob {
+    /// Performs the work. It may block on the disk.
+    pub fn run(mut self) -> PipelineJobResult {
+        let view =
+            StoreView { snapshot: &*self.snapshot, key_space: self.key_space, mode: ReadMode::Blocking };
+        let task = self.task.execute_task(view).map(|()| self.task).map_err(convert_blocking_error);
+        PipelineJobResult { database: self.key_space.database, task }
+    }
+}
+
+/// The result of a [`PipelineJob`].
+pub struct PipelineJobResult {
+    pub(crate) database: DatabaseId,
+    pub(crate) task: Result<Box<Task>, StorageError>,
+}
+
+impl std::fmt::Debug for PipelineJob {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("PipelineJob").field("key_space", &self.key_space).finish_non_exhaustive()
+    }
+}
+
+impl std::fmt::Debug for PipelineJobResult {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("PipelineJobResult").field("database", &self.database).finish_non_exhaustive()
+    }
+}
+
+/// Converts the error of a read in `ReadMode::Blocking`.
+pub(crate) fn convert_blocking_error(error: ReadError) -> StorageError {
+    match error {
+        ReadError::Storage(error) => error,
+        ReadError::NotCached => StorageError::Io("a blocking read failed with NotCached".to_owned()),
+    }
+}

@@ -1,0 +1,45 @@
+//! The transaction pipeline of a shard: everything that knows what a database is.
+//!
+//! ```text
+//! admission > dedupe > sequencer > fetch > resolve > writer > (Raft) > output gate > replies
+//!                                    ^        |                  |
+//!                                    + overlay +                 +> Applier > state store
+//! ```
+//!
+//! The leader runs a [`Pipeline`] for one epoch. It evaluates bundles against the results of earlier ones
+//! that are not yet durable, and emits Raft entries that hold effects and outcomes. Every replica turns
+//! committed entries into store writes with an [`Applier`]; followers never evaluate.
+//!
+//! The crate reads no clock, starts no thread and performs no blocking I/O on the caller's event loop. Work
+//! that may block is handed to the caller as a [`PipelineJob`].
+
+mod applier;
+mod budget;
+mod chains;
+mod config;
+mod context;
+mod coverage;
+mod database;
+mod evaluator;
+mod feed;
+mod fetch;
+mod format;
+mod gate;
+mod job;
+mod maintenance;
+mod metrics;
+mod overlay;
+mod pipeline;
+mod read;
+mod recent_ids;
+mod requests;
+mod sequencer;
+mod writer;
+
+pub use applier::Applier;
+pub use budget::NodeBudget;
+pub use config::PipelineConfig;
+pub use job::{PipelineJob, PipelineJobResult};
+pub use metrics::{DatabaseLoad, PipelineMetrics};
+pub use pipeline::Pipeline;
+pub use read::serve_eventual_read;

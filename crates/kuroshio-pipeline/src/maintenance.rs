@@ -1,0 +1,252 @@
+//! Expiry and trimming: when a database needs them, and what they remove.
+//!
+//! A descriptor implies the time of its database's next maintenance run. One ordered [`Schedule`] per shard
+//! holds those times, and a new leader rebuilds it from the descriptors, so an idle database has no timer.
+//! A run scans a snapshot from the floors in the descriptor, which skips the tombstones of earlier runs.
+//! Overdue keys then become system bundles, and old records become point deletions that take no number.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow::{Break, Continue};
+
+use foldhash::HashMap;
+use kuroshio_proto::{DatabaseId, Key};
+use kuroshio_storage::{Direction, ReadError};
+
+use crate::format::descriptor::{Contents, Descriptor, select_earliest};
+use crate::format::entry::append_write;
+use crate::format::feed_record::FeedRecordReader;
+use crate::format::layout::{Section, StoreView, split_suffix};
+use crate::format::request_record::{BUCKET_MS, decode_commit_time_ms};
+
+/// The records of one kind that a run removes. A database with more runs again at once.
+const MAX_RECORD_COUNT: usize = 65_536;
+/// The size of the feed or request records that a run scans.
+const MAX_SCANNED_BYTES: u64 = 256 << 20;
+/// The size of the overdue keys of a run.
+const MAX_OVERDUE_KEY_BYTES: usize = 4 << 20;
+const DESCRIPTOR_PAGE_COUNT: usize = 4096;
+
+/// Returns the time by which the removal of a key with `ttl_ms` is deferred, to batch it with others.
+pub(crate) fn compute_expiry_delay_ms(ttl_ms: u64) -> u64 {
+    (ttl_ms / 4).clamp(100, 5000)
+}
+
+/// Returns when the oldest record, from `oldest_time_ms`, is trimmed. The margin batches deletions.
+fn compute_trim_time_ms(oldest_time_ms: Option<u64>, retention_ms: u64) -> Option<u64> {
+    let margin_ms = (retention_ms / 16).clamp(100, 60_000);
+    Some(oldest_time_ms?.saturating_add(retention_ms).saturating_add(margin_ms))
+}
+
+impl Descriptor {
+    /// Returns the quorum time at which the next maintenance run is due.
+    pub fn get_maintenance_time_ms(&self) -> Option<u64> {
+        let trim_time_ms = select_earliest(self.get_feed_trim_time_ms(), self.get_request_trim_time_ms());
+        select_earliest(self.get_expiry_time_ms(), trim_time_ms)
+    }
+
+    fn get_expiry_time_ms(&self) -> Option<u64> {
+        Some(self.contents.earliest_deadline_ms?.saturating_add(self.contents.expiry_delay_ms))
+    }
+
+    fn get_feed_trim_time_ms(&self) -> Option<u64> {
+        if self.contents.feed_bytes > self.header.settings.max_feed_bytes {
+            return Some(0);
+        }
+        compute_trim_time_ms(self.contents.oldest_feed_time_ms, self.header.settings.feed_retention_ms)
+    }
+
+    fn get_request_trim_time_ms(&self) -> Option<u64> {
+        compute_trim_time_ms(self.contents.oldest_request_time_ms, self.header.settings.request_retention_ms)
+    }
+}
+
+/// The result of a maintenance scan.
+pub(crate) struct TrimPlan {
+    /// The plan is void if the database's revision changes.
+    pub revision: u64,
+    /// The deletions, encoded for a batch record.
+    pub writes: Vec<u8>,
+    trimmed_feed_bytes: u64,
+    /// The floors after the deletions, as far as the snapshot shows them.
+    contents: Contents,
+}
+
+impl TrimPlan {
+    /// Updates `contents`. `later` holds the lower bounds of what the plan's snapshot may lack.
+    pub fn update_contents(&self, contents: &mut Contents, later: &Floors) {
+        let planned = &self.contents;
+        contents.feed_bytes -= self.trimmed_feed_bytes;
+        contents.feed_trimmed_sequence = planned.feed_trimmed_sequence;
+        contents.request_floor_ms = planned.request_floor_ms;
+        contents.oldest_feed_time_ms = select_earliest(planned.oldest_feed_time_ms, later.time_ms);
+        contents.oldest_request_time_ms = select_earliest(planned.oldest_request_time_ms, later.time_ms);
+        contents.earliest_deadline_ms = select_earliest(planned.earliest_deadline_ms, later.deadline_ms);
+    }
+}
+
+/// The earliest commit time and the earliest written deadline of some batches.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Floors {
+    pub time_ms: Option<u64>,
+    pub deadline_ms: Option<u64>,
+}
+
+impl Floors {
+    pub fn merge_with(self, other: Self) -> Self {
+        Self {
+            time_ms: select_earliest(self.time_ms, other.time_ms),
+            deadline_ms: select_earliest(self.deadline_ms, other.deadline_ms),
+        }
+    }
+}
+
+/// Finds what is due at `time_ms`, in a snapshot at or after the `applied` descriptor.
+pub(crate) struct MaintenanceScan {
+    applied: Descriptor,
+    time_ms: u64,
+    pub overdue_keys: Vec<Key>,
+    pub plan: TrimPlan,
+}
+
+impl MaintenanceScan {
+    pub fn new(applied: Descriptor, time_ms: u64) -> Self {
+        let (revision, contents) = (applied.header.revision, applied.contents.clone());
+        let plan = TrimPlan { revision, writes: Vec::new(), trimmed_feed_bytes: 0, contents };
+        Self { applied, time_ms, overdue_keys: Vec::new(), plan }
+    }
+
+    pub fn scan_records(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
+        let now_ms = self.time_ms;
+        let is_due = |time_ms: Option<u64>| time_ms.is_some_and(|time_ms| time_ms <= now_ms);
+        if is_due(self.applied.get_expiry_time_ms()) {
+            self.scan_deadlines(view)?;
+        }
+        if is_due(self.applied.get_feed_trim_time_ms()) {
+            self.scan_feed(view)?;
+        }
+        if is_due(self.applied.get_request_trim_time_ms()) {
+            self.scan_requests(view)?;
+        }
+        Ok(())
+    }
+
+    fn scan_deadlines(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
+        let start = self.plan.contents.earliest_deadline_ms.take().unwrap_or(0).to_be_bytes();
+        let mut key_bytes = 0;
+        view.scan_section(Section::Deadlines, &start, None, Direction::Forward, |suffix, _| {
+            let (deadline_ms, key) = split_suffix(suffix)?;
+            let is_full = self.overdue_keys.len() == MAX_RECORD_COUNT || key_bytes > MAX_OVERDUE_KEY_BYTES;
+            if deadline_ms > self.time_ms || is_full {
+                self.plan.contents.earliest_deadline_ms = Some(deadline_ms);
+                return Ok(Break(()));
+            }
+            key_bytes += key.len();
+            self.overdue_keys.push(Key(key.to_vec().into()));
+            Ok(Continue(()))
+        })
+    }
+
+    fn scan_feed(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
+        let (settings, plan) = (&self.applied.header.settings, &mut self.plan);
+        let feed_bytes = self.applied.contents.feed_bytes;
+        // Trimming to below the limit leaves room for many batches before the next run.
+        let target_bytes = settings.max_feed_bytes - settings.max_feed_bytes / 16;
+        let excess_bytes = if feed_bytes > settings.max_feed_bytes { feed_bytes - target_bytes } else { 0 };
+        let start = (plan.contents.feed_trimmed_sequence + 1).to_be_bytes();
+        let mut record_count = 0;
+        plan.contents.oldest_feed_time_ms = None;
+        view.scan_section(Section::Feed, &start, None, Direction::Forward, |suffix, record| {
+            let time_ms = FeedRecordReader::new(record)?.time_ms;
+            let is_retained = time_ms.saturating_add(settings.feed_retention_ms) > self.time_ms
+                && plan.trimmed_feed_bytes >= excess_bytes;
+            if is_retained || record_count == MAX_RECORD_COUNT || plan.trimmed_feed_bytes > MAX_SCANNED_BYTES
+            {
+                plan.contents.oldest_feed_time_ms = Some(time_ms);
+                return Ok(Break(()));
+            }
+            record_count += 1;
+            plan.trimmed_feed_bytes += record.len() as u64;
+            plan.contents.feed_trimmed_sequence = split_suffix(suffix)?.0;
+            append_write((Section::Feed, suffix, None), &mut plan.writes);
+            Ok(Continue(()))
+        })
+    }
+
+    /// The batch that carries these deletions raises the horizon above the ids of every deleted record.
+    fn scan_requests(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
+        let (header, plan) = (&self.applied.header, &mut self.plan);
+        let start = plan.contents.request_floor_ms.to_be_bytes();
+        let (mut record_count, mut scanned_bytes) = (0, 0);
+        // A record that the snapshot lacks is not behind the applied horizon.
+        plan.contents.request_floor_ms = header.horizon_ms - header.horizon_ms % BUCKET_MS;
+        plan.contents.oldest_request_time_ms = None;
+        view.scan_section(Section::TimedRequests, &start, None, Direction::Forward, |suffix, value| {
+            let bucket_ms = split_suffix(suffix)?.0;
+            let time_ms = decode_commit_time_ms(value)?.max(bucket_ms.saturating_add(BUCKET_MS));
+            let is_retained = time_ms.saturating_add(header.settings.request_retention_ms) > self.time_ms;
+            if is_retained || record_count == MAX_RECORD_COUNT || scanned_bytes > MAX_SCANNED_BYTES {
+                plan.contents.request_floor_ms = plan.contents.request_floor_ms.min(bucket_ms);
+                plan.contents.oldest_request_time_ms = Some(time_ms);
+                return Ok(Break(()));
+            }
+            record_count += 1;
+            scanned_bytes += value.len() as u64;
+            append_write((Section::TimedRequests, suffix, None), &mut plan.writes);
+            Ok(Continue(()))
+        })
+    }
+}
+
+/// One page of the scan with which a new leader rebuilds its [`Schedule`].
+#[derive(Default)]
+pub(crate) struct ScheduleScan {
+    pub due_times: Vec<(DatabaseId, u64)>,
+    pub next_database: Option<DatabaseId>,
+}
+
+impl ScheduleScan {
+    /// Starts at the database of `view`.
+    pub fn scan_descriptors(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
+        let mut descriptor_count = 0;
+        view.scan_descriptors(|database, record| {
+            if descriptor_count == DESCRIPTOR_PAGE_COUNT {
+                self.next_database = Some(database);
+                return Ok(Break(()));
+            }
+            descriptor_count += 1;
+            let time_ms = Descriptor::decode_record(record)?.get_maintenance_time_ms();
+            self.due_times.extend(time_ms.map(|time_ms| (database, time_ms)));
+            Ok(Continue(()))
+        })
+    }
+}
+
+/// For each database, a time that is not after its next maintenance run.
+#[derive(Default)]
+pub(crate) struct Schedule {
+    queue: BTreeSet<(u64, DatabaseId)>,
+    due_times_ms: HashMap<DatabaseId, u64>,
+}
+
+impl Schedule {
+    /// Has no effect if `database` is scheduled earlier.
+    pub fn schedule_database(&mut self, database: DatabaseId, time_ms: u64) {
+        let due_time_ms = self.due_times_ms.entry(database).or_insert(u64::MAX);
+        if time_ms < *due_time_ms {
+            self.queue.remove(&(*due_time_ms, database));
+            self.queue.insert((time_ms, database));
+            *due_time_ms = time_ms;
+        }
+    }
+
+    pub fn get_next_time_ms(&self) -> Option<u64> {
+        self.queue.first().map(|(time_ms, _)| *time_ms)
+    }
+
+    pub fn pop_due_database(&mut self, time_ms: u64) -> Option<DatabaseId> {
+        self.get_next_time_ms().filter(|due_time_ms| *due_time_ms <= time_ms)?;
+        let (_, database) = self.queue.pop_first()?;
+        self.due_times_ms.remove(&database);
+        Some(database)
+    }
+}

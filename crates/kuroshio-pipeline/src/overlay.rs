@@ -1,0 +1,319 @@
+//! The speculative overlay of one database, which doubles as its row cache.
+//!
+//! A hash map holds the newest evaluated version of each key in memory. The first write of a batch to a key
+//! moves the previous version to an undo log, through which a read finds the newest committed version. So a
+//! commit costs nothing per key, and an applied version simply remains as a cached row.
+//!
+//! Eviction rule: version `n` leaves the undo log, and may leave the map, only when `n` is applied and every
+//! unfinished fetch uses a snapshot at or after `n`. Point fetches pin their keys; range fetches hold back
+//! `evictable_sequence`. Therefore a key that is not in the map has its current row in every such snapshot.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Included};
+
+use indexmap::IndexMap;
+use itertools::Either;
+use kuroshio_proto::{Entry, Key, KeyRange, RangeRead};
+
+use crate::coverage::Coverage;
+use crate::evaluator::{RowIterator, RowSource};
+use crate::format::descriptor::Header;
+use crate::format::row::Row;
+use crate::read::RangeOverlay;
+
+const SLOT_OVERHEAD_BYTES: usize = 224;
+/// The covered ranges above which all are dropped, between two batches.
+const MAX_COVERED_RANGE_COUNT: usize = 4096;
+/// The writes without a range access after which the ordered index is no longer maintained.
+const MAX_UNUSED_INDEX_WRITE_COUNT: usize = 100_000;
+
+#[derive(Default)]
+struct Version {
+    row: Option<Row>,
+    /// The bundle that wrote the row, or 0 if the row was read from the store.
+    sequence: u64,
+    /// The position of the previous version in the undo log. Valid while `sequence` is not evictable.
+    undo_position: u64,
+}
+
+#[derive(Default)]
+struct Slot {
+    /// `None` while the key is being fetched.
+    version: Option<Version>,
+    /// The slot stays until this number is evictable. It is at least `version.sequence`.
+    pinned_sequence: u64,
+    /// The reference bit of the CLOCK algorithm.
+    is_referenced: bool,
+}
+
+impl Slot {
+    fn get_row(&self) -> Option<&Row> {
+        self.version.as_ref()?.row.as_ref()
+    }
+}
+
+struct UndoRecord {
+    key: Key,
+    sequence: u64,
+    previous: Version,
+}
+
+/// The rows of one database that are in memory.
+#[derive(Default)]
+pub(crate) struct Overlay {
+    slots: IndexMap<Key, Slot, foldhash::fast::RandomState>,
+    /// In sequence order. Holds exactly the writes after `evictable_sequence`.
+    undo_log: VecDeque<UndoRecord>,
+    first_undo_position: u64,
+    /// The keys of the undo log in order. Built on demand, because point workloads do not need it.
+    written_keys: Option<BTreeSet<Key>>,
+    unused_index_write_count: usize,
+    coverage: Coverage,
+    evictable_sequence: u64,
+    clock_index: usize,
+    slot_bytes: usize,
+}
+
+impl RowSource for Overlay {
+    fn get_row(&self, key: &[u8]) -> Option<Option<&Row>> {
+        match self.slots.get(key).and_then(|slot| slot.version.as_ref()) {
+            Some(version) => Some(version.row.as_ref()),
+            None => self.coverage.get_range_end(key).map(|_| None),
+        }
+    }
+
+    fn scan_rows(&self, range: &KeyRange) -> (Key, RowIterator<'_>) {
+        let known_end = self.get_known_end(range);
+        let rows = self.coverage.iter_keys(&range.start, &known_end);
+        let rows = rows.map(|key| (key, self.slots[key].get_row().expect("a covered key has a row")));
+        (known_end, Box::new(rows))
+    }
+}
+
+impl Overlay {
+    /// Keeps `key` in memory until `sequence` is applied, and returns whether the caller must fetch it.
+    /// It returns `false` if an earlier batch is already fetching the key.
+    pub fn pin_key(&mut self, key: &Key, needs_value: bool, sequence: u64) -> bool {
+        if let Some(slot) = self.slots.get_mut(key) {
+            slot.pinned_sequence = slot.pinned_sequence.max(sequence);
+            slot.is_referenced = true;
+            return needs_value && slot.get_row().is_some_and(|row| row.get_value().is_none());
+        }
+        let version = self.coverage.get_range_end(key).map(|_| Version::default());
+        let needs_fetch = version.is_none();
+        self.slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
+        self.slots.insert(key.clone(), Slot { version, pinned_sequence: sequence, is_referenced: false });
+        needs_fetch
+    }
+
+    /// Adds the stored `row` of `key`, unless a newer version is in memory, and pins it until `sequence`.
+    /// Returns whether the key now has a row.
+    pub fn insert_fetched_row(&mut self, key: &Key, row: Option<Row>, sequence: u64) -> bool {
+        let slot = get_or_insert_slot(&mut self.slots, &mut self.slot_bytes, key, sequence);
+        let version = slot.version.get_or_insert_with(|| {
+            self.slot_bytes += get_loaded_bytes(row.as_ref());
+            Version { row: row.clone(), ..Version::default() }
+        });
+        if let (Some(current), Some(fetched)) = (&mut version.row, row)
+            && current.get_value().is_none()
+            && current.versionstamp == fetched.versionstamp
+        {
+            self.slot_bytes += get_loaded_bytes(Some(&fetched));
+            *current = fetched;
+        }
+        version.row.is_some()
+    }
+
+    /// Adds all stored `rows` of the non-empty `range`, from a snapshot at or after `evictable_sequence`.
+    pub fn insert_fetched_range(&mut self, range: KeyRange, rows: Vec<(Key, Row)>, sequence: u64) {
+        self.coverage.add_range(range.clone());
+        for (key, row) in rows {
+            let has_row = self.insert_fetched_row(&key, Some(row), sequence);
+            self.coverage.update_key(&key, has_row);
+        }
+        self.index_written_keys();
+        for key in iter_range(&self.written_keys, &range) {
+            self.coverage.update_key(key, self.slots[key].get_row().is_some());
+        }
+    }
+
+    /// Caches an entry that was just read at the committed sequence number.
+    pub fn cache_entry(&mut self, entry: &Entry) {
+        match self.slots.get_mut(&entry.key) {
+            Some(slot) => slot.is_referenced = true,
+            None => drop(self.insert_fetched_row(&entry.key, Some(entry.into()), 0)),
+        }
+    }
+
+    /// Records that bundle `sequence`, of the batch that starts at `batch_sequence`, wrote `row`. The key was
+    /// known to [`RowSource::get_row`]. Returns the deadline of the replaced row.
+    pub fn write_row(
+        &mut self,
+        key: &Key,
+        row: Option<Row>,
+        sequence: u64,
+        batch_sequence: u64,
+    ) -> Option<u64> {
+        let slot = get_or_insert_slot(&mut self.slots, &mut self.slot_bytes, key, sequence);
+        let previous = slot.version.take().unwrap_or_default();
+        let previous_deadline_ms = previous.row.as_ref().and_then(|row| row.expires_at_ms);
+        self.slot_bytes += get_loaded_bytes(row.as_ref());
+        self.slot_bytes -= get_loaded_bytes(previous.row.as_ref());
+        if row.is_some() != previous.row.is_some() {
+            self.coverage.update_key(key, row.is_some());
+        }
+        let mut undo_position = previous.undo_position;
+        if previous.sequence < batch_sequence {
+            undo_position = self.first_undo_position + self.undo_log.len() as u64;
+            self.undo_log.push_back(UndoRecord { key: key.clone(), sequence, previous });
+            if let Some(written_keys) = &mut self.written_keys {
+                written_keys.insert(key.clone());
+                self.unused_index_write_count += 1;
+            }
+        }
+        slot.version = Some(Version { row, sequence, undo_position });
+        previous_deadline_ms
+    }
+
+    /// Returns the row of `key` at `committed_sequence`, or `None` if a new snapshot must provide it.
+    pub fn get_committed_row(&self, key: &[u8], committed_sequence: u64) -> Option<Option<&Row>> {
+        let mut version = self.slots.get(key)?.version.as_ref()?;
+        while version.sequence > committed_sequence {
+            version = &self.undo_log[(version.undo_position - self.first_undo_position) as usize].previous;
+        }
+        let is_omitted = version.row.as_ref().is_some_and(|row| row.get_value().is_none());
+        (!is_omitted).then_some(version.row.as_ref())
+    }
+
+    /// Copies what `read` needs besides a new snapshot to see the state of `committed`.
+    pub fn capture_range(&mut self, read: &RangeRead, committed: &Header) -> RangeOverlay {
+        let range = &read.range;
+        let mut captured = RangeOverlay { rows: Vec::new(), store_start: range.start.clone() };
+        if range.is_empty() {
+            return captured;
+        }
+        let known_end = self.get_known_end(range);
+        captured.store_start =
+            self.coverage.iter_keys(&range.start, &known_end).next().unwrap_or(&known_end).clone();
+
+        self.index_written_keys();
+        let keys = iter_range(&self.written_keys, range);
+        let mut live_count = 0;
+        for key in if read.reverse { Either::Left(keys.rev()) } else { Either::Right(keys) } {
+            let Some(row) = self.get_committed_row(key, committed.sequence) else {
+                captured.store_start = captured.store_start.min(key.clone());
+                continue;
+            };
+            captured.rows.push((key.clone(), row.cloned()));
+            live_count += u64::from(row.is_some_and(|row| row.is_live_at(committed.time_ms)));
+            if live_count > u64::from(read.limit) {
+                break;
+            }
+        }
+        captured
+    }
+
+    pub fn is_covered(&self, key: &Key) -> bool {
+        self.coverage.get_range_end(key).is_some()
+    }
+
+    /// Bounds the number of covered ranges. A partly resolved batch may still need them all.
+    pub fn limit_coverage(&mut self) {
+        if self.coverage.get_range_count() > MAX_COVERED_RANGE_COUNT {
+            self.coverage = Coverage::default();
+        }
+    }
+
+    /// Declares the versions up to `sequence`, the end of a batch, evictable.
+    pub fn release_versions(&mut self, sequence: u64) {
+        assert!(
+            sequence >= self.evictable_sequence,
+            "sequence {sequence} is below evictable_sequence {}",
+            self.evictable_sequence
+        );
+        self.evictable_sequence = sequence;
+        if self.unused_index_write_count > MAX_UNUSED_INDEX_WRITE_COUNT {
+            self.written_keys = None;
+        }
+        while let Some(record) = self.undo_log.pop_front_if(|record| record.sequence <= sequence) {
+            self.first_undo_position += 1;
+            if let Some(written_keys) = &mut self.written_keys
+                && self.slots[&record.key]
+                    .version
+                    .as_ref()
+                    .is_some_and(|version| version.sequence <= sequence)
+            {
+                written_keys.remove(&record.key);
+            }
+        }
+        if self.undo_log.is_empty() {
+            self.written_keys = None;
+            self.undo_log.shrink_to(4);
+        }
+    }
+
+    /// Advances the CLOCK hand by one slot, and evicts that slot if it is unused. Returns `false`, and
+    /// restarts, if the hand is at the end.
+    pub fn advance_clock(&mut self) -> bool {
+        let Some((key, slot)) = self.slots.get_index_mut(self.clock_index) else {
+            self.clock_index = 0;
+            if self.slots.len() < self.slots.capacity() / 4 {
+                self.slots.shrink_to_fit();
+            }
+            return false;
+        };
+        if slot.pinned_sequence <= self.evictable_sequence && !std::mem::take(&mut slot.is_referenced) {
+            self.slot_bytes -= SLOT_OVERHEAD_BYTES + key.len() + get_loaded_bytes(slot.get_row());
+            if slot.get_row().is_some() {
+                self.coverage.truncate_at(key);
+            }
+            self.slots.swap_remove_index(self.clock_index);
+        }
+        self.clock_index += 1;
+        true
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.slot_bytes + self.coverage.get_memory_bytes()
+    }
+
+    fn get_known_end(&self, range: &KeyRange) -> Key {
+        self.coverage.get_range_end(&range.start).map_or(&range.start, |end| end.min(&range.end)).clone()
+    }
+
+    fn index_written_keys(&mut self) {
+        self.unused_index_write_count = 0;
+        self.written_keys
+            .get_or_insert_with(|| self.undo_log.iter().map(|record| record.key.clone()).collect());
+    }
+}
+
+fn get_or_insert_slot<'a>(
+    slots: &'a mut IndexMap<Key, Slot, foldhash::fast::RandomState>,
+    slot_bytes: &mut usize,
+    key: &Key,
+    pinned_sequence: u64,
+) -> &'a mut Slot {
+    let index = slots.get_index_of(key).unwrap_or_else(|| {
+        *slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
+        slots.insert_full(key.clone(), Slot::default()).0
+    });
+    let slot = &mut slots[index];
+    slot.pinned_sequence = slot.pinned_sequence.max(pinned_sequence);
+    slot
+}
+
+fn iter_range<'a>(
+    keys: &'a Option<BTreeSet<Key>>,
+    range: &'a KeyRange,
+) -> impl DoubleEndedIterator<Item = &'a Key> {
+    keys.iter().flat_map(|keys| keys.range::<Key, _>((Included(&range.start), Excluded(&range.end))))
+}
+
+fn get_loaded_bytes(row: Option<&Row>) -> usize {
+    row.and_then(Row::get_value).map_or(0, |value| value.get_size_bytes())
+}

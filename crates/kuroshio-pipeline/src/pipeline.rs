@@ -1,0 +1,286 @@
+//! The leader's pipeline for one epoch: it routes inputs to databases and gives each ready one a turn.
+//!
+//! All speculative state lives in this value and nothing of it is in the store, so dropping the value is the
+//! complete discard.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use indexmap::IndexMap;
+use itertools::Itertools;
+use kuroshio_proto::{DatabaseId, Now, Operation, ReplyAddress, ShardId, ShardReply};
+use kuroshio_storage::{StateStore, StorageError};
+
+use crate::budget::BudgetShare;
+use crate::context::Context;
+use crate::database::Database;
+use crate::gate::Gate;
+use crate::job::Task;
+use crate::maintenance::{Schedule, ScheduleScan};
+use crate::writer::Writer;
+use crate::{DatabaseLoad, NodeBudget, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics};
+
+/// The databases that [`Pipeline::get_database_loads`] reports.
+const REPORTED_LOAD_COUNT: usize = 64;
+/// The maintenance runs that one call of `advance` starts, and the unfinished jobs at which it starts none.
+const MAINTENANCE_JOB_COUNT: usize = 64;
+/// The shortest wait for a maintenance run. Quorum time advances in steps, so a shorter one would spin.
+const MIN_MAINTENANCE_WAIT_MS: u64 = 10;
+/// The CLOCK steps of one call of `advance`, besides those that make up for the cache's growth.
+const MIN_CLOCK_STEP_COUNT: usize = 64;
+const GROWTH_BYTES_PER_CLOCK_STEP: usize = 32;
+
+/// Sequences, evaluates and answers the requests of all databases of a shard, on its leader.
+///
+/// The host calls the `handle_*` methods, then [`advance`](Self::advance), then the `poll_*` methods and
+/// [`take_replies`](Self::take_replies). It reports an entry as committed before it starts to apply it.
+pub struct Pipeline {
+    context: Context,
+    databases: IndexMap<DatabaseId, Box<Database>, foldhash::fast::RandomState>,
+    ready_databases: VecDeque<DatabaseId>,
+    /// The start of the next page of the descriptor scan that fills the maintenance schedule.
+    next_schedule_page: Option<DatabaseId>,
+    clock_index: usize,
+    previous_cache_bytes: usize,
+}
+
+impl Pipeline {
+    /// Starts the epoch of `term`. `store` must hold every entry of earlier terms that will ever commit.
+    pub fn new(
+        shard: ShardId,
+        term: u64,
+        store: Arc<dyn StateStore>,
+        budget: Arc<NodeBudget>,
+        config: PipelineConfig,
+        now: Now,
+    ) -> Self {
+        let context = Context {
+            shard,
+            term,
+            now,
+            quorum_time_ms: 0,
+            store,
+            snapshot: None,
+            budget: BudgetShare::new(budget),
+            gate: Gate::default(),
+            writer: Writer::new(term, config.max_entry_bytes),
+            schedule: Schedule::default(),
+            poll_timers: BTreeSet::new(),
+            ready_jobs: VecDeque::new(),
+            unfinished_job_count: 0,
+            metrics: PipelineMetrics::default(),
+            config,
+        };
+        Self {
+            context,
+            databases: IndexMap::default(),
+            ready_databases: VecDeque::new(),
+            next_schedule_page: Some(DatabaseId(0)),
+            clock_index: 0,
+            previous_cache_bytes: 0,
+        }
+    }
+
+    /// Accepts an operation on `database`. `address` gets exactly one reply, unless the epoch ends first.
+    pub fn handle_request(
+        &mut self,
+        now: Now,
+        address: ReplyAddress,
+        database: DatabaseId,
+        operation: Operation,
+    ) {
+        self.context.now = now;
+        let waiter = self.context.gate.register_waiter(address);
+        let (database, context) = self.wake_database(database);
+        database.handle_request(waiter, operation, context);
+    }
+
+    /// Sets the highest Unix time that the clocks of a quorum have reached. A decrease is ignored.
+    pub fn set_quorum_time(&mut self, time_ms: u64) {
+        self.context.quorum_time_ms = self.context.quorum_time_ms.max(time_ms);
+    }
+
+    /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.
+    pub fn advance(&mut self, now: Now) -> Result<(), StorageError> {
+        self.context.now = now;
+        self.run_timers();
+        for _ in 0..self.ready_databases.len() {
+            let id = self.ready_databases.pop_front().expect("the loop is bounded by the length");
+            let database = &mut self.databases[&id];
+            database.is_ready = database.advance_stages(&mut self.context)?;
+            if database.is_ready {
+                self.ready_databases.push_back(id);
+            }
+        }
+        self.context.snapshot = None;
+        self.shrink_cache();
+        self.context.budget.publish_usage();
+        Ok(())
+    }
+
+    /// Returns the monotonic time by which [`advance`](Self::advance) must be called. It is not in the future
+    /// if there is work to do.
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        let Context { now, quorum_time_ms, schedule, poll_timers, .. } = &self.context;
+        if !self.ready_databases.is_empty() || self.next_schedule_page.is_some() {
+            return Some(now.monotonic_us);
+        }
+        let maintenance_us = schedule.get_next_time_ms().map(|time_ms| {
+            let wait_ms = time_ms.saturating_sub(*quorum_time_ms).max(MIN_MAINTENANCE_WAIT_MS);
+            now.monotonic_us.saturating_add(wait_ms.saturating_mul(1000))
+        });
+        poll_timers.first().map(|((deadline_us, _), _)| *deadline_us).into_iter().chain(maintenance_us).min()
+    }
+
+    /// Returns the next job to run.
+    pub fn poll_job(&mut self) -> Option<PipelineJob> {
+        self.context.ready_jobs.pop_front()
+    }
+
+    /// Accepts the result of one of this pipeline's jobs. Fails if the job met a storage failure.
+    pub fn handle_job_result(&mut self, now: Now, result: PipelineJobResult) -> Result<(), StorageError> {
+        self.context.now = now;
+        self.context.unfinished_job_count -= 1;
+        match *result.task? {
+            Task::ScanSchedule(scan) => {
+                self.next_schedule_page = scan.next_database;
+                for (database, time_ms) in scan.due_times {
+                    self.context.schedule.schedule_database(database, time_ms);
+                }
+            }
+            task => {
+                let (database, context) = self.wake_database(result.database);
+                database.handle_job_result(task, context);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the next Raft entry. The host proposes every entry, in order, or ends the epoch.
+    pub fn poll_entry(&mut self) -> Option<Bytes> {
+        self.context.writer.poll_entry().inspect(|_| self.context.metrics.entry_count += 1)
+    }
+
+    /// Reports that the oldest uncommitted entry is committed in this term, which releases its outputs.
+    pub fn handle_entry_committed(&mut self, now: Now) {
+        self.context.now = now;
+        for id in self.context.writer.commit_entry() {
+            self.update_database(id, Database::handle_batch_committed);
+        }
+    }
+
+    /// Reports that `entry_count` more committed entries are visible in store snapshots.
+    pub fn handle_entries_applied(&mut self, entry_count: usize) {
+        let mut ids = self.context.writer.remove_applied_entries(entry_count);
+        ids.sort_unstable();
+        for (batch_count, id) in ids.into_iter().dedup_with_count() {
+            self.update_database(id, |database, context| {
+                database.handle_batches_applied(batch_count, context)
+            });
+        }
+    }
+
+    /// Returns a new barrier if replies wait for a confirmation of the leadership.
+    pub fn poll_read_barrier(&mut self) -> Option<u64> {
+        self.context.gate.poll_barrier()
+    }
+
+    /// Reports that the leadership was confirmed after `barrier` was polled. It covers all lower barriers.
+    pub fn handle_read_barrier_confirmed(&mut self, now: Now, barrier: u64) {
+        self.context.now = now;
+        while let Some((id, query)) = self.context.gate.release_query(barrier) {
+            self.wake_database(id).0.queue_query(query);
+        }
+    }
+
+    /// Returns the replies that have passed the output gate.
+    pub fn take_replies(&mut self) -> Vec<(ReplyAddress, ShardReply)> {
+        self.context.gate.take_replies()
+    }
+
+    /// Ends the epoch: discards all speculative state, and returns the unanswered requests in arrival order.
+    pub fn into_waiters(self) -> Vec<ReplyAddress> {
+        self.context.gate.into_addresses()
+    }
+
+    /// Returns the counters and gauges of this epoch.
+    pub fn get_metrics(&self) -> PipelineMetrics {
+        PipelineMetrics {
+            waiter_count: self.context.gate.get_waiter_count() as u64,
+            in_flight_bytes: self.context.budget.in_flight.own_bytes as u64,
+            cache_bytes: self.context.budget.cache.own_bytes as u64,
+            loaded_database_count: self.databases.len() as u64,
+            ..self.context.metrics
+        }
+    }
+
+    /// Returns the databases with the most requests since the previous call, busiest first.
+    pub fn get_database_loads(&mut self) -> Vec<DatabaseLoad> {
+        let loads = self.databases.values_mut().map(|database| database.take_load());
+        loads
+            .filter(|load| load.request_count > 0)
+            .k_smallest_by_key(REPORTED_LOAD_COUNT, |load| {
+                (std::cmp::Reverse(load.request_count), load.database)
+            })
+            .collect()
+    }
+
+    /// Returns a database, which it creates in memory if necessary, and queues it for the next `advance`.
+    fn wake_database(&mut self, id: DatabaseId) -> (&mut Database, &mut Context) {
+        let database = self.databases.entry(id).or_insert_with(|| Box::new(Database::new(id)));
+        if !std::mem::replace(&mut database.is_ready, true) {
+            self.ready_databases.push_back(id);
+        }
+        (database, &mut self.context)
+    }
+
+    fn update_database(&mut self, id: DatabaseId, update: impl FnOnce(&mut Database, &mut Context)) {
+        let database = &mut self.databases[&id];
+        update(database, &mut self.context);
+        if database.has_queued_work() {
+            self.wake_database(id);
+        }
+    }
+
+    fn run_timers(&mut self) {
+        while let Some(&(key, id)) = self.context.poll_timers.first()
+            && key.0 <= self.context.now.monotonic_us
+        {
+            self.context.poll_timers.pop_first();
+            self.wake_database(id).0.expire_long_poll(key);
+        }
+        if let Some(first_database) = self.next_schedule_page.take() {
+            let job = self.context.build_job(first_database, Task::ScanSchedule(ScheduleScan::default()));
+            self.context.start_job(job);
+        }
+        // A share of the runs starts even if other work keeps the workers busy.
+        let run_count = MAINTENANCE_JOB_COUNT.saturating_sub(self.context.unfinished_job_count).max(1);
+        for _ in 0..run_count {
+            let Some(id) = self.context.schedule.pop_due_database(self.context.quorum_time_ms) else { break };
+            let (database, context) = self.wake_database(id);
+            database.handle_maintenance_timer(context);
+        }
+    }
+
+    /// Evicts rows and idle databases with the CLOCK algorithm, in steps proportional to the cache's growth.
+    fn shrink_cache(&mut self) {
+        let growth_bytes = self.context.budget.cache.own_bytes.saturating_sub(self.previous_cache_bytes);
+        for _ in 0..MIN_CLOCK_STEP_COUNT + growth_bytes / GROWTH_BYTES_PER_CLOCK_STEP {
+            if !self.context.budget.must_shrink_cache() {
+                break;
+            }
+            let Some((_, database)) = self.databases.get_index_mut(self.clock_index) else {
+                self.clock_index = 0;
+                continue;
+            };
+            if !database.advance_clock(&mut self.context) {
+                if database.try_unload(&mut self.context) {
+                    self.databases.swap_remove_index(self.clock_index);
+                }
+                self.clock_index += 1;
+            }
+        }
+        self.previous_cache_bytes = self.context.budget.cache.own_bytes;
+    }
+}

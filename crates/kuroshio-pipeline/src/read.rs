@@ -1,0 +1,227 @@
+//! Point and range reads at one sequence number.
+//!
+//! The state at the leader's committed sequence number is a store snapshot with the committed, unapplied rows
+//! on top. Those rows are copied when the read starts, so the read can finish on any thread. A follower reads
+//! the snapshot alone.
+
+use std::ops::ControlFlow;
+
+use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
+use kuroshio_proto::{
+    DatabaseId, Key, KeyRange, RangeRead, RangeResult, RangeToken, ReadRequest, ReadResponse, Response,
+    ShardId, ShardReply, Versionstamp,
+};
+use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::fetch::ROWS_PER_READ;
+use crate::format::descriptor::{Descriptor, Header};
+use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::format::row::Row;
+use crate::job::convert_blocking_error;
+use crate::overlay::Overlay;
+
+/// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database is not
+/// active in that state, because only the leader can tell whether it exists.
+pub fn serve_eventual_read(
+    shard: ShardId,
+    snapshot: &dyn StoreSnapshot,
+    database: DatabaseId,
+    request: &ReadRequest,
+) -> Result<Option<ShardReply>, StorageError> {
+    let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
+    let header = Descriptor::load_from(view).map_err(convert_blocking_error)?.header;
+    if !header.is_active() {
+        return Ok(None);
+    }
+    let read = CapturedRead::capture_state(request, &mut Overlay::default(), &header, header.time_ms);
+    let output = read.execute_read(request, view).map_err(convert_blocking_error)?;
+    Ok(Some(ShardReply::from_result(&Ok(Response::Read(output.response)))))
+}
+
+/// A digest of a set of keys and their versionstamps. It does not depend on the direction of the scan.
+#[derive(Default)]
+pub(crate) struct RangeDigest(u128);
+
+impl RangeDigest {
+    pub fn add_key(&mut self, key: &[u8], versionstamp: Versionstamp) {
+        let mut element = [0; 26];
+        element[..16].copy_from_slice(&xxh3_128(key).to_le_bytes());
+        element[16..].copy_from_slice(&versionstamp.to_bytes());
+        self.0 = self.0.wrapping_add(xxh3_128(&element));
+    }
+
+    pub fn to_bytes(&self) -> [u8; 16] {
+        self.0.to_le_bytes()
+    }
+}
+
+/// The committed rows that override a snapshot within one range.
+pub(crate) struct RangeOverlay {
+    /// In the direction of the read. They are complete as far as the read's limit can reach.
+    pub rows: Vec<(Key, Option<Row>)>,
+    /// Before this key the snapshot holds only tombstones and overridden rows.
+    pub store_start: Key,
+}
+
+/// The in-memory state that one read needs.
+pub(crate) struct CapturedRead {
+    sequence: u64,
+    time_ms: u64,
+    /// A live row with a deadline at or before this time is overdue.
+    current_time_ms: u64,
+    /// One element per point key; `None` if the snapshot provides the row.
+    key_rows: Vec<Option<Option<Row>>>,
+    range_overlays: Vec<RangeOverlay>,
+}
+
+/// The result of a read.
+pub(crate) struct ReadOutput {
+    pub response: ReadResponse,
+    /// Keys that are live in `response` although their deadline has passed.
+    pub overdue_keys: Vec<Key>,
+}
+
+impl CapturedRead {
+    pub fn capture_state(
+        request: &ReadRequest,
+        overlay: &mut Overlay,
+        committed: &Header,
+        current_time_ms: u64,
+    ) -> Self {
+        let capture_key =
+            |key: &Key| overlay.get_committed_row(key, committed.sequence).map(|row| row.cloned());
+        Self {
+            sequence: committed.sequence,
+            time_ms: committed.time_ms,
+            current_time_ms,
+            key_rows: request.keys.iter().map(capture_key).collect(),
+            range_overlays: request
+                .ranges
+                .iter()
+                .map(|read| overlay.capture_range(read, committed))
+                .collect(),
+        }
+    }
+
+    /// Estimates the cost in point reads.
+    pub fn count_reads(&self, request: &ReadRequest) -> usize {
+        let range_read_count =
+            request.ranges.iter().map(|read| (read.limit as usize).div_ceil(ROWS_PER_READ));
+        self.key_rows.len() + range_read_count.sum::<usize>()
+    }
+
+    pub fn execute_read(&self, request: &ReadRequest, view: StoreView<'_>) -> Result<ReadOutput, ReadError> {
+        let page_bytes = if request.is_unpaged { usize::MAX } else { READ_PAGE_BYTES };
+        let mut execution = Execution { read: self, remaining_bytes: page_bytes, overdue_keys: Vec::new() };
+        let mut entries = Vec::with_capacity(request.keys.len());
+        for (key, captured) in request.keys.iter().zip(&self.key_rows) {
+            let stored = if captured.is_none() { Row::load_from(view, key)? } else { None };
+            let row = captured.as_ref().unwrap_or(&stored).as_ref();
+            entries
+                .push(row.filter(|row| execution.test_liveness(key, row)).and_then(|row| row.to_entry(key)));
+        }
+        let ranges = request.ranges.iter().zip(&self.range_overlays);
+        let ranges = ranges
+            .map(|(read, overlay)| execution.read_range(read, overlay, view))
+            .collect::<Result<_, _>>()?;
+        let response = ReadResponse { sequence: self.sequence, time_ms: self.time_ms, entries, ranges };
+        Ok(ReadOutput { response, overdue_keys: execution.overdue_keys })
+    }
+}
+
+struct Execution<'a> {
+    read: &'a CapturedRead,
+    remaining_bytes: usize,
+    overdue_keys: Vec<Key>,
+}
+
+impl Execution<'_> {
+    fn test_liveness(&mut self, key: &Key, row: &Row) -> bool {
+        let is_live = row.is_live_at(self.read.time_ms);
+        if is_live
+            && !row.is_live_at(self.read.current_time_ms)
+            && self.overdue_keys.len() < MAX_MUTATION_COUNT
+        {
+            self.overdue_keys.push(key.clone());
+        }
+        is_live
+    }
+
+    fn read_range(
+        &mut self,
+        read: &RangeRead,
+        overlay: &RangeOverlay,
+        view: StoreView<'_>,
+    ) -> Result<RangeResult, ReadError> {
+        let (mut entries, mut count, mut digest) = (Vec::new(), 0, RangeDigest::default());
+        let mut last_key = None;
+        let flow = scan_merged_rows(read, overlay, view, |key, row| {
+            if !self.test_liveness(key, row) {
+                return ControlFlow::Continue(());
+            }
+            if count == read.limit || (self.remaining_bytes == 0 && !read.count_only) {
+                return ControlFlow::Break(());
+            }
+            count += 1;
+            digest.add_key(key, row.versionstamp);
+            last_key = Some(key.clone());
+            if !read.count_only {
+                self.remaining_bytes = self.remaining_bytes.saturating_sub(key.len() + row.get_value_bytes());
+                entries.extend(row.to_entry(key));
+            }
+            ControlFlow::Continue(())
+        })?;
+
+        let KeyRange { start, end } = read.range.clone();
+        let (covered, remainder) = if flow.is_continue() {
+            (KeyRange { start, end }, None)
+        } else if read.reverse {
+            let boundary = last_key.unwrap_or_else(|| end.clone());
+            (KeyRange { start: boundary.clone(), end }, Some(KeyRange { start, end: boundary }))
+        } else {
+            let boundary = last_key.map_or_else(|| start.clone(), |key| key.get_successor());
+            (KeyRange { start, end: boundary.clone() }, Some(KeyRange { start: boundary, end }))
+        };
+        Ok(RangeResult {
+            entries,
+            count,
+            remainder,
+            token: RangeToken { range: covered, digest: digest.to_bytes() },
+        })
+    }
+}
+
+/// Visits the rows of the snapshot and of `overlay` in the direction of `read`, until `visitor` breaks.
+fn scan_merged_rows(
+    read: &RangeRead,
+    overlay: &RangeOverlay,
+    view: StoreView<'_>,
+    mut visitor: impl FnMut(&Key, &Row) -> ControlFlow<()>,
+) -> Result<ControlFlow<()>, ReadError> {
+    let direction = if read.reverse { Direction::Reverse } else { Direction::Forward };
+    let mut overlay_rows = overlay.rows.iter().peekable();
+    let mut flow = ControlFlow::Continue(());
+    view.scan_section(
+        Section::Rows,
+        &overlay.store_start,
+        Some(&read.range.end),
+        direction,
+        |stored_key, record| {
+            let is_reached =
+                |key: &Key| if read.reverse { &key[..] >= stored_key } else { &key[..] <= stored_key };
+            while let Some((key, row)) = overlay_rows.next_if(|(key, _)| is_reached(key)) {
+                flow = row.as_ref().map_or(flow, |row| visitor(key, row));
+                if flow.is_break() || key[..] == *stored_key {
+                    return Ok(flow);
+                }
+            }
+            flow = visitor(&Key(stored_key.to_vec().into()), &Row::decode_record(record)?);
+            Ok(flow)
+        },
+    )?;
+    if flow.is_continue() {
+        flow = overlay_rows.try_for_each(|(key, row)| row.as_ref().map_or(flow, |row| visitor(key, row)));
+    }
+    Ok(flow)
+}
