@@ -1,0 +1,79 @@
+//! The operations that the benchmark needs from a cluster. The Rust SDK implements them, and so does the
+//! faulty in-memory cluster of the tests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+use futures::future::try_join_all;
+use kuroshio_proto::{
+    Bundle, ChangesRequest, ChangesResponse, Outcome, ReadRequest, ReadResponse, RequestError, RequestId,
+};
+
+use crate::plan::Topology;
+
+/// The timeouts of the requests on a connection.
+#[derive(Debug, Clone, Copy)]
+pub struct Timeouts {
+    /// The time after which a request is sent again under the same id.
+    pub attempt: Duration,
+    /// The time after which a request's outcome is unknown.
+    pub total: Duration,
+}
+
+/// Opens connections to a cluster.
+#[async_trait]
+pub trait Connector: Send + Sync {
+    /// Connects to the gateways of `region`. The connection's tasks run on the caller's runtime.
+    async fn connect_region(&self, region: usize, timeouts: Timeouts) -> Result<Arc<dyn Connection>>;
+}
+
+/// A client in one region. Every method retries until the total timeout.
+#[async_trait]
+pub trait Connection: Send + Sync {
+    /// Creates the databases, given as name and home region, that do not exist yet.
+    async fn create_databases(&self, databases: Vec<(String, String)>) -> Result<()>;
+    async fn commit_bundle(
+        &self,
+        database: &str,
+        id: RequestId,
+        bundle: Bundle,
+    ) -> Result<Outcome, RequestError>;
+    async fn cancel_request(&self, database: &str, id: RequestId) -> Result<Outcome, RequestError>;
+    async fn read_keys(&self, database: &str, request: ReadRequest) -> Result<ReadResponse, RequestError>;
+    async fn get_changes(
+        &self,
+        database: &str,
+        request: ChangesRequest,
+    ) -> Result<ChangesResponse, RequestError>;
+}
+
+/// One connection for each of some regions.
+#[derive(Clone)]
+pub struct RegionConnections {
+    connections: Vec<(usize, Arc<dyn Connection>)>,
+}
+
+impl RegionConnections {
+    /// Connects to each of `regions`.
+    pub async fn connect_regions(
+        connector: &dyn Connector,
+        topology: &Topology,
+        regions: impl Iterator<Item = usize>,
+        timeouts: Timeouts,
+    ) -> Result<Self> {
+        let connections = regions.map(|region| async move {
+            let connection = connector.connect_region(region, timeouts).await;
+            let name = &topology.region_names[region];
+            anyhow::Ok((region, connection.with_context(|| format!("connecting to region {name}"))?))
+        });
+        Ok(Self { connections: try_join_all(connections).await? })
+    }
+
+    /// Returns the connection of `region`, or the first one if `region` has none.
+    pub fn get_connection(&self, region: usize) -> &Arc<dyn Connection> {
+        let connection = self.connections.iter().find(|(connected_region, _)| *connected_region == region);
+        &connection.unwrap_or(&self.connections[0]).1
+    }
+}

@@ -1,0 +1,217 @@
+//! The execution of one transaction: its attempts, each a read and a bundle, and its duplicates.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::{BoxFuture, Either, select};
+use kuroshio_client::generate_request_id;
+use kuroshio_proto::{
+    Bundle, Outcome, ReadResponse, RejectionReason, RequestError, RequestId, UnknownReason,
+};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::schedule::Arrival;
+use super::{Generator, UnknownBundle};
+use crate::history::{Record, RecordKind};
+use crate::plan::{Target, Transaction, TransactionId};
+use crate::report::statistics::{RequestKind, Sample};
+
+const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(2);
+
+type PendingOutcome<'a> = BoxFuture<'a, Result<Outcome, RequestError>>;
+
+/// A transaction in progress.
+struct Execution<'a> {
+    generator: &'a Generator,
+    target: Target,
+    sample: Sample,
+    /// The current attempt.
+    id: TransactionId,
+    /// The time from which the next request's latency runs: the scheduled time, then each answer's.
+    ready_time: Instant,
+    /// For each duplicated bundle, its outcome and the copy that has not been answered yet.
+    pending_copies: Vec<(TransactionId, Outcome, PendingOutcome<'a>)>,
+}
+
+impl Generator {
+    /// Returns how the latencies of `arrival` are classified.
+    pub(super) fn describe_sample(&self, arrival: &Arrival) -> Sample {
+        let plan = &self.context.plan;
+        let Target { database, client_region } = arrival.target;
+        let home_region = plan.get_home_region(database);
+        let rtt_us = (plan.topology.rtt_ms[client_region][home_region] * 1000.0) as u64;
+        Sample {
+            tenant: plan.get_tenant_index(database),
+            scheduled_offset: arrival.offset,
+            remote_rtt_us: (client_region != home_region).then_some(rtt_us),
+        }
+    }
+
+    /// Runs the transaction of `arrival`, and holds `_permit` until its last request has ended.
+    pub(super) async fn execute_transaction(
+        self: Arc<Self>,
+        arrival: Arrival,
+        _permit: OwnedSemaphorePermit,
+    ) {
+        let mut execution = Execution {
+            generator: &self,
+            target: arrival.target,
+            sample: self.describe_sample(&arrival),
+            id: arrival.id,
+            ready_time: self.start + arrival.offset,
+            pending_copies: Vec::new(),
+        };
+        let send_delay = execution.ready_time.elapsed();
+        self.observations.lock().statistics.record_send_delay(arrival.offset, send_delay);
+        let transaction = self.context.plan.tenants[execution.sample.tenant].derive_transaction(arrival.id);
+        execution.run_attempts(&transaction).await;
+        execution.compare_duplicates().await;
+    }
+}
+
+impl<'a> Execution<'a> {
+    async fn run_attempts(&mut self, transaction: &Transaction<'_>) {
+        let program = transaction.program;
+        let mut is_rejected = false;
+        for attempt in 0..program.max_attempts {
+            self.id = self.id.with_attempt(attempt);
+            let mut read = None;
+            if program.has_read() {
+                read = self.send_read(transaction).await;
+                if read.is_none() {
+                    return self.record_unknown(true, program.has_commit());
+                }
+            }
+            if !program.has_commit() {
+                break;
+            }
+            let bundle = transaction.build_bundle(self.target.database, self.id, read.as_ref());
+            drop(read);
+            let Some(outcome) = self.send_bundle(bundle).await else {
+                return self.record_unknown(false, true);
+            };
+            is_rejected = matches!(outcome, Outcome::NotCommitted(_));
+            if !matches!(outcome, Outcome::NotCommitted(rejection) if rejection.reason == RejectionReason::CheckFailed)
+            {
+                break;
+            }
+        }
+        let offset = self.ready_time - self.generator.start;
+        self.generator.observations.lock().statistics.record_completion(&self.sample, offset, is_rejected);
+    }
+
+    async fn send_read(&mut self, transaction: &Transaction<'_>) -> Option<ReadResponse> {
+        let context = &self.generator.context;
+        let connection = context.connections.get_connection(self.target.client_region);
+        let name = context.plan.get_database_name(self.target.database);
+        let send_time = Instant::now();
+        let result = connection.read_keys(name, transaction.build_read()).await;
+        let response = result.inspect_err(|error| self.record_error(error)).ok()?;
+        let now = Instant::now();
+        let record = Record::from_read(self.id, &response, context.clock.get_interval(send_time, now));
+        self.record_answer(RequestKind::Read, record, now);
+        Some(response)
+    }
+
+    async fn send_bundle(&mut self, bundle: Bundle) -> Option<Outcome> {
+        let context = &self.generator.context;
+        let request_id = generate_request_id();
+        let send_time = Instant::now();
+        let duplicate_fraction = context.plan.workload.client.duplicate_fraction;
+        let result = if duplicate_fraction > 0.0 && rand::random_bool(duplicate_fraction) {
+            Box::pin(self.send_two_copies(request_id.clone(), bundle)).await
+        } else {
+            self.send_copy(request_id.clone(), bundle).await
+        };
+        match result {
+            Ok(outcome) => {
+                let now = Instant::now();
+                let record =
+                    Record::from_outcome(self.id, &outcome, context.clock.get_interval(send_time, now));
+                self.record_answer(RequestKind::Commit, record, now);
+                Some(outcome)
+            }
+            Err(error) => {
+                self.record_error(&error);
+                let bundle =
+                    UnknownBundle { database: self.target.database, id: self.id, request_id, send_time };
+                self.generator.observations.lock().unknown_bundles.push(bundle);
+                None
+            }
+        }
+    }
+
+    fn send_copy(&self, request_id: RequestId, bundle: Bundle) -> PendingOutcome<'a> {
+        let context = &self.generator.context;
+        let name = context.plan.get_database_name(self.target.database);
+        context.connections.get_connection(self.target.client_region).commit_bundle(name, request_id, bundle)
+    }
+
+    /// Sends `bundle` now and again after a random delay, and returns the first outcome.
+    async fn send_two_copies(
+        &mut self,
+        request_id: RequestId,
+        bundle: Bundle,
+    ) -> Result<Outcome, RequestError> {
+        let original = self.send_copy(request_id.clone(), bundle.clone());
+        let duplicate = self.send_copy(request_id, bundle);
+        let delay = tokio::time::sleep(MAX_DUPLICATE_DELAY.mul_f64(rand::random()));
+        let duplicate: PendingOutcome<'a> = Box::pin(async move {
+            delay.await;
+            duplicate.await
+        });
+        let (Either::Left((result, other_copy)) | Either::Right((result, other_copy))) =
+            select(original, duplicate).await;
+        match result {
+            Ok(outcome) => {
+                self.pending_copies.push((self.id, outcome.clone(), other_copy));
+                Ok(outcome)
+            }
+            Err(error) => {
+                self.record_error(&error);
+                other_copy.await
+            }
+        }
+    }
+
+    async fn compare_duplicates(&mut self) {
+        for (id, expected, copy) in std::mem::take(&mut self.pending_copies) {
+            let result = copy.await;
+            let Ok(actual) = result.inspect_err(|error| self.record_error(error)) else { continue };
+            let plan = &self.generator.context.plan;
+            let findings = &mut self.generator.observations.lock().findings;
+            findings.record_check(plan, self.target.database, actual == expected, || {
+                format!("two copies of {id} have different outcomes: {expected:?} and {actual:?}")
+            });
+        }
+    }
+
+    fn record_answer(&mut self, kind: RequestKind, record: Record, now: Instant) {
+        let mut observations = self.generator.observations.lock();
+        observations.statistics.record_latency(&self.sample, kind, now - self.ready_time);
+        if record.kind == RecordKind::Committed {
+            observations.statistics.record_commit(self.sample.tenant, now - self.generator.start);
+        }
+        observations.history.get_records_mut(self.target.database).push(record);
+        self.ready_time = now;
+    }
+
+    fn record_unknown(&self, lacks_read: bool, lacks_commit: bool) {
+        self.generator.observations.lock().statistics.record_unknown(&self.sample, lacks_read, lacks_commit);
+    }
+
+    /// Counts the reason of `error`. Every request is valid and has its own id, so some errors are violations.
+    fn record_error(&self, error: &RequestError) {
+        let mut observations = self.generator.observations.lock();
+        match error {
+            RequestError::Unknown(unknown) if unknown.reason != UnknownReason::RequestIdConflict => {
+                observations.statistics.record_error(unknown.reason);
+            }
+            _ => observations.findings.record_violation(
+                &self.generator.context.plan,
+                self.target.database,
+                || format!("{} is valid, but was refused: {error}", self.id),
+            ),
+        }
+    }
+}

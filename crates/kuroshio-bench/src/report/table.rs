@@ -1,0 +1,113 @@
+//! The report as text.
+
+use std::fmt;
+
+use comfy_table::{CellAlignment, Table, presets};
+
+use super::latency::UNANSWERED_LATENCY_MS;
+use super::{Percentiles, Report, Summary};
+
+fn create_table(header: &[&str], text_column_count: usize) -> Table {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header);
+    table
+        .column_iter_mut()
+        .skip(text_column_count)
+        .for_each(|column| column.set_cell_alignment(CellAlignment::Right));
+    table
+}
+
+fn format_latency(latency_ms: f64) -> String {
+    if latency_ms == UNANSWERED_LATENCY_MS { "unknown".to_owned() } else { format!("{latency_ms:.1}") }
+}
+
+impl Report {
+    /// Returns the label and the figures of each tenant, and of their sum if there are several.
+    fn list_rows(&self) -> impl Iterator<Item = (String, &Summary)> {
+        let tenants = self.tenants.iter().map(|(name, summary)| (name.escape_debug().to_string(), summary));
+        tenants.chain((self.tenants.len() > 1).then(|| ("(all)".to_owned(), &self.total)))
+    }
+
+    fn build_throughput_table(&self) -> Table {
+        let header = [
+            "tenant",
+            "offered/s",
+            "completed/s",
+            "committed/s",
+            "not committed",
+            "unknown",
+            "max commit gap (ms)",
+        ];
+        let mut table = create_table(&header, 1);
+        for (label, summary) in self.list_rows() {
+            let rates = [summary.offered_per_s, summary.completed_per_s, summary.committed_per_s];
+            let counts = [summary.not_committed_count, summary.unknown_count, summary.max_commit_gap_ms];
+            let cells = rates
+                .map(|rate| format!("{rate:.0}"))
+                .into_iter()
+                .chain(counts.map(|count| count.to_string()));
+            table.add_row([label].into_iter().chain(cells));
+        }
+        table
+    }
+
+    fn build_latency_table(&self) -> Table {
+        type Selector = fn(&Summary) -> &Percentiles;
+        let distributions: [(&str, Selector); 4] = [
+            ("remote commit - RTT", |summary| &summary.remote_commit_excess_ms),
+            ("remote read - RTT", |summary| &summary.remote_read_excess_ms),
+            ("local commit", |summary| &summary.local_commit_ms),
+            ("local read", |summary| &summary.local_read_ms),
+        ];
+        let mut table = create_table(&["latency (ms)", "tenant", "count", "p50", "p99", "p99.9", "max"], 2);
+        for (mut name, select_percentiles) in distributions {
+            for (label, summary) in self.list_rows() {
+                let &Percentiles { count, p50, p99, p999, max } = select_percentiles(summary);
+                if count > 0 {
+                    let cells = [std::mem::take(&mut name).to_owned(), label, count.to_string()];
+                    table.add_row(cells.into_iter().chain([p50, p99, p999, max].map(format_latency)));
+                }
+            }
+        }
+        table
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "Workload {:?}, run {}, {} s measured\n",
+            self.workload, self.run_id, self.duration_s
+        )?;
+        writeln!(formatter, "{}\n", self.build_throughput_table().trim_fmt())?;
+        writeln!(formatter, "{}\n", self.build_latency_table().trim_fmt())?;
+        if let Some(cpu_us) = self.server_cpu_us_per_transaction {
+            let core_count: f64 = self.node_cpu_cores.values().sum();
+            writeln!(formatter, "Server CPU: {cpu_us:.1} us per transaction, {core_count:.1} cores")?;
+        }
+        if let Some(cpu_us) = self.client_cpu_us_per_transaction {
+            let delay_ms = self.send_delay_ms.p99;
+            writeln!(
+                formatter,
+                "Client CPU: {cpu_us:.1} us per transaction, p99 send delay {delay_ms:.1} ms"
+            )?;
+        }
+        let warnings = [
+            ("Transactions shed by the generator", self.shed_count),
+            ("Unknown outcomes during the warm-up", self.warmup_unknown_count),
+            ("Subscribers that did not catch up", self.lagging_subscriber_count),
+            ("Feed requests behind the retention", self.feed_trimmed_count),
+            ("Databases whose verification is incomplete", self.incomplete_database_count),
+        ];
+        for (description, count) in warnings.into_iter().filter(|&(_, count)| count > 0) {
+            writeln!(formatter, "{description}: {count}")?;
+        }
+        for (reason, count) in &self.error_counts {
+            writeln!(formatter, "Requests that ended with {reason}: {count}")?;
+        }
+        let Summary { verified_count, violation_count, .. } = self.total;
+        writeln!(formatter, "Verified {verified_count} answers: {violation_count} violations")?;
+        self.violations.iter().try_for_each(|message| writeln!(formatter, "  {message}"))
+    }
+}

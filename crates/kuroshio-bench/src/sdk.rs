@@ -1,0 +1,103 @@
+//! The connection to a real cluster, through the Rust SDK.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use kuroshio_client::{Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition, NotCommitted};
+use kuroshio_proto::{
+    Bundle, ChangesRequest, ChangesResponse, Outcome, ReadRequest, ReadResponse, RequestError, RequestId,
+};
+
+use crate::connection::{Connection, Connector, Timeouts};
+use crate::plan::Topology;
+use crate::run::Cluster;
+use crate::server_cpu::MetricsEndpoints;
+
+/// The size quota of the run's databases. The model has no quota, so it must be out of reach.
+const MAX_DATABASE_BYTES: u64 = 1 << 50;
+
+/// Reads a cluster file.
+pub fn load_cluster(path: &Path) -> Result<Cluster> {
+    let file = ClusterFile::load(path)?;
+    validate_regions(&file).with_context(|| format!("cluster file {}", path.display()))?;
+    let nodes = file.nodes.iter().map(|node| (node.name.clone(), node.url.clone())).collect();
+    Ok(Cluster {
+        topology: Topology { region_names: file.regions.clone(), rtt_ms: file.rtt_ms.clone() },
+        metrics: MetricsEndpoints { nodes, token: file.admin_token.clone() },
+        connector: Arc::new(file),
+    })
+}
+
+fn validate_regions(file: &ClusterFile) -> Result<()> {
+    let region_count = file.regions.len();
+    ensure!(region_count > 0, "regions is empty, expected at least one region");
+    let is_square =
+        file.rtt_ms.len() == region_count && file.rtt_ms.iter().all(|row| row.len() == region_count);
+    ensure!(is_square, "rtt_ms is {:?}, expected {region_count} rows of {region_count} numbers", file.rtt_ms);
+    Ok(())
+}
+
+#[async_trait]
+impl Connector for ClusterFile {
+    async fn connect_region(&self, region: usize, timeouts: Timeouts) -> Result<Arc<dyn Connection>> {
+        let config = ClientConfig {
+            attempt_timeout: timeouts.attempt,
+            total_timeout: timeouts.total,
+            // The generators bound the transactions in flight themselves.
+            max_pending_call_count: usize::MAX,
+            ..ClientConfig::new(self.get_gateway_urls(&self.regions[region]), &self.admin_token)
+        };
+        Ok(Arc::new(Client::connect(config).await?))
+    }
+}
+
+fn convert_outcome(outcome: CommitOutcome) -> Result<Outcome, RequestError> {
+    match outcome {
+        CommitOutcome::Committed(commit) => Ok(Outcome::Committed(commit)),
+        CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection)) => {
+            Ok(Outcome::NotCommitted(rejection))
+        }
+        CommitOutcome::NotCommitted(NotCommitted::Invalid(error)) => Err(error.into()),
+        CommitOutcome::Unknown { cause, .. } => Err(cause.into()),
+    }
+}
+
+#[async_trait]
+impl Connection for Client {
+    async fn create_databases(&self, databases: Vec<(String, String)>) -> Result<()> {
+        let definitions = databases.into_iter().map(|(name, home_region)| {
+            let mut definition = DatabaseDefinition::new(name, home_region);
+            definition.settings.max_size_bytes = MAX_DATABASE_BYTES;
+            definition
+        });
+        Client::create_databases(self, definitions.collect()).await?;
+        Ok(())
+    }
+
+    async fn commit_bundle(
+        &self,
+        database: &str,
+        id: RequestId,
+        bundle: Bundle,
+    ) -> Result<Outcome, RequestError> {
+        convert_outcome(self.get_database(database).commit_with_id(id, bundle).await)
+    }
+
+    async fn cancel_request(&self, database: &str, id: RequestId) -> Result<Outcome, RequestError> {
+        convert_outcome(self.get_database(database).cancel(id).await)
+    }
+
+    async fn read_keys(&self, database: &str, request: ReadRequest) -> Result<ReadResponse, RequestError> {
+        self.get_database(database).read(request).await
+    }
+
+    async fn get_changes(
+        &self,
+        database: &str,
+        request: ChangesRequest,
+    ) -> Result<ChangesResponse, RequestError> {
+        self.get_database(database).get_changes(request).await
+    }
+}

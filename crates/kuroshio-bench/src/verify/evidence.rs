@@ -1,0 +1,185 @@
+//! The requests after the run: the outcomes of unknown bundles, the final state, and the feed events of the
+//! sequence numbers that no client took.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
+
+use futures::{StreamExt, stream};
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::{
+    ChangesRequest, KeyRange, Outcome, RangeRead, ReadRequest, RejectionReason, RequestError, Unknown,
+};
+
+use super::replay::Evidence;
+use super::{FeedLog, Findings};
+use crate::digest::{digest_page, list_scans};
+use crate::history::{Interval, Record, RecordKind};
+use crate::keys::{KeyCode, KeySpace};
+use crate::load::Observations;
+use crate::plan::DatabaseIndex;
+use crate::progress::start_progress;
+use crate::run::RunContext;
+
+const CONCURRENT_CANCELLATION_COUNT: usize = 8192;
+/// Gaps that are at most this far apart are fetched with one feed request.
+const MAX_GAP_DISTANCE: u64 = 64;
+const MAX_FEED_REQUEST_LENGTH: u64 = 10_000;
+
+/// Stops a series of requests once many have failed, because each failure takes a whole timeout.
+#[derive(Debug, Default)]
+pub struct CircuitBreaker {
+    failure_count: AtomicUsize,
+}
+
+impl CircuitBreaker {
+    const MAX_FAILURE_COUNT: usize = 200;
+
+    /// Awaits `request`, unless too many requests have failed. Returns `None` for a failure.
+    async fn send_request<T>(&self, request: impl Future<Output = Result<T, RequestError>>) -> Option<T> {
+        if self.failure_count.load(Ordering::Relaxed) >= Self::MAX_FAILURE_COUNT {
+            return None;
+        }
+        let report_failure = |error: &RequestError| {
+            if self.failure_count.fetch_add(1, Ordering::Relaxed) == 0 {
+                eprintln!("bench: a request that the verification needs failed: {error}");
+            }
+        };
+        request.await.inspect_err(report_failure).ok()
+    }
+}
+
+/// Cancels each bundle without an outcome, which returns its recorded outcome or ensures that it never commits.
+pub async fn resolve_unknown_bundles(context: &RunContext, observations: &mut Observations) {
+    let bundles = std::mem::take(&mut observations.unknown_bundles);
+    let progress = start_progress("resolving unknowns", bundles.len() as u64);
+    let circuit_breaker = CircuitBreaker::default();
+    let cancellations = stream::iter(bundles).map(async |bundle| {
+        let name = context.plan.get_database_name(bundle.database);
+        let request = context.get_home_connection(bundle.database).cancel_request(name, bundle.request_id);
+        let Some(outcome) = circuit_breaker.send_request(request).await else {
+            return (bundle.database, Record::new(RecordKind::Unresolved, bundle.id.0, 0, 0));
+        };
+        let interval = context.clock.get_interval(bundle.send_time, Instant::now());
+        let mut record = Record::from_outcome(bundle.id, &outcome, interval);
+        if matches!(outcome, Outcome::NotCommitted(rejection) if rejection.reason == RejectionReason::Cancelled) {
+            record.kind = RecordKind::Cancelled;
+        }
+        (bundle.database, record)
+    });
+    let mut cancellations = cancellations.buffer_unordered(CONCURRENT_CANCELLATION_COUNT);
+    while let Some((database, record)) = cancellations.next().await {
+        observations.history.get_records_mut(database).push(record);
+        progress.inc(1);
+    }
+}
+
+/// Collects the evidence of one database.
+pub struct EvidenceCollector<'a> {
+    pub context: &'a RunContext,
+    pub circuit_breaker: &'a CircuitBreaker,
+    pub database: DatabaseIndex,
+}
+
+impl EvidenceCollector<'_> {
+    /// Appends the final state and the feed events of all gaps to `records`, which are in sequence order.
+    pub async fn collect_evidence(&self, records: &mut Vec<Record>, findings: &mut Findings) -> Evidence {
+        let mut evidence = Evidence::default();
+        let mut pages = Vec::new();
+        let has_final_state = self.read_final_state(&mut pages).await.is_some();
+        let gaps = list_gaps(records.iter().chain(&pages));
+        records.extend(pages);
+        let mut log = FeedLog::default();
+        let has_events =
+            self.read_feed(&gaps, &mut log, &mut evidence.oldest_retained_sequence).await.is_some();
+        log.move_into(records, findings);
+        evidence.is_incomplete = !has_final_state || !has_events;
+        evidence
+    }
+
+    async fn read_final_state(&self, pages: &mut Vec<Record>) -> Option<()> {
+        let connection = self.context.get_home_connection(self.database);
+        let name = self.context.plan.get_database_name(self.database);
+        let mut start_code = KeySpace::Counters.get_start_code();
+        let mut range =
+            KeyRange { start: KeySpace::Counters.get_range().start, end: KeySpace::Values.get_range().end };
+        loop {
+            let ranges =
+                vec![RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false }];
+            let request = connection.read_keys(name, ReadRequest { ranges, ..Default::default() });
+            let response = self.circuit_breaker.send_request(request).await?;
+            let page = list_scans(&response).next()?;
+            pages.push(Record {
+                detail: page.entries.len() as u16,
+                digest: digest_page(&page),
+                ..Record::new(RecordKind::FinalPage, start_code.0, response.sequence, response.time_ms)
+            });
+            let Some(remainder) = &response.ranges[0].remainder else { return Some(()) };
+            // A key that has no code fails the digest of its page.
+            let last_code =
+                KeyCode::decode_key(&page.entries.last()?.key).filter(|&code| code >= start_code)?;
+            (start_code, range) = (KeyCode(last_code.0 + 1), remainder.clone());
+        }
+    }
+
+    async fn read_feed(
+        &self,
+        gaps: &[Range<u64>],
+        log: &mut FeedLog,
+        oldest_retained_sequence: &mut u64,
+    ) -> Option<()> {
+        let connection = self.context.get_home_connection(self.database);
+        let name = self.context.plan.get_database_name(self.database);
+        for gap in gaps {
+            let mut after = gap.start.max(*oldest_retained_sequence) - 1;
+            while after + 1 < gap.end {
+                let limit = (gap.end - 1 - after).min(MAX_FEED_REQUEST_LENGTH) as u32;
+                let request = ChangesRequest { after: Some(after), limit, wait_ms: 2000, prefix: None };
+                let result = self.circuit_breaker.send_request(async {
+                    match connection.get_changes(name, request).await {
+                        Err(RequestError::Unknown(Unknown { oldest_sequence: Some(oldest), .. })) => {
+                            Ok(Err(oldest))
+                        }
+                        result => result.map(Ok),
+                    }
+                });
+                let next_after = match result.await? {
+                    Ok(page) => log.record_page(
+                        &self.context.plan,
+                        self.database,
+                        after,
+                        &page,
+                        Interval::default().end_tick,
+                    ),
+                    Err(oldest_sequence) => {
+                        *oldest_retained_sequence = oldest_sequence;
+                        oldest_sequence.saturating_sub(1)
+                    }
+                };
+                if next_after <= after {
+                    // The feed ends early. The replay reports the remaining gaps.
+                    return Some(());
+                }
+                after = next_after;
+            }
+        }
+        Some(())
+    }
+}
+
+/// Returns ranges that cover every sequence number up to the highest that has no outcome and no feed event.
+fn list_gaps<'a>(sorted_records: impl Iterator<Item = &'a Record>) -> Vec<Range<u64>> {
+    let mut gaps: Vec<Range<u64>> = Vec::new();
+    let mut next_sequence = 1;
+    for record in sorted_records {
+        let end = u64::from(record.sequence) + u64::from(record.kind > RecordKind::FeedEvent);
+        if next_sequence < end {
+            match gaps.last_mut() {
+                Some(gap) if next_sequence - gap.end <= MAX_GAP_DISTANCE => gap.end = end,
+                _ => gaps.push(next_sequence..end),
+            }
+        }
+        next_sequence = next_sequence.max(u64::from(record.sequence) + 1);
+    }
+    gaps
+}

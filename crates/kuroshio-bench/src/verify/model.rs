@@ -1,0 +1,313 @@
+//! A serial model of one database, for the operations of the workload format. It shares no code with the
+//! cluster's evaluator. It stores the seed of each value, and builds the bytes only for an answer.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use foldhash::HashMap;
+use kuroshio_proto::limits::MAX_RESULT_BYTES;
+use kuroshio_proto::{
+    Change, Commit, Entry, FailedCheck, MutationResult, Outcome, Rejection, RejectionReason, Value,
+    Versionstamp,
+};
+
+use crate::keys::{KeyCode, KeySpace};
+use crate::plan::{DatabaseIndex, TenantPlan, Transaction, TransactionId, ValueId};
+use crate::workload::{CheckStep, CounterFunction, MutationStep};
+
+/// The sequence number, term and commit time of a bundle.
+#[derive(Debug, Clone, Copy)]
+pub struct Stamp {
+    pub sequence: u32,
+    pub term: u16,
+    pub time_ms: u64,
+}
+
+impl Stamp {
+    /// Builds the outcome of a bundle that is rejected at this stamp.
+    pub fn build_rejection(self, reason: RejectionReason, mutation_index: Option<usize>) -> Rejection {
+        Rejection {
+            sequence: self.sequence.into(),
+            time_ms: self.time_ms,
+            reason,
+            mutation_index: mutation_index.map(|index| index as u32),
+            failed_checks: Vec::new(),
+        }
+    }
+
+    fn build_commit(self, results: Vec<MutationResult>) -> Outcome {
+        let versionstamp = Versionstamp { sequence: self.sequence.into(), term: self.term };
+        Outcome::Committed(Commit { versionstamp, time_ms: self.time_ms, results })
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+struct StoredValue {
+    value: ValueId,
+    sequence: u32,
+    term: u16,
+    expires_at_ms: Option<u64>,
+}
+
+impl StoredValue {
+    fn is_live(&self, time_ms: u64) -> bool {
+        self.expires_at_ms.is_none_or(|expires_at_ms| expires_at_ms > time_ms)
+    }
+
+    fn get_counter(&self) -> i64 {
+        let ValueId::Counter(counter) = self.value else { unreachable!("the counter space holds {self:?}") };
+        counter
+    }
+}
+
+/// The changes that the feed must show for the latest bundle.
+#[derive(Debug, Default)]
+pub struct ExpectedChanges {
+    pub required: Vec<Change>,
+    /// Deletions of keys that were absent before the bundle, which the feed may show or omit.
+    pub optional: Vec<Change>,
+}
+
+/// The state of one database.
+pub struct Model<'plan> {
+    tenant: &'plan TenantPlan,
+    database: DatabaseIndex,
+    /// Includes expired keys until they are removed.
+    values: HashMap<KeyCode, StoredValue>,
+    /// The keys of `values`. An overwrite, the most frequent operation, does not touch this tree.
+    ordered_keys: BTreeSet<KeyCode>,
+    /// The keys that the latest bundle wrote, in order, each with its previous content.
+    undo_log: Vec<(KeyCode, Option<StoredValue>)>,
+}
+
+impl<'plan> Model<'plan> {
+    /// Creates an empty database.
+    pub fn new(tenant: &'plan TenantPlan, database: DatabaseIndex) -> Self {
+        Self {
+            tenant,
+            database,
+            values: HashMap::default(),
+            ordered_keys: BTreeSet::new(),
+            undo_log: Vec::new(),
+        }
+    }
+
+    fn get_live_value(&self, key: KeyCode, time_ms: u64) -> Option<&StoredValue> {
+        self.values.get(&key).filter(|stored| stored.is_live(time_ms))
+    }
+
+    /// Returns the sequence number that last wrote `key`, if it is live at `time_ms`.
+    pub fn get_version(&self, key: KeyCode, time_ms: u64) -> Option<u32> {
+        self.get_live_value(key, time_ms).map(|stored| stored.sequence)
+    }
+
+    /// Returns the entry of `key`, if it is live at `time_ms`.
+    pub fn get_entry(&self, key: KeyCode, time_ms: u64) -> Option<Entry> {
+        self.get_live_value(key, time_ms).map(|stored| Entry {
+            key: key.encode_key(),
+            value: self.tenant.derive_value(stored.value),
+            versionstamp: Versionstamp { sequence: stored.sequence.into(), term: stored.term },
+            expires_at_ms: stored.expires_at_ms,
+        })
+    }
+
+    fn list_live_keys(&self, range: Range<KeyCode>, time_ms: u64) -> impl Iterator<Item = KeyCode> {
+        self.ordered_keys
+            .range(range)
+            .copied()
+            .filter(move |&key| self.get_live_value(key, time_ms).is_some())
+    }
+
+    /// Returns the first `limit` live entries in `range`, and whether another one follows.
+    pub fn scan_range(&self, range: Range<KeyCode>, limit: usize, time_ms: u64) -> (Vec<Entry>, bool) {
+        let mut keys = self.list_live_keys(range, time_ms);
+        let entries = keys.by_ref().take(limit).filter_map(|key| self.get_entry(key, time_ms)).collect();
+        (entries, keys.next().is_some())
+    }
+
+    fn replace_value(&mut self, key: KeyCode, stored: Option<StoredValue>) -> Option<StoredValue> {
+        let previous = match stored {
+            Some(stored) => self.values.insert(key, stored),
+            None => self.values.remove(&key),
+        };
+        match (previous, stored) {
+            (None, Some(_)) => self.ordered_keys.insert(key),
+            (Some(_), None) => self.ordered_keys.remove(&key),
+            _ => false,
+        };
+        previous
+    }
+
+    fn write_key(&mut self, key: KeyCode, value: ValueId, expires_at_ms: Option<u64>, stamp: Stamp) {
+        let stored = StoredValue { value, sequence: stamp.sequence, term: stamp.term, expires_at_ms };
+        let previous = self.replace_value(key, Some(stored));
+        self.undo_log.push((key, previous));
+    }
+
+    /// Removes `key` as a part of the current bundle.
+    pub fn delete_key(&mut self, key: KeyCode) {
+        let previous = self.replace_value(key, None);
+        self.undo_log.push((key, previous));
+    }
+
+    /// Starts a bundle, which has no changes yet.
+    pub fn begin_bundle(&mut self) {
+        self.undo_log.clear();
+    }
+
+    /// Reverts the changes of the current bundle.
+    pub fn revert_bundle(&mut self) {
+        while let Some((key, previous)) = self.undo_log.pop() {
+            self.replace_value(key, previous);
+        }
+    }
+
+    /// Applies preload bundle number `bundle_index`, and returns its outcome.
+    pub fn apply_preload(&mut self, bundle_index: u32, stamp: Stamp) -> Outcome {
+        for (key, value) in self.tenant.list_preload_writes(self.database, bundle_index) {
+            self.write_key(key, value, None, stamp);
+        }
+        stamp.build_commit(vec![MutationResult::Empty; self.undo_log.len()])
+    }
+
+    /// Evaluates the bundle of attempt `id`, and returns its outcome. `read_versions` holds, for each version
+    /// check, the result of [`Self::get_version`] at the attempt's read.
+    pub fn apply_bundle(
+        &mut self,
+        transaction: &Transaction<'_>,
+        id: TransactionId,
+        read_versions: &[Option<u32>],
+        stamp: Stamp,
+    ) -> Outcome {
+        let failed_checks = self.list_failed_checks(transaction, read_versions, stamp.time_ms);
+        if !failed_checks.is_empty() {
+            let rejection = stamp.build_rejection(RejectionReason::CheckFailed, None);
+            return Outcome::NotCommitted(Rejection { failed_checks, ..rejection });
+        }
+        let mut results = Vec::with_capacity(transaction.program.mutations.len());
+        let mut result_bytes = 0;
+        for index in 0..transaction.program.mutations.len() {
+            match self.apply_mutation(transaction, id, index, stamp, &mut result_bytes) {
+                Ok(result) => results.push(result),
+                Err(reason) => {
+                    self.revert_bundle();
+                    return Outcome::NotCommitted(stamp.build_rejection(reason, Some(index)));
+                }
+            }
+        }
+        stamp.build_commit(results)
+    }
+
+    fn list_failed_checks(
+        &self,
+        transaction: &Transaction<'_>,
+        read_versions: &[Option<u32>],
+        time_ms: u64,
+    ) -> Vec<FailedCheck> {
+        let mut read_versions = read_versions.iter();
+        let mut failed_checks = Vec::new();
+        for (check, index) in transaction.program.checks.iter().zip(0..) {
+            let (CheckStep::Version(slot) | CheckStep::Absent(slot) | CheckStep::Require { slot, .. }) =
+                *check;
+            let key = transaction.get_key(slot);
+            let stored = self.get_live_value(key, time_ms);
+            let is_satisfied = match *check {
+                CheckStep::Version(_) => read_versions.next() == Some(&stored.map(|stored| stored.sequence)),
+                CheckStep::Absent(_) => stored.is_none(),
+                CheckStep::Require { at_least, at_most, .. } => {
+                    let counter = stored.map_or(0, StoredValue::get_counter);
+                    (at_least.unwrap_or(i64::MIN)..=at_most.unwrap_or(i64::MAX)).contains(&counter)
+                }
+            };
+            if !is_satisfied {
+                failed_checks.push(FailedCheck { index, entry: self.get_entry(key, time_ms) });
+            }
+        }
+        failed_checks
+    }
+
+    fn apply_mutation(
+        &mut self,
+        transaction: &Transaction<'_>,
+        id: TransactionId,
+        index: usize,
+        stamp: Stamp,
+        result_bytes: &mut usize,
+    ) -> Result<MutationResult, RejectionReason> {
+        let fresh_value = ValueId::from_mutation(self.database, id, index);
+        let get_deadline = |ttl_ms: Option<u64>| ttl_ms.map(|ttl_ms| stamp.time_ms + ttl_ms);
+        Ok(match transaction.program.mutations[index] {
+            MutationStep::Set { slot, ttl_ms } => {
+                self.write_key(transaction.get_key(slot), fresh_value, get_deadline(ttl_ms), stamp);
+                MutationResult::Empty
+            }
+            MutationStep::Delete(slot) => {
+                self.delete_key(transaction.get_key(slot));
+                MutationResult::Empty
+            }
+            MutationStep::Counter { slot, function, ttl_ms, .. } => {
+                let (key, operand) = (transaction.get_key(slot), transaction.get_operand(index));
+                let stored = self.get_live_value(key, stamp.time_ms);
+                let counter = match (stored.map(StoredValue::get_counter), function) {
+                    (None, _) => operand,
+                    (Some(old), CounterFunction::Add) => {
+                        old.checked_add(operand).ok_or(RejectionReason::Overflow)?
+                    }
+                    (Some(old), CounterFunction::Min) => old.min(operand),
+                    (Some(old), CounterFunction::Max) => old.max(operand),
+                };
+                let expires_at_ms = stored.map_or(get_deadline(ttl_ms), |stored| stored.expires_at_ms);
+                self.write_key(key, ValueId::Counter(counter), expires_at_ms, stamp);
+                MutationResult::Value(Value::Int(counter))
+            }
+            MutationStep::Push => {
+                let key = KeyCode::from_push(stamp.sequence, stamp.term, index);
+                self.write_key(key, fresh_value, None, stamp);
+                MutationResult::Key(key.encode_key())
+            }
+            MutationStep::Pop { count } => {
+                MutationResult::Entries(self.pop_entries(count as usize, stamp.time_ms, result_bytes)?)
+            }
+        })
+    }
+
+    fn pop_entries(
+        &mut self,
+        count: usize,
+        time_ms: u64,
+        result_bytes: &mut usize,
+    ) -> Result<Vec<Entry>, RejectionReason> {
+        let queue = KeySpace::Queue.get_start_code()..KeySpace::Queue.get_end_code();
+        let keys: Vec<_> = self.list_live_keys(queue, time_ms).take(count).collect();
+        if keys.len() < count {
+            return Err(RejectionReason::TooFewEntries);
+        }
+        let entries: Vec<_> = keys.iter().filter_map(|&key| self.get_entry(key, time_ms)).collect();
+        *result_bytes +=
+            entries.iter().map(|entry| entry.key.len() + entry.value.get_size_bytes()).sum::<usize>();
+        if *result_bytes > MAX_RESULT_BYTES {
+            return Err(RejectionReason::ResultTooLarge);
+        }
+        keys.into_iter().for_each(|key| self.delete_key(key));
+        Ok(entries)
+    }
+
+    /// Returns the changes of the current bundle, whose commit time is `time_ms`.
+    pub fn list_changes(&self, time_ms: u64) -> ExpectedChanges {
+        let mut first_writes = self.undo_log.clone();
+        first_writes.sort_by_key(|(key, _)| *key);
+        first_writes.dedup_by_key(|(key, _)| *key);
+        let mut changes = ExpectedChanges::default();
+        for (key, previous) in first_writes {
+            let stored = self.values.get(&key);
+            let change = Change {
+                key: key.encode_key(),
+                value: stored.map(|stored| self.tenant.derive_value(stored.value)),
+                expires_at_ms: stored.and_then(|stored| stored.expires_at_ms),
+            };
+            let is_required = stored.is_some() || previous.is_some_and(|previous| previous.is_live(time_ms));
+            if is_required { &mut changes.required } else { &mut changes.optional }.push(change);
+        }
+        changes
+    }
+}

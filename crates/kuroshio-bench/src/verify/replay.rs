@@ -1,0 +1,263 @@
+//! The replay of one database's history against the model, in sequence order.
+//!
+//! Each sequence number is either a client's bundle, whose outcome must equal the model's, or a gap. A gap
+//! must be a system bundle: its feed event may remove expired keys and do nothing else. Feed events, reads and
+//! pages of the final state must then match the model's state at their sequence number.
+
+use foldhash::HashMap;
+use kuroshio_proto::{Outcome, RejectionReason};
+use smallvec::SmallVec;
+
+use super::Findings;
+use super::model::{ExpectedChanges, Model, Stamp};
+use crate::digest::{ScanAnswer, digest_changes, digest_outcome, digest_page, digest_read};
+use crate::history::{Record, RecordKind, get_unix_time};
+use crate::keys::{KeyCode, KeySpace};
+use crate::plan::{DatabaseIndex, Plan, TenantPlan, TransactionId};
+use crate::workload::ReadStep;
+
+/// What the cluster returned for a database after the run.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Evidence {
+    /// The gaps below this sequence number have no feed events because the feed was trimmed.
+    pub oldest_retained_sequence: u64,
+    /// Whether a request for the final state or the feed failed.
+    pub is_incomplete: bool,
+}
+
+struct Replay<'a> {
+    plan: &'a Plan,
+    database: DatabaseIndex,
+    tenant: &'a TenantPlan,
+    findings: &'a mut Findings,
+    model: Model<'a>,
+    /// The versions that each attempt read, until its bundle is replayed.
+    read_versions: HashMap<TransactionId, SmallVec<[Option<u32>; 2]>>,
+    /// The commit time of the current sequence number. Initially it is the local time, which only serves to
+    /// restore the high bits of the first commit time.
+    time_ms: u64,
+    /// The current sequence number.
+    sequence: u32,
+}
+
+/// Checks the `records` of `database`, which are sorted by sequence number and kind.
+pub fn replay_database(
+    plan: &Plan,
+    database: DatabaseIndex,
+    records: &[Record],
+    evidence: Evidence,
+    findings: &mut Findings,
+) {
+    let has_unresolved_bundle = records.iter().any(|record| record.kind == RecordKind::Unresolved);
+    findings.incomplete_database_count += u64::from(has_unresolved_bundle || evidence.is_incomplete);
+    let final_page = records.iter().find(|record| record.kind == RecordKind::FinalPage);
+    let tenant = plan.get_tenant(database);
+    let mut replay = Replay {
+        plan,
+        database,
+        tenant,
+        findings,
+        model: Model::new(tenant, database),
+        read_versions: HashMap::default(),
+        time_ms: get_unix_time().as_millis() as u64,
+        sequence: 0,
+    };
+    for group in records.chunk_by(|left, right| left.sequence == right.sequence) {
+        let first = &group[0];
+        let is_after_gap = first.sequence > replay.sequence.saturating_add(1);
+        if has_unresolved_bundle && first.sequence > 0 && (is_after_gap || !first.is_outcome()) {
+            // The unresolved bundle may have taken the missing number, so the state is unknown from here on.
+            return;
+        }
+        replay.check_missing_sequences(first, evidence);
+        replay.replay_sequence(group);
+        if let Some(page) = final_page.filter(|page| page.sequence < first.sequence && first.is_outcome()) {
+            replay.report_violation(|| {
+                format!(
+                    "{} is lost: the final state is at sequence {}",
+                    TransactionId(first.subject),
+                    page.sequence
+                )
+            });
+        }
+    }
+}
+
+impl Replay<'_> {
+    fn report_violation(&mut self, describe: impl FnOnce() -> String) {
+        let sequence = self.sequence;
+        self.findings
+            .record_violation(self.plan, self.database, || format!("sequence {sequence}: {}", describe()));
+    }
+
+    fn record_check(&mut self, is_correct: bool, describe: impl FnOnce() -> String) {
+        let sequence = self.sequence;
+        self.findings.record_check(self.plan, self.database, is_correct, || {
+            format!("sequence {sequence}: {}", describe())
+        });
+    }
+
+    /// Accounts for the numbers up to that of `next` that have neither an outcome nor a feed event.
+    fn check_missing_sequences(&mut self, next: &Record, evidence: Evidence) {
+        let start = u64::from(self.sequence) + 1;
+        let end = u64::from(next.sequence) + u64::from(next.kind > RecordKind::FeedEvent);
+        let retained_start = start.max(end.min(evidence.oldest_retained_sequence));
+        self.findings.trimmed_gap_count += retained_start - start;
+        if retained_start < end && !evidence.is_incomplete {
+            self.report_violation(|| {
+                format!("no client and no feed event accounts for sequences {retained_start}..{end}")
+            });
+        }
+    }
+
+    /// Replays the records of one sequence number.
+    fn replay_sequence(&mut self, group: &[Record]) {
+        let first = &group[0];
+        self.advance_time(first);
+        self.model.begin_bundle();
+        if first.kind <= RecordKind::FeedEvent && !first.is_outcome() {
+            self.findings.system_bundle_count += 1;
+        }
+        for (index, record) in group.iter().enumerate() {
+            if record.sequence > 0 && record.time_ms != first.time_ms {
+                self.report_violation(|| format!("{first:?} and {record:?} have different commit times"));
+            }
+            match record.kind {
+                _ if record.is_outcome() && (index > 0 || record.sequence == 0) => {
+                    self.record_check(false, || {
+                        format!(
+                            "{} has a sequence number that was already taken",
+                            TransactionId(record.subject)
+                        )
+                    })
+                }
+                RecordKind::Committed | RecordKind::Rejected | RecordKind::Cancelled => {
+                    self.check_outcome(record)
+                }
+                RecordKind::Removal if !first.is_outcome() => self.apply_expiry(KeyCode(record.subject)),
+                RecordKind::FeedEvent => self.check_feed_event(record, first),
+                RecordKind::Read => self.check_read(record),
+                RecordKind::FinalPage => self.check_final_page(record),
+                RecordKind::Removal | RecordKind::Unresolved => {}
+            }
+        }
+    }
+
+    fn advance_time(&mut self, record: &Record) {
+        let is_first_sequence = self.sequence == 0;
+        self.sequence = record.sequence;
+        if record.sequence == 0 {
+            // An empty database has no commit time.
+            return;
+        }
+        let elapsed_ms = record.time_ms.wrapping_sub(self.time_ms as u32) as i32;
+        if elapsed_ms < 0 && !is_first_sequence {
+            self.report_violation(|| {
+                format!("the commit time decreases by {} ms", elapsed_ms.unsigned_abs())
+            });
+        }
+        self.time_ms = self.time_ms.saturating_add_signed(elapsed_ms.into());
+    }
+
+    fn check_outcome(&mut self, record: &Record) {
+        let id = TransactionId(record.subject);
+        let stamp = Stamp { sequence: record.sequence, term: record.detail, time_ms: self.time_ms };
+        let expected = if record.kind == RecordKind::Cancelled {
+            Outcome::NotCommitted(stamp.build_rejection(RejectionReason::Cancelled, None))
+        } else if let Some(bundle_index) = id.get_preload_index() {
+            self.model.apply_preload(bundle_index, stamp)
+        } else {
+            let transaction = self.tenant.derive_transaction(id);
+            let read_versions =
+                if transaction.program.has_read() { self.read_versions.remove(&id) } else { None };
+            if transaction.program.has_read() && read_versions.is_none() {
+                self.report_violation(|| format!("the bundle of {id} is ordered before its own read"));
+            }
+            self.model.apply_bundle(&transaction, id, &read_versions.unwrap_or_default(), stamp)
+        };
+        if record.kind != RecordKind::Committed {
+            // Following the cluster after a wrong rejection keeps one violation from causing many.
+            self.model.revert_bundle();
+        }
+        self.record_check(digest_outcome(&expected) == record.digest, || {
+            format!("the outcome of {id} ({:?}) differs from the model's {expected:?}", record.kind)
+        });
+    }
+
+    /// Applies a removal by a system bundle.
+    fn apply_expiry(&mut self, key: KeyCode) {
+        if let Some(entry) = self.model.get_entry(key, self.time_ms) {
+            self.report_violation(|| format!("no client sent this bundle, which removes the live {entry:?}"));
+        }
+        self.model.delete_key(key);
+    }
+
+    /// Checks a feed `event`; `first` is the first record of its sequence number.
+    fn check_feed_event(&mut self, event: &Record, first: &Record) {
+        let expected = self.model.list_changes(self.time_ms);
+        let has_term = first.kind != RecordKind::Committed || first.detail == event.detail;
+        self.record_check(has_term && matches_changes(event, &expected), || {
+            if first.is_outcome() {
+                format!(
+                    "the feed event of {} differs from the model's {expected:?}",
+                    TransactionId(first.subject)
+                )
+            } else {
+                format!("no client received this bundle's outcome, but it has {} changes", event.subject)
+            }
+        });
+    }
+
+    fn check_read(&mut self, record: &Record) {
+        let id = TransactionId(record.subject);
+        let transaction = self.tenant.derive_transaction(id);
+        let (mut entries, mut scans) = (Vec::new(), Vec::new());
+        for step in &transaction.program.reads {
+            match *step {
+                ReadStep::Get(slot) => {
+                    entries.push(self.model.get_entry(transaction.get_key(slot), self.time_ms))
+                }
+                ReadStep::Scan { start, limit } => {
+                    let start =
+                        start.map_or(KeySpace::Queue.get_start_code(), |slot| transaction.get_key(slot));
+                    let range = start..start.get_space().get_end_code();
+                    scans.push(self.model.scan_range(range, limit as usize, self.time_ms));
+                }
+            }
+        }
+        let answers = scans.iter().map(|(entries, has_more)| ScanAnswer { entries, has_more: *has_more });
+        self.record_check(digest_read(&entries, answers) == record.digest, || {
+            format!("the read of {id} differs from the model's entries {entries:?} and scans {scans:?}")
+        });
+        if transaction.program.has_commit() {
+            let keys = transaction.program.list_version_slots().map(|slot| transaction.get_key(slot));
+            self.read_versions
+                .insert(id, keys.map(|key| self.model.get_version(key, self.time_ms)).collect());
+        }
+    }
+
+    fn check_final_page(&mut self, record: &Record) {
+        let range = KeyCode(record.subject)..KeySpace::Values.get_end_code();
+        let (entries, has_more) = self.model.scan_range(range, record.detail.into(), self.time_ms);
+        let page = ScanAnswer { entries: &entries, has_more };
+        self.record_check(digest_page(&page) == record.digest, || {
+            format!("{} entries of the final state differ from the model's {page:?}", record.detail)
+        });
+    }
+}
+
+/// Returns whether `event` consists of the required changes and a subset of the optional ones.
+fn matches_changes(event: &Record, expected: &ExpectedChanges) -> bool {
+    /// With more optional changes than this, the search treats the last ones as a unit.
+    const MAX_UNIT_COUNT: usize = 12;
+    let optional_digest = event.digest.wrapping_sub(digest_changes(&expected.required));
+    let (single_changes, last_changes) =
+        expected.optional.split_at(expected.optional.len().min(MAX_UNIT_COUNT));
+    let units = single_changes.chunks(1).chain((!last_changes.is_empty()).then_some(last_changes));
+    let unit_digests: Vec<_> = units.map(digest_changes).collect();
+    // The complete subset comes first, because a system bundle always matches it.
+    (0..1u32 << unit_digests.len()).rev().any(|subset| {
+        let digests = unit_digests.iter().enumerate().filter(|(index, _)| subset & (1 << index) != 0);
+        digests.map(|(_, &digest)| digest).fold(0, u32::wrapping_add) == optional_digest
+    })
+}
