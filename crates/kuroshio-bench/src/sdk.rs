@@ -69,7 +69,7 @@ impl Connection for Client {
     async fn create_databases(&self, databases: Vec<(String, String)>) -> Result<()> {
         let definitions = databases.into_iter().map(|(name, home_region)| {
             let mut definition = DatabaseDefinition::new(name, home_region);
-            definition.settings.max_size_bytes = MAX_DATABASE_BYTES;
+            definition.settings.max_size_bytes = Some(MAX_DATABASE_BYTES);
             definition
         });
         Client::create_databases(self, definitions.collect()).await?;
