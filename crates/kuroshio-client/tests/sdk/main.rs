@@ -1,0 +1,7 @@
+//! Tests of the SDK against mock gateways on loopback.
+
+mod calls;
+mod connection;
+mod mock_database;
+mod mock_gateway;
+mod transaction;

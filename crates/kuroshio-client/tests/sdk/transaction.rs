@@ -1,0 +1,318 @@
+//! The round trips and the results of `transact`.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use kuroshio_client::*;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::mock_database::{MockDatabase, get_counter};
+use crate::mock_gateway::MockCluster;
+
+type TestResult<T> = Result<T, TransactionError<&'static str>>;
+
+struct Fixture {
+    cluster: MockCluster,
+    model: Arc<Mutex<MockDatabase>>,
+    client: Client,
+    database: Database,
+}
+
+impl Fixture {
+    async fn start(configure: impl FnOnce(&mut ClientConfig)) -> Self {
+        let mut cluster = MockCluster::start(1, None);
+        let model = Arc::new(Mutex::new(MockDatabase::default()));
+        let served_model = model.clone();
+        cluster.answer_attempts(move |attempt| {
+            attempt.send_result(served_model.lock().apply_operation(&attempt.operation))
+        });
+        let client = cluster.connect_client(configure).await;
+        Self { database: client.get_database("game"), cluster, model, client }
+    }
+
+    /// Writes as another client does.
+    fn set_value(&self, key: Key, value: i64) {
+        self.model.lock().apply_bundle(&BundleBuilder::new().set_value(key, value).into());
+    }
+
+    /// Returns the result of a transaction and its number of round trips.
+    async fn count_trips<T>(
+        &self,
+        function: impl AsyncFnMut(&mut Transaction) -> Result<T, &'static str>,
+    ) -> (TestResult<T>, u64) {
+        let attempt_count = self.client.get_metrics().attempt_count;
+        let result = self.database.transact(function).await.map(|output| output.value);
+        (result, self.client.get_metrics().attempt_count - attempt_count)
+    }
+}
+
+async fn read_gold(transaction: &mut Transaction) -> Result<i64, &'static str> {
+    transaction.get_value(key!["gold"]).await.map(get_counter).map_err(|_| "the read failed")
+}
+
+async fn spend_gold(transaction: &mut Transaction) -> Result<i64, &'static str> {
+    let gold = read_gold(transaction).await? - 100;
+    if gold < 0 {
+        return Err("too little gold");
+    }
+    transaction.set_value(key!["gold"], gold);
+    Ok(gold)
+}
+
+#[tokio::test]
+async fn cold_and_stale_transactions_cost_two_trips_and_a_warm_one_costs_one() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.set_value(key!["gold"], 1000);
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(900), 2));
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(800), 1));
+    fixture.set_value(key!["gold"], 500);
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(400), 2));
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(300), 1));
+}
+
+#[tokio::test]
+async fn run_without_writes_never_returns_a_stale_value() {
+    let fixture = Fixture::start(|_| {}).await;
+    assert_eq!(fixture.count_trips(read_gold).await, (Ok(0), 1));
+    assert_eq!(fixture.count_trips(read_gold).await, (Ok(0), 1));
+    fixture.set_value(key!["gold"], 5);
+    assert_eq!(fixture.count_trips(read_gold).await, (Ok(5), 1));
+    assert_eq!(fixture.count_trips(async |_| Ok(())).await, (Ok(()), 0));
+}
+
+#[tokio::test]
+async fn error_is_returned_only_from_current_values() {
+    let fixture = Fixture::start(|_| {}).await;
+    let aborted = Err(TransactionError::Aborted("too little gold"));
+    assert_eq!(fixture.count_trips(spend_gold).await, (aborted.clone(), 1));
+    fixture.set_value(key!["gold"], 200);
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(100), 2));
+    // The rejection confirms the value from which the second run fails.
+    fixture.set_value(key!["gold"], 0);
+    assert_eq!(fixture.count_trips(spend_gold).await, (aborted, 1));
+}
+
+#[tokio::test]
+async fn invalid_bundle_from_a_stale_value_runs_again() {
+    let fixture = Fixture::start(|_| {}).await;
+    let write_padding = async |transaction: &mut Transaction| {
+        let length = read_gold(transaction).await?;
+        transaction.set_value(key!["padding"], vec![0; length as usize]);
+        Ok(length)
+    };
+    fixture.set_value(key!["gold"], 100_000);
+    let (result, _) = fixture.count_trips(write_padding).await;
+    assert!(matches!(result, Err(TransactionError::NotCommitted(NotCommitted::Invalid(_)))), "{result:?}");
+    fixture.set_value(key!["gold"], 10);
+    assert_eq!(fixture.count_trips(write_padding).await, (Ok(10), 2));
+}
+
+#[tokio::test]
+async fn reads_from_different_snapshots_are_validated() {
+    let fixture = Fixture::start(|_| {}).await;
+    let (result, _) = fixture
+        .count_trips(async |transaction| {
+            let gold = read_gold(transaction).await?;
+            if gold == 0 {
+                fixture.set_value(key!["gold"], 1);
+                fixture.set_value(key!["silver"], 1);
+            }
+            Ok((gold, get_counter(transaction.get_value(key!["silver"]).await.unwrap())))
+        })
+        .await;
+    assert_eq!(result, Ok((1, 1)));
+}
+
+#[tokio::test]
+async fn insertion_into_a_read_range_is_a_conflict() {
+    // With a write: list, rejection, list, commit. Without: list, get, validation, list.
+    for has_write in [true, false] {
+        let fixture = Fixture::start(|_| {}).await;
+        let result = fixture.count_trips(async |transaction| {
+            let members =
+                transaction.list_values(KeyRange::from_prefix(&key!["guild"]), 10, false).await.unwrap();
+            if members.is_empty() {
+                fixture.set_value(key!["guild", 1], 0);
+            }
+            if has_write {
+                transaction.set_value(key!["size"], members.len() as i64);
+            } else {
+                read_gold(transaction).await?;
+            }
+            Ok(members.len())
+        });
+        assert_eq!(result.await, (Ok(1), 4), "has_write {has_write}");
+    }
+}
+
+#[tokio::test]
+async fn unknown_outcome_is_not_run_again() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.set_value(key!["gold"], 1000);
+    fixture.model.lock().commit_refusal = Some(UnknownReason::RequestIdExpired);
+    let (result, trip_count) = fixture.count_trips(spend_gold).await;
+    assert!(
+        matches!(result, Err(TransactionError::Unknown { .. })) && trip_count == 2,
+        "{result:?}, {trip_count}"
+    );
+    assert_eq!(fixture.count_trips(read_gold).await, (Ok(900), 1));
+}
+
+#[tokio::test]
+async fn ignored_read_error_prevents_the_commit() {
+    let fixture = Fixture::start(|_| {}).await;
+    let (result, trip_count) = fixture
+        .count_trips(async |transaction| {
+            let _ = transaction.get_value(key![vec![1; limits::MAX_KEY_BYTES]]).await;
+            transaction.set_value(key!["gold"], 1);
+            Ok(())
+        })
+        .await;
+    assert!(matches!(result, Err(TransactionError::Read(_))) && trip_count == 0, "{result:?}, {trip_count}");
+}
+
+#[tokio::test]
+async fn runs_are_bounded() {
+    let fixture = Fixture::start(|config| config.max_transaction_run_count = 3).await;
+    fixture.set_value(key!["gold"], 1000);
+    let result = fixture.count_trips(async |transaction| {
+        spend_gold(transaction).await.inspect(|_| fixture.set_value(key!["gold"], 1000))
+    });
+    assert_eq!(result.await, (Err(TransactionError::TooManyConflicts(3)), 4));
+}
+
+#[tokio::test]
+async fn cache_is_bounded_and_separates_databases() {
+    let fixture = Fixture::start(|config| config.transaction_cache_bytes = 0).await;
+    fixture.set_value(key!["gold"], 1000);
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(900), 2));
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(800), 2));
+
+    let mut fixture = Fixture::start(|_| {}).await;
+    fixture.set_value(key!["gold"], 1000);
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(900), 2));
+    fixture.database = fixture.client.get_database("other");
+    assert_eq!(fixture.count_trips(spend_gold).await, (Ok(800), 2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn concurrent_transactions_lose_no_update() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.set_value(key!["gold"], 100 * 100);
+    let mut tasks = Vec::new();
+    for _ in 0..4 {
+        let client = fixture.cluster.connect_client(|config| config.max_transaction_run_count = 1000).await;
+        tasks.push(tokio::spawn(async move {
+            let (database, mut balances) = (client.get_database("game"), Vec::new());
+            while let Ok(output) = database.transact(async |transaction| spend_gold(transaction).await).await
+            {
+                balances.push(output.value / 100);
+            }
+            balances
+        }));
+    }
+    let mut balances: Vec<_> = join_all(tasks).await.into_iter().flat_map(Result::unwrap).collect();
+    balances.sort_unstable();
+    assert_eq!(balances, Vec::from_iter(0..100));
+}
+
+/// Each read inside a run must equal the same read on a model to which the run's writes were applied.
+#[tokio::test]
+async fn reads_see_the_writes_of_their_run() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.model.lock().max_page_length = Some(3);
+    let mut expected = MockDatabase::default();
+    let list_expected = |model: &MockDatabase, range: &KeyRange| -> Vec<_> {
+        model.list_entries(range).into_iter().map(|entry| (entry.key, entry.value)).collect()
+    };
+    for seed in 0..300 {
+        let mut run_count = 0;
+        let function = async |transaction: &mut Transaction| {
+            run_count += 1;
+            let mut random = StdRng::seed_from_u64(seed);
+            for _ in 0..10 {
+                let (index, amount) = (random.random_range(0..12), random.random_range(1..100));
+                let range = KeyRange { start: key![index], end: key![index + random.random_range(1..8)] };
+                let (key, mut bundle) = (key![index], BundleBuilder::new());
+                match random.random_range(0..12) {
+                    0..4 => {
+                        transaction.set_value(key.clone(), amount);
+                        bundle = bundle.set_value(key, amount);
+                    }
+                    4..6 => {
+                        transaction.add_to_counter(key.clone(), amount);
+                        bundle = bundle.add_to_counter(key, amount);
+                    }
+                    6 => {
+                        transaction.delete_key(key.clone());
+                        bundle = bundle.delete_key(key);
+                    }
+                    7 => {
+                        transaction.delete_range(range.clone());
+                        bundle = bundle.delete_range(range);
+                    }
+                    8..10 => {
+                        let values =
+                            list_expected(&expected, &KeyRange { end: key.get_successor(), ..range });
+                        let expected_value = values.first().map(|(_, value)| value.clone());
+                        let value = transaction.get_value(key).await.unwrap();
+                        assert_eq!(value, expected_value, "seed {seed}");
+                    }
+                    _ => {
+                        let (limit, reverse) = (random.random_range(0..8), random.random());
+                        let mut values = list_expected(&expected, &range);
+                        if reverse {
+                            values.reverse();
+                        }
+                        values.truncate(limit);
+                        assert_eq!(
+                            transaction.list_values(range, limit, reverse).await.unwrap(),
+                            values,
+                            "seed {seed}"
+                        );
+                    }
+                }
+                expected.apply_bundle(&bundle.into());
+            }
+            Ok(())
+        };
+        assert_eq!(fixture.count_trips(function).await.0, Ok(()), "seed {seed}");
+        assert_eq!(run_count, 1, "seed {seed}");
+        // A range deletion leaves cached keys stale that its run did not touch. This refreshes them.
+        let keys: Vec<_> = (0..12).map(|index| key![index]).collect();
+        fixture.database.transact(async |transaction| transaction.get_values(&keys).await).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn counters_and_deletions_warm_the_cache() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.set_value(key!["gold"], 1000);
+    let add_gold = async |transaction: &mut Transaction| {
+        transaction.add_to_counter(key!["gold"], 50);
+        transaction.delete_key(key!["offer"]);
+        Ok(())
+    };
+    assert_eq!(fixture.count_trips(add_gold).await, (Ok(()), 1));
+    let result = fixture.count_trips(async |transaction| {
+        assert_eq!(transaction.get_value(key!["offer"]).await, Ok(None));
+        spend_gold(transaction).await
+    });
+    assert_eq!(result.await, (Ok(950), 1));
+}
+
+#[tokio::test]
+async fn listing_follows_pages_in_both_directions() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.model.lock().max_page_length = Some(3);
+    (0..10).for_each(|index| fixture.set_value(key!["item", index], index.into()));
+    for reverse in [false, true] {
+        let entries = fixture.database.list_entries(KeyRange::from_prefix(&key!["item"]), reverse);
+        let values: Vec<_> =
+            entries.map_ok(|entry| get_counter(Some(entry.value))).try_collect().await.unwrap();
+        assert_eq!(values, Vec::from_iter((0..10).map(|index| if reverse { 9 - index } else { index })));
+    }
+}

@@ -1,0 +1,219 @@
+//! Round trips through the wire form, and the refusal of invalid requests.
+
+use bytes::Bytes;
+use kuroshio_grpc::v1::{self, stream_request};
+use kuroshio_grpc::{
+    DatabaseOperation, MAX_FIELD_COUNT, convert_to_status, decode_stream_request, parse_status,
+};
+use kuroshio_proto::*;
+use proptest::prelude::*;
+use prost::Message;
+
+const VERSIONSTAMP: Versionstamp = Versionstamp { sequence: 1 << 40, term: 3 };
+
+fn encode_request(operation: stream_request::Operation) -> Vec<u8> {
+    v1::StreamRequest { tag: 9, operation: Some(operation) }.encode_to_vec()
+}
+
+fn send_request(operation: stream_request::Operation) -> Result<Operation, InvalidRequest> {
+    let (tag, request) = decode_stream_request(encode_request(operation).into()).unwrap();
+    let DatabaseOperation { database, operation } = request?;
+    assert_eq!((tag, &*database), (9, "game"));
+    Ok(operation)
+}
+
+fn build_commit(bundle: Bundle) -> v1::CommitRequest {
+    v1::CommitRequest::new("game".into(), &"id".parse().unwrap(), bundle)
+}
+
+fn send_commit(request: v1::CommitRequest) -> Result<Operation, InvalidRequest> {
+    send_request(stream_request::Operation::Commit(request))
+}
+
+fn build_set(key: Key, value: Value) -> Bundle {
+    Bundle { checks: Vec::new(), mutations: vec![Mutation::Set { key, value, expiry: None }] }
+}
+
+fn build_token() -> RangeToken {
+    RangeToken { range: KeyRange::from_prefix(&key!["r"]), digest: [7; 16] }
+}
+
+fn build_full_bundle() -> Bundle {
+    let (key, range) = (key!["gold", 42], build_token().range);
+    let checks = vec![
+        Check::Versionstamp { key: key.clone(), expected: None },
+        Check::Versionstamp { key: key.clone(), expected: Some(VERSIONSTAMP) },
+        Check::Equals { key: key.clone(), expected: Value::Int(0) },
+        Check::Counter { key: key.clone(), at_least: Some(0), at_most: None },
+        Check::Counter { key: key.clone(), at_least: Some(i64::MIN), at_most: Some(5) },
+        Check::RangeUnchanged(build_token()),
+        Check::CountAtMost { range: range.clone(), count: 3 },
+    ];
+    let mut mutations = vec![
+        Mutation::Set { key: key.clone(), value: "é".into(), expiry: Some(Expiry::AfterMs(5)) },
+        Mutation::Set { key: key.clone(), value: Value::from_json_text("[1]").unwrap(), expiry: None },
+        Mutation::Delete { key: key.clone() },
+        Mutation::DeleteRange { range },
+        Mutation::Push { prefix: key.clone(), value: vec![].into(), expiry: Some(Expiry::AtMs(0)) },
+        Mutation::SetVersionstamped {
+            prefix: key.clone(),
+            value: Value::V8(vec![0xff].into()),
+            expiry: None,
+        },
+        Mutation::Pop { prefix: key.clone(), count: 4, min_count: 0, into: Some(key![]) },
+    ];
+    use CounterOperation::*;
+    let bounds = Bounds { min: Some(0), max: Some(9), clamp: true };
+    for operation in [Add(-1, bounds), Min(-2), Max(3), WrappingAdd(u64::MAX), UnsignedMin(5), UnsignedMax(6)]
+    {
+        mutations.push(Mutation::Counter { key: key.clone(), operation, expiry: Some(Expiry::AfterMs(1)) });
+    }
+    Bundle { checks, mutations }
+}
+
+#[test]
+fn every_request_round_trips() {
+    use stream_request::Operation::*;
+    let request_id = RequestId::from_time(1234, &[1; 10]);
+    let commit = v1::CommitRequest::new("game".into(), &request_id, build_full_bundle());
+    assert_eq!(send_commit(commit), Ok(Operation::new_commit(request_id.clone(), build_full_bundle())));
+
+    let request = v1::OutcomeRequest { database: "game".into(), request_id: request_id.to_string() };
+    assert_eq!(send_request(Cancel(request.clone())), Ok(Operation::Cancel(request_id.clone())));
+    assert_eq!(send_request(Lookup(request)), Ok(Operation::Lookup(request_id)));
+
+    let ranges = vec![RangeRead { range: build_token().range, limit: 2, reverse: true, count_only: false }];
+    let read =
+        ReadRequest { keys: vec![key![true]], ranges, consistency: Consistency::Eventual, is_unpaged: false };
+    assert_eq!(
+        send_request(Read(v1::ReadRequest::new("game".into(), read.clone()))),
+        Ok(Operation::Read(read))
+    );
+
+    let changes = ChangesRequest { after: Some(0), limit: 3, wait_ms: 4, prefix: Some(key!["p"]) };
+    let request = v1::ChangesRequest::new("game".into(), changes.clone());
+    assert_eq!(send_request(Changes(request)), Ok(Operation::Changes(changes)));
+}
+
+#[test]
+fn every_result_round_trips() {
+    let entry =
+        Entry { key: key!["a"], value: "x".into(), versionstamp: VERSIONSTAMP, expires_at_ms: Some(0) };
+    let results = vec![
+        MutationResult::Empty,
+        MutationResult::Value(Value::Int(0)),
+        MutationResult::Key(key!["q"]),
+        MutationResult::Entries(Vec::new()),
+        MutationResult::Entries(vec![entry.clone()]),
+    ];
+    let failed_checks =
+        vec![FailedCheck { index: 0, entry: None }, FailedCheck { index: 2, entry: Some(entry.clone()) }];
+    let reason = RejectionReason::OutOfBounds;
+    let rejection = Rejection { sequence: 8, time_ms: 9, reason, mutation_index: Some(0), failed_checks };
+    let range = RangeResult {
+        entries: vec![entry.clone()],
+        count: 1,
+        remainder: Some(build_token().range),
+        token: build_token(),
+    };
+    let changes = vec![
+        Change { key: key!["a"], value: None, expires_at_ms: None },
+        Change { key: key!["b"], value: Some(Value::Int(1)), expires_at_ms: Some(2) },
+    ];
+    let events = vec![FeedEvent { versionstamp: VERSIONSTAMP, time_ms: 5, changes }];
+    for result in [
+        Ok(Response::Outcome(Outcome::Committed(Commit { versionstamp: VERSIONSTAMP, time_ms: 5, results }))),
+        Ok(Response::Outcome(Outcome::NotCommitted(rejection))),
+        Ok(Response::Read(ReadResponse {
+            sequence: 1,
+            time_ms: 2,
+            entries: vec![None, Some(entry)],
+            ranges: vec![range],
+        })),
+        Ok(Response::Changes(ChangesResponse { events, next_after: 6 })),
+        Err(InvalidRequest::new_too_large("large").into()),
+        Err(Unknown { oldest_sequence: Some(4), ..Unknown::new(UnknownReason::FeedTrimmed, "trimmed") }
+            .into()),
+    ] {
+        let encoded_reply = v1::StreamReply::new(1, result.clone()).encode_to_vec();
+        assert_eq!(v1::StreamReply::decode(&*encoded_reply).unwrap().parse_result(), result);
+        if let Err(error) = result {
+            assert_eq!(parse_status(&convert_to_status(error.clone())), error);
+        }
+    }
+}
+
+#[test]
+fn status_without_an_error_message_is_unknown() {
+    let error = parse_status(&tonic::Status::invalid_argument("from a proxy"));
+    assert!(matches!(error, RequestError::Unknown(cause) if cause.reason == UnknownReason::Unavailable));
+}
+
+#[test]
+fn json_spelling_does_not_change_the_bundle_hash() {
+    let send_json =
+        |text: &'static str| send_commit(build_commit(build_set(key!["a"], Value::Json(text.into()))));
+    assert_eq!(send_json(r#"{ "b": 1e2, "a": 1.0 }"#).unwrap(), send_json(r#"{"a":1,"b":100}"#).unwrap());
+    assert!(send_json("{").is_err());
+}
+
+#[test]
+fn invalid_requests_name_their_cause() {
+    let valid = build_commit(build_full_bundle());
+    let raw_key = Key(Bytes::from_static(b"raw"));
+    let raw_check = Check::Versionstamp { key: raw_key.clone(), expected: None };
+    let short_check = v1::VersionstampCheck { key: key!["a"].0, expected: Some(Bytes::new()) };
+    let short_check = v1::Check { kind: Some(v1::check::Kind::Versionstamp(short_check)) };
+    let empty_set = v1::mutation::Kind::Set(v1::Write { key: key!["a"].0, value: None, expiry: None });
+    for (request, expected_text) in [
+        (v1::CommitRequest { request_id: String::new(), ..valid.clone() }, "request_id has 0 bytes"),
+        (v1::CommitRequest { checks: vec![v1::Check::default()], ..valid.clone() }, "checks[0].kind"),
+        (v1::CommitRequest { checks: vec![raw_check.into()], ..valid.clone() }, "checks[0].key"),
+        (v1::CommitRequest { checks: vec![short_check], ..valid.clone() }, "checks[0].versionstamp has 0"),
+        (
+            v1::CommitRequest { mutations: vec![v1::Mutation { kind: Some(empty_set) }], ..valid.clone() },
+            "[0].value",
+        ),
+        (
+            v1::CommitRequest { mutations: vec![v1::Mutation::default(); MAX_FIELD_COUNT], ..valid },
+            "at most 16384",
+        ),
+        (build_commit(build_set(raw_key, Value::Int(1))), "mutations[0].key"),
+        (build_commit(build_set(key!["a"], vec![0; 65537].into())), "has 65537 bytes"),
+    ] {
+        let message = send_commit(request).unwrap_err().message;
+        assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");
+    }
+    let read = v1::ReadRequest { consistency: 2, ..v1::ReadRequest::default() };
+    assert!(send_request(stream_request::Operation::Read(read)).unwrap_err().message.contains("consistency"));
+}
+
+#[test]
+fn invalid_text_and_unknown_operations_keep_their_tag() {
+    let commit = build_commit(build_set(key!["a"], "~".into()));
+    let mut invalid_text = encode_request(stream_request::Operation::Commit(commit));
+    *invalid_text.last_mut().unwrap() = 0xff;
+    // Tag 9, then an empty message in field 15.
+    let unknown_operation = vec![0x08, 9, 0x7a, 0];
+    for encoded_request in [invalid_text, unknown_operation] {
+        assert!(matches!(decode_stream_request(encoded_request.into()), Ok((9, Err(_)))));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    /// Whatever the decoder accepts is valid, and is a fixed point of the conversions.
+    #[test]
+    fn corrupted_request_is_refused_or_valid(edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4)) {
+        let mut bytes = encode_request(stream_request::Operation::Commit(build_commit(build_full_bundle())));
+        for (index, byte) in edits {
+            *index.get_mut(&mut bytes) = byte;
+        }
+        if let Ok((_, Ok(DatabaseOperation { operation, .. }))) = decode_stream_request(bytes.into())
+            && let Operation::Commit { request_id, bundle, .. } = operation.clone()
+        {
+            prop_assert_eq!(send_commit(v1::CommitRequest::new("game".into(), &request_id, bundle)), Ok(operation));
+        }
+    }
+}
