@@ -16,6 +16,7 @@ use kuroshio_control::Catalog;
 use kuroshio_routing::ClusterClient;
 use tokio::net::TcpListener;
 
+pub use crate::http::HttpError;
 use crate::service::Service;
 
 /// The node's view of itself, for `/readyz` and `/metrics`.
@@ -58,8 +59,8 @@ pub struct GatewayContext {
     pub inspector: Arc<dyn NodeInspector>,
     /// If set, clients must use TLS. The gateway sets the ALPN protocols.
     pub tls: Option<Arc<rustls::ServerConfig>>,
-    /// More routes for the same port. They do their own authentication.
-    pub extra_routes: axum::Router,
+    /// More routes for the same port, which only the admin token may use.
+    pub admin_routes: axum::Router,
     /// The resource limits.
     pub limits: GatewayLimits,
 }
@@ -71,11 +72,11 @@ pub async fn serve_clients(
     context: GatewayContext,
     shutdown: impl Future<Output = ()>,
 ) {
-    let GatewayContext { cluster, catalog, inspector, tls, extra_routes, limits } = context;
+    let GatewayContext { cluster, catalog, inspector, tls, admin_routes, limits } = context;
     let service = Arc::new(Service::new(cluster, catalog, &limits));
     let router = http::build_router(service.clone(), inspector)
         .merge(grpc::build_router(service.clone()))
-        .merge(extra_routes);
+        .merge(http::require_cluster_admin(admin_routes, service.clone()));
     let router = http::add_error_fallbacks(router);
     let server =
         connection::serve_connections(listener, router, tls, &service.shutdown, limits.shutdown_timeout);

@@ -10,17 +10,19 @@ mod tokens;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method, Uri};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post};
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 
-use self::reply::{HttpError, HttpResult, reply_with_object};
+pub use self::reply::HttpError;
+use self::reply::{HttpResult, reply_with_object};
 use crate::NodeInspector;
-use crate::service::Service;
+use crate::service::{Service, Session};
 
 /// Builds the routes of the API and of the node's probes.
 pub fn build_router(service: Arc<Service>, inspector: Arc<dyn NodeInspector>) -> Router {
@@ -45,6 +47,17 @@ pub fn build_router(service: Arc<Service>, inspector: Arc<dyn NodeInspector>) ->
         .route("/v1/tokens/{id}/rotate", post(tokens::rotate_token))
         .with_state(service)
         .merge(probes)
+}
+
+/// Refuses the requests to `router` that do not carry the admin token.
+pub fn require_cluster_admin(router: Router, service: Arc<Service>) -> Router {
+    if !router.has_routes() {
+        return router;
+    }
+    router.route_layer(from_fn_with_state(service, async |session: Session, request: Request, next: Next| {
+        session.authorize_cluster_admin()?;
+        HttpResult::Ok(next.run(request).await)
+    }))
 }
 
 /// Answers unknown paths and methods of `router` in the JSON form of errors.
