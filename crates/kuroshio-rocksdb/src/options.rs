@@ -141,21 +141,18 @@ impl RocksOptions {
             options.set_memtable_prefix_bloom_ratio(0.02);
             options.set_memtable_whole_key_filtering(true);
         }
-        // Each read after a range deletion sorts all range deletions of the memtable again.
-        let mut settings = String::from("memtable_max_range_deletions=4096;");
         match table {
             Table::Replica | Table::Metadata | Table::Data => {
                 // A queue leaves runs of tombstones that every scan of its head must skip.
                 options.add_compact_on_deletion_collector_factory(16_384, 8192, 0.0);
-                // Recently written keys stay readable without I/O after their memtable is flushed.
-                settings += "block_based_table_factory={prepopulate_block_cache=kFlushOnly}";
             }
             Table::Requests | Table::Feed => {
                 options.set_compaction_style(DBCompactionStyle::Universal);
                 options.set_level_zero_file_num_compaction_trigger(12);
             }
         }
-        options.get_options_from_string(settings).map_err(convert_error)
+        // Each read after a range deletion sorts all range deletions of the memtable again.
+        options.get_options_from_string("memtable_max_range_deletions=4096").map_err(convert_error)
     }
 }
 

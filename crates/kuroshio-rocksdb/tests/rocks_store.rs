@@ -125,7 +125,6 @@ fn cached_only_read_fails_until_its_block_is_cached() {
     assert_eq!(read_value(ReadMode::CachedOnly), Ok(value));
 
     write_counter(&store, 0, 2, 0);
-    store.flush_writes().unwrap();
     assert_eq!(read_value(ReadMode::CachedOnly).unwrap().unwrap()[..], 2u64.to_be_bytes());
 }
 

@@ -87,8 +87,7 @@ struct Queue {
 }
 
 impl Queue {
-    /// Returns the earliest start of a group, or `None` if a running sync must finish first. It is called
-    /// only while `group` is unclaimed.
+    /// Returns the earliest start of a group, or `None` if a running sync must finish first.
     fn get_start_time(&self) -> Option<Instant> {
         if self.running_sync_count == 0 {
             return Some(self.last_start_time);

@@ -196,7 +196,7 @@ proptest! {
             match damage_seed % 4 {
                 0 => damaged.remove_file(name).unwrap(),
                 1 => {
-                    // Shorter than a frame, so that the damage cannot cover both of the last two frames.
+                    // One word only: damage to both of the last two frames would be a valid torn tail.
                     let file = damaged.open_file(name).unwrap();
                     let offset = workload.random.random_range(0..=file.get_size_bytes().unwrap() / 8) * 8;
                     file.write_range(offset, &workload.random.random::<[u8; 8]>()).unwrap();

@@ -1,0 +1,65 @@
+# The state store
+
+## Problem
+
+Every replica applies every write, so the store is the largest CPU cost of a transaction. A long write stall also makes
+a leader step down.
+
+## Engine
+
+From an earlier spike (20 million keys, 125,000 transactions/s offered, one writer; not repeated here):
+
+| Engine | CPU µs per transaction | Slowest batch write, ms |
+|---|---|---|
+| RocksDB 11.8 | 10.9–11.0; 6.9 with large sorted batches | 13–22; 125 with large batches |
+| `fjall` 3.1 | 14.5–16.8 | 497–659 |
+| `lsm-tree` 3.1 | 12.3 | 474 |
+| `redb` 5.0 | 35 | 1,041 |
+
+We chose RocksDB, with its write-ahead log off and `atomic_flush` on. It cannot run on a simulated disk, so the
+`StateStore` trait has an in-memory twin, and one property test holds both to the same model.
+
+## Settings
+
+`examples/store_benchmark.rs`: 4 writers, 4.1 million purchases in sorted batches of 4,096, uniform over 1 million
+players, 256 MiB. Each row changes one setting of the base. Three alternating runs on a 32-core AMD EPYC VM shared with
+compiler jobs; differences below about 15% are noise. A purchase is 310 bytes of keys and values. The runs last seconds
+and the store is small, so compaction is understated.
+
+| Variant | Thousand purchases/s | CPU µs each | Disk bytes each | Decision |
+|---|---|---|---|---|
+| Base | 615–838 | 4.3–5.2 | 461–477 | |
+| No insert hints | 552–641 | 5.4–5.6 | 477–480 | Keep hints |
+| Default 1 MiB write groups | 374–670 | 3.5–5.4 | 478–493 | Keep large groups: writers insert in parallel only within a group |
+| Leveled compaction for `Requests` and `Feed` | 636–740 | 4.8–5.1 | 616–697 | Keep universal |
+| Writers spin while they wait | 620–810 | 4.5–5.1 | 472–477 | No difference; keep spinning off |
+| LRU instead of the clock cache | 479–821 | 4.4–5.9 | 460–479 | Keep the clock cache: reads took 4.9–5.4 µs, against 5.8–6.9 |
+| No memtable bloom filter | 807–894 | 3.6–3.9 | 463–496 | Keep it, on an unmeasured guess: a read that misses the memtable saves a skip list search |
+| No cache prepopulation at flush | 840–1,050 | 3.4–4.2 | 469–500 | **Adopted** |
+
+Prepopulation was a wrong guess. It was meant to keep hot keys readable with `CachedOnly` after a flush, but it costs
+about 0.5 µs per purchase, and uniform reads took 8.3–8.9 µs with it against 4.7–6.9 without.
+
+Point reads of 1,000 hot keys that are in files, in a second series whose variants ran at the same time:
+
+| Variant | µs per read |
+|---|---|
+| Partitioned indexes and filters (base) | 4.7–6.5 |
+| Also pin those of level 0 | 4.9–5.2 |
+| Pinned, with a hash index in data blocks | 3.8–5.5 |
+| Pinned, not partitioned | 2.1–2.7 |
+
+Partitioning doubles the cost of a cached read. We keep it, because without it a filter or index that misses the cache
+is loaded whole, up to megabytes for one read, and the state may be far larger than memory. That case was not measured.
+If reads from files dominate a profile, this is the first setting to revisit.
+
+`take_snapshot` costs about 30 ns, because readers share one snapshot, and its read options, until the next write. An
+idle store uses less than 0.1 ms of CPU per second in most runs.
+
+## Not measured
+
+- Compaction threads run at nice +5. RocksDB's own option sets 19, a 1.5% share against a busy thread, which would starve
+  compaction at peak load, and could starve a thread that holds the database mutex.
+- The memtable is the default skip list. The vector memtable cannot serve reads cheaply, and the hash memtables support
+  neither concurrent writers nor cheap ordered scans.
+- Crash atomicity is tested with `SIGKILL`, not with power loss.
