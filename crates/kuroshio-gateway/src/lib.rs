@@ -7,6 +7,7 @@
 mod connection;
 mod grpc;
 mod http;
+mod kv_connect;
 pub mod service;
 
 use std::sync::Arc;
@@ -76,6 +77,7 @@ pub async fn serve_clients(
     let service = Arc::new(Service::new(cluster, catalog, &limits));
     let router = http::build_router(service.clone(), inspector)
         .merge(grpc::build_router(service.clone()))
+        .merge(kv_connect::build_router(service.clone()))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     let router = http::add_error_fallbacks(router);
     let server =

@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
-use kuroshio_proto::{ChangesRequest, FeedEvent, RequestError};
+use kuroshio_proto::{ChangesRequest, FeedEvent};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -52,8 +52,8 @@ pub struct Window {
     start_after: u64,
     events: VecDeque<Arc<SharedEvent>>,
     size_bytes: usize,
-    /// The failure that ended the tail.
-    pub error: Option<RequestError>,
+    /// Whether a failed poll has ended the tail.
+    pub has_failed: bool,
 }
 
 impl Window {
@@ -61,9 +61,14 @@ impl Window {
         self.start_after + self.events.len() as u64
     }
 
-    /// Returns the events that follow `after`, or `None` if `after` lies outside the window.
+    /// Returns whether the event that follows `after` is in the window or will enter it.
+    pub fn can_deliver_after(&self, after: u64) -> bool {
+        !self.has_failed && after >= self.start_after
+    }
+
+    /// Returns the events that follow `after`, or `None` if it lies outside the window or the tail has failed.
     pub fn get_events_after(&self, after: u64) -> Option<impl Iterator<Item = &Arc<SharedEvent>>> {
-        let is_inside = (self.start_after..=self.get_last_sequence()).contains(&after);
+        let is_inside = self.can_deliver_after(after) && after <= self.get_last_sequence();
         is_inside.then(|| self.events.range((after - self.start_after) as usize..))
     }
 
@@ -95,7 +100,8 @@ impl Service {
     pub(super) fn join_tail(self: &Arc<Self>, name: &Arc<str>, after: u64) -> watch::Receiver<Window> {
         let mut tails = self.feed_tails.0.lock();
         let start_tail = || {
-            let window = Window { start_after: after, events: VecDeque::new(), size_bytes: 0, error: None };
+            let window =
+                Window { start_after: after, events: VecDeque::new(), size_bytes: 0, has_failed: false };
             let sender = watch::Sender::new(window);
             tokio::spawn(self.clone().run_tail(name.clone(), sender.clone()));
             sender
@@ -115,7 +121,7 @@ impl Service {
                 if result.is_err() || window.is_closed() {
                     tails.remove(&name);
                     drop(tails);
-                    return window.send_modify(|window| window.error = result.err());
+                    return window.send_modify(|window| window.has_failed = true);
                 }
             }
             if let Some(page) = result.ok().filter(|page| !page.events.is_empty()) {

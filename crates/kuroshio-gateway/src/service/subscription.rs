@@ -97,6 +97,11 @@ impl Service {
 }
 
 impl Subscription {
+    /// Starts a stream of all changes of the database `name` at `after`, the sequence number of a read.
+    pub fn new_after_read(service: &Arc<Service>, session: Session, name: &str, after: u64) -> Self {
+        Self::new(service, session, name, after, STREAM_PAGE_EVENT_COUNT, None)
+    }
+
     fn new(
         service: &Arc<Service>,
         session: Session,
@@ -134,30 +139,30 @@ impl Subscription {
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let after = self.after;
-        let is_usable = |window: &Window| window.error.is_none() && window.get_events_after(after).is_some();
-        if !self.tail.as_ref().is_some_and(|tail| is_usable(&tail.borrow())) {
-            let page = self.fetch_page(0).await?;
-            if !page.events.is_empty() {
-                // A subscriber of a busy database never gets an empty page, so it also joins after a short one.
-                let size_bytes: usize = page.events.iter().map(|event| event.get_size_bytes()).sum();
-                let is_short = page.events.len() < self.limit as usize && size_bytes < FEED_PAGE_BYTES;
-                self.tail = is_short.then(|| self.service.join_tail(&self.name, page.next_after));
-                return Ok(page);
+        let mut tail = match self.tail.take().filter(|tail| tail.borrow().can_deliver_after(after)) {
+            Some(tail) => tail,
+            None => {
+                let page = self.fetch_page(0).await?;
+                if page.events.is_empty() {
+                    self.service.join_tail(&self.name, after)
+                } else {
+                    // On a busy database no page is empty, so a short page also means "caught up".
+                    let size_bytes: usize = page.events.iter().map(|event| event.get_size_bytes()).sum();
+                    let is_short = page.events.len() < self.limit as usize && size_bytes < FEED_PAGE_BYTES;
+                    self.tail = is_short.then(|| self.service.join_tail(&self.name, page.next_after));
+                    return Ok(page);
+                }
             }
-            self.tail = Some(self.service.join_tail(&self.name, after));
-        }
-        let mut tail = self.tail.take().expect("the tail was usable or has been joined");
-        let has_news = |window: &Window| window.error.is_some() || window.get_last_sequence() > after;
-        let result = match timeout_at(deadline, tail.wait_for(has_news)).await {
-            Ok(Ok(window)) => window.error.clone().map_or_else(|| Ok(self.copy_page(&window)), Err),
-            Ok(Err(_)) | Err(_) => Ok(Some(self.build_empty_page())),
         };
+        let has_news = |window: &Window| window.has_failed || window.get_last_sequence() > after;
+        // After a timeout, the window yields an empty page.
+        drop(timeout_at(deadline, tail.wait_for(has_news)).await);
+        let page = self.copy_page(&tail.borrow());
         self.tail = Some(tail);
-        match result {
-            Ok(Some(page)) => Ok(page),
-            Err(RequestError::Unknown(unknown)) if unknown.reason.is_retryable() => Err(unknown.into()),
-            // The window has passed `after`, or the tail's own position was refused.
-            Ok(None) | Err(_) => {
+        match page {
+            Some(page) => Ok(page),
+            // The tail has failed, has passed `after` or has not reached it. The shard gives the exact answer.
+            None => {
                 self.fetch_page(deadline.saturating_duration_since(Instant::now()).as_millis() as u32).await
             }
         }

@@ -1,0 +1,183 @@
+//! Converts an atomic write to a bundle.
+
+use denokv_proto::datapath::{self, AtomicWrite, KvValue, MutationType, ValueEncoding};
+use kuroshio_proto::{
+    Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, KeyPart, Mutation, RequestId, Value,
+    Versionstamp,
+};
+
+use super::v8_sum::{V8Sum, V8Sums};
+
+/// The first part of the key whose must-be-absent check carries a request id in its second part.
+const REQUEST_ID_KEY_PART: &str = "$request_id";
+
+/// A valid atomic write.
+pub struct KvWrite {
+    /// The id that the application supplied.
+    pub request_id: Option<RequestId>,
+    /// The write, with a `Set` of the operand at the index of each of `v8_sums`.
+    pub bundle: Bundle,
+    pub v8_sums: V8Sums,
+}
+
+impl TryFrom<AtomicWrite> for KvWrite {
+    type Error = InvalidRequest;
+
+    fn try_from(write: AtomicWrite) -> Result<Self, InvalidRequest> {
+        if !write.enqueues.is_empty() {
+            return Err(InvalidRequest::new(
+                "enqueue is not supported, because KV Connect cannot deliver queued messages; \
+                 use the push and pop mutations of the native API",
+            ));
+        }
+        let (mut bundle, mut sums) = (Bundle::default(), Vec::new());
+        for (index, check) in write.checks.into_iter().enumerate() {
+            let expected =
+                (!check.versionstamp.is_empty()).then(|| Versionstamp::from_bytes(&check.versionstamp));
+            let expected =
+                expected.transpose().map_err(|error| error.prepend_path(format_args!("checks[{index}]")))?;
+            bundle.checks.push(Check::Versionstamp { key: Key(check.key.into()), expected });
+        }
+        for (index, mutation) in write.mutations.into_iter().enumerate() {
+            let (mutation, sum) = convert_mutation(mutation)
+                .map_err(|error| error.prepend_path(format_args!("mutations[{index}]")))?;
+            bundle.mutations.push(mutation);
+            sums.extend(sum.map(|sum| (index, sum)));
+        }
+        bundle.validate_limits()?;
+        let request_id = find_request_id(&bundle.checks)?;
+        if request_id.is_some() && !sums.is_empty() {
+            let message = format!("a write with a {REQUEST_ID_KEY_PART} check can sum only KvU64 values");
+            return Err(InvalidRequest::new(message));
+        }
+        Ok(Self { request_id, v8_sums: V8Sums::new(&bundle, sums)?, bundle })
+    }
+}
+
+fn find_request_id(checks: &[Check]) -> Result<Option<RequestId>, InvalidRequest> {
+    let prefix = kuroshio_proto::key![REQUEST_ID_KEY_PART];
+    let mut id_checks = checks.iter().filter_map(|check| match check {
+        Check::Versionstamp { key, expected } if key.starts_with(&prefix) => Some((key, expected)),
+        _ => None,
+    });
+    let Some((key, expected)) = id_checks.next() else { return Ok(None) };
+    match (&key.decode_parts()?[..], expected, id_checks.next()) {
+        ([_, KeyPart::String(request_id)], None, None) => request_id.parse().map(Some),
+        _ => Err(InvalidRequest::new(format!(
+            "expected one check with the key [\"{REQUEST_ID_KEY_PART}\", STRING] and the versionstamp null"
+        ))),
+    }
+}
+
+fn convert_mutation(mutation: datapath::Mutation) -> Result<(Mutation, Option<V8Sum>), InvalidRequest> {
+    let mutation_type = mutation.mutation_type();
+    let datapath::Mutation { key, value, expire_at_ms, sum_min, sum_max, sum_clamp, .. } = mutation;
+    let key = Key(key.into());
+    if mutation_type == MutationType::MDelete {
+        return Ok((Mutation::Delete { key }, None));
+    }
+    let expiry = match expire_at_ms {
+        -1 | 0 => None,
+        1.. => Some(Expiry::AtMs(expire_at_ms as u64)),
+        _ => {
+            return Err(InvalidRequest::new(format!("expire_at_ms is {expire_at_ms}, expected at least -1")));
+        }
+    };
+    let value = decode_value(value.unwrap_or_default())?;
+    let has_bounds = !sum_min.is_empty() || !sum_max.is_empty() || sum_clamp;
+    let operation = match (mutation_type, &value) {
+        (MutationType::MSet, _) => return Ok((Mutation::Set { key, value, expiry }, None)),
+        (MutationType::MSetSuffixVersionstampedKey, _) => {
+            return Ok((Mutation::SetVersionstamped { prefix: key, value, expiry }, None));
+        }
+        (MutationType::MSum, Value::V8(operand)) => {
+            let sum = V8Sum::new(key.clone(), operand, &sum_min, &sum_max, sum_clamp)?;
+            return Ok((Mutation::Set { key, value, expiry }, Some(sum)));
+        }
+        (MutationType::MSum, Value::Int(_)) if has_bounds => {
+            return Err(InvalidRequest::new(
+                "sum_min, sum_max and sum_clamp require a number or bigint operand",
+            ));
+        }
+        (MutationType::MSum, Value::Int(operand)) => CounterOperation::WrappingAdd(*operand as u64),
+        (MutationType::MMin, Value::Int(operand)) => CounterOperation::UnsignedMin(*operand as u64),
+        (MutationType::MMax, Value::Int(operand)) => CounterOperation::UnsignedMax(*operand as u64),
+        (MutationType::MSum | MutationType::MMin | MutationType::MMax, _) => {
+            return Err(InvalidRequest::new(
+                "value has a type that the operation does not accept, expected a KvU64",
+            ));
+        }
+        _ => return Err(InvalidRequest::new("mutation_type is unknown")),
+    };
+    Ok((Mutation::Counter { key, operation, expiry }, None))
+}
+
+fn decode_value(value: KvValue) -> Result<Value, InvalidRequest> {
+    match value.encoding() {
+        ValueEncoding::VeV8 => Ok(Value::V8(value.data.into())),
+        ValueEncoding::VeBytes => Ok(Value::Bytes(value.data.into())),
+        ValueEncoding::VeLe64 => match value.data[..].try_into() {
+            Ok(bytes) => Ok(Value::Int(i64::from_le_bytes(bytes))),
+            Err(_) => Err(InvalidRequest::new(format!(
+                "value has {} bytes, expected 8 for VE_LE64",
+                value.data.len()
+            ))),
+        },
+        ValueEncoding::VeUnspecified => {
+            Err(InvalidRequest::new(format!("value.encoding is {}, expected 1..=3", value.encoding)))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::key;
+
+    use super::*;
+
+    fn build_sum_write() -> AtomicWrite {
+        let mutation = datapath::Mutation {
+            key: key!["gold"].to_vec(),
+            value: Some(KvValue { data: vec![0xff; 8], encoding: ValueEncoding::VeLe64.into() }),
+            mutation_type: MutationType::MSum.into(),
+            ..Default::default()
+        };
+        let check = datapath::Check { key: key!["$request_id", "quest-17"].to_vec(), versionstamp: vec![] };
+        AtomicWrite { checks: vec![check], mutations: vec![mutation], enqueues: vec![] }
+    }
+
+    #[test]
+    fn reserved_check_supplies_the_request_id() {
+        let write = KvWrite::try_from(build_sum_write()).unwrap();
+        assert_eq!(write.request_id, Some("quest-17".parse().unwrap()));
+        let operation = CounterOperation::WrappingAdd(u64::MAX);
+        assert_eq!(
+            write.bundle.mutations,
+            [Mutation::Counter { key: key!["gold"], operation, expiry: None }]
+        );
+    }
+
+    #[test]
+    fn invalid_writes_name_the_cause() {
+        type Edit = fn(&mut AtomicWrite);
+        let cases: [(Edit, &str); 8] = [
+            (|write| write.enqueues.push(Default::default()), "enqueue is not supported"),
+            (|write| write.checks[0].versionstamp = vec![0; 9], "checks[0].versionstamp has 9 bytes"),
+            (|write| write.checks.push(write.checks[0].clone()), "expected one check"),
+            (
+                |write| write.mutations[0].value.as_mut().unwrap().data.push(0),
+                "mutations[0].value has 9 bytes",
+            ),
+            (|write| write.mutations[0].value = None, "mutations[0].value.encoding is 0"),
+            (|write| write.mutations[0].expire_at_ms = -2, "mutations[0].expire_at_ms is -2"),
+            (|write| write.mutations[0].mutation_type = 77, "mutations[0].mutation_type is unknown"),
+            (|write| write.mutations[0].sum_clamp = true, "require a number or bigint operand"),
+        ];
+        for (edit_write, expected) in cases {
+            let mut write = build_sum_write();
+            edit_write(&mut write);
+            let message = KvWrite::try_from(write).err().expect(expected).message;
+            assert!(message.contains(expected), "message {message:?} lacks {expected:?}");
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The metadata exchange, with which a client learns the endpoints and the token of the data path.
+//!
+//! The data path uses the client's own token, so any gateway accepts it and a revocation applies to it. The
+//! endpoint URLs are relative, so a client stays with the address that it was given.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use chrono::DateTime;
+use denokv_proto::{DatabaseMetadata, EndpointInfo, MetadataExchangeRequest};
+use kuroshio_control::Access;
+use kuroshio_proto::InvalidRequest;
+
+use super::KvError;
+use crate::service::Service;
+
+/// The protocol versions, in order of preference.
+const SUPPORTED_VERSIONS: [u64; 2] = [3, 2];
+/// The announced lifetime of the metadata. Clients misbehave with short ones, and nothing expires with it.
+const METADATA_LIFETIME_S: u64 = 24 * 3600;
+
+pub(super) async fn exchange_metadata(
+    State(service): State<Arc<Service>>,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<DatabaseMetadata>, KvError> {
+    let session = service.open_session(&headers).await?;
+    let route = service.resolve_route(&session, &name, Access::Read).await?;
+    let (content, _reservation) = service.read_body(body).await?;
+    let request = serde_json::from_slice::<MetadataExchangeRequest>(&content);
+    let client_versions = request.map(|request| request.supported_versions).unwrap_or_default();
+    let version = SUPPORTED_VERSIONS
+        .into_iter()
+        .find(|version| client_versions.contains(version))
+        .ok_or_else(|| {
+            InvalidRequest::new(format!(
+                "expected a JSON body whose supportedVersions has one of {SUPPORTED_VERSIONS:?}"
+            ))
+        })?;
+    let expires_at_s = service.cluster.read_clock().wall_ms / 1000 + METADATA_LIFETIME_S;
+    Ok(Json(DatabaseMetadata {
+        version,
+        database_id: uuid::Builder::from_random_bytes(u128::from(route.database.0).to_be_bytes()).into_uuid(),
+        endpoints: vec![
+            EndpointInfo { url: format!("/kv/{name}").into(), consistency: "strong".into() },
+            EndpointInfo { url: format!("/kv/{name}/eventual").into(), consistency: "eventual".into() },
+        ],
+        token: session.get_token().to_owned().into(),
+        expires_at: DateTime::from_timestamp(expires_at_s as i64, 0).unwrap_or_default(),
+    }))
+}

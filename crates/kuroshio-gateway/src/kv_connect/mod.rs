@@ -1,0 +1,152 @@
+//! Deno KV Connect, versions 2 and 3, on the same data as the native API (`docs/deno-kv.md`).
+//!
+//! Stock clients send no request id and re-send a write after a network error or a 5xx status. [`write`] keeps
+//! them at most once. An error is plain text, which the clients show to the application.
+
+mod bundle;
+mod metadata;
+mod read;
+mod v8;
+mod v8_sum;
+mod watch;
+mod write;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use denokv_proto::datapath::{KvEntry, ValueEncoding};
+use kuroshio_control::Access;
+use kuroshio_json::ErrorReply;
+use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
+use kuroshio_proto::{Consistency, Entry, InvalidRequest, RequestError, Route, Value};
+use prost::Message;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
+
+use crate::service::{Reservation, Service, Session};
+
+/// The elements of the largest valid request.
+const MAX_FIELD_COUNT: usize = MAX_CHECK_COUNT + MAX_MUTATION_COUNT;
+
+/// Builds the routes under `/kv`. npm's client sends eventual reads and watches to the eventual endpoint.
+pub fn build_router(service: Arc<Service>) -> Router {
+    let read_with = |consistency| {
+        post(move |service, name, request| read::read_snapshot(service, name, consistency, request))
+    };
+    Router::new()
+        .route("/kv/{name}", post(metadata::exchange_metadata))
+        .route("/kv/{name}/", post(metadata::exchange_metadata))
+        .route("/kv/{name}/atomic_write", post(write::write_atomically))
+        .route("/kv/{name}/snapshot_read", read_with(Consistency::Strong))
+        .route("/kv/{name}/watch", post(watch::watch_keys))
+        .route("/kv/{name}/eventual/snapshot_read", read_with(Consistency::Eventual))
+        .route("/kv/{name}/eventual/watch", post(watch::watch_keys))
+        .with_state(service)
+}
+
+/// An error response.
+struct KvError {
+    status: StatusCode,
+    message: String,
+}
+
+/// A retryable error becomes 503, which makes stock clients re-send. A write that has been submitted without a
+/// request id of the client's must not use this conversion.
+impl<E: Into<RequestError>> From<E> for KvError {
+    fn from(error: E) -> Self {
+        let error = error.into();
+        let message = error.to_string();
+        let status = match ErrorReply::from(error) {
+            ErrorReply::Invalid(_) => StatusCode::BAD_REQUEST,
+            reply if reply.is_retryable() => StatusCode::SERVICE_UNAVAILABLE,
+            reply => StatusCode::from_u16(reply.get_status_code()).expect("the status code is valid"),
+        };
+        Self { status, message }
+    }
+}
+
+impl IntoResponse for KvError {
+    fn into_response(self) -> Response {
+        (self.status, self.message).into_response()
+    }
+}
+
+/// A request that has been authorized, admitted and decoded.
+struct AdmittedRequest<M> {
+    session: Session,
+    route: Route,
+    message: M,
+    reservation: Reservation,
+}
+
+async fn admit_request<M: Message + Default>(
+    service: &Service,
+    name: &str,
+    access: Access,
+    request: Request,
+) -> Result<AdmittedRequest<M>, KvError> {
+    let (head, body) = request.into_parts();
+    let session = service.open_session(&head.headers).await?;
+    let route = service.resolve_route(&session, name, access).await?;
+    let (content, reservation) = service.read_body(body).await?;
+    Ok(AdmittedRequest { session, route, message: decode_message(&content)?, reservation })
+}
+
+/// Counts the fields first, because a field of two bytes occupies more than 100 once it is decoded.
+fn decode_message<M: Message + Default>(content: &[u8]) -> Result<M, InvalidRequest> {
+    let describe_error = |error| InvalidRequest::new(format!("the request body is invalid: {error}"));
+    let mut remainder = content;
+    for _ in 0..=MAX_FIELD_COUNT {
+        if remainder.is_empty() {
+            return M::decode(content).map_err(describe_error);
+        }
+        let (tag, wire_type) = decode_key(&mut remainder).map_err(describe_error)?;
+        skip_field(wire_type, tag, &mut remainder, DecodeContext::default()).map_err(describe_error)?;
+    }
+    Err(InvalidRequest::new_too_large(format!("the request has more than {MAX_FIELD_COUNT} elements")))
+}
+
+fn reply_with_protobuf(body: impl Into<axum::body::Body>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/x-protobuf"));
+    response
+}
+
+/// Returns `value` as a stock client reads it.
+fn encode_value(value: Value) -> (ValueEncoding, Vec<u8>) {
+    match value {
+        Value::Int(integer) => (ValueEncoding::VeLe64, integer.to_le_bytes().into()),
+        Value::Bytes(bytes) => (ValueEncoding::VeBytes, bytes.into()),
+        Value::String(text) => (ValueEncoding::VeV8, v8::encode_string(&String::from_utf8_lossy(&text))),
+        Value::Json(text) => match v8::encode_json(&text) {
+            Ok(serialized) => (ValueEncoding::VeV8, serialized),
+            Err(_) => (ValueEncoding::VeBytes, text.into()),
+        },
+        Value::V8(serialized) => (ValueEncoding::VeV8, v8::lower_format_version(serialized.into())),
+    }
+}
+
+fn encode_entry(entry: Entry) -> KvEntry {
+    let (encoding, value) = encode_value(entry.value);
+    let versionstamp = entry.versionstamp.to_bytes().into();
+    KvEntry { key: entry.key.0.into(), value, encoding: encoding.into(), versionstamp }
+}
+
+#[cfg(test)]
+mod tests {
+    use denokv_proto::datapath::AtomicWrite;
+
+    use super::*;
+
+    #[test]
+    fn excess_fields_are_refused_before_decoding() {
+        let decode_mutations = |count| decode_message::<AtomicWrite>(&[0x12, 0x00].repeat(count));
+        assert_eq!(decode_mutations(MAX_FIELD_COUNT).unwrap().mutations.len(), MAX_FIELD_COUNT);
+        assert!(decode_mutations(MAX_FIELD_COUNT + 1).unwrap_err().is_too_large);
+        assert!(decode_message::<AtomicWrite>(&[0x12, 0x05, 0x00]).is_err());
+    }
+}

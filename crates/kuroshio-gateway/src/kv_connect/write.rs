@@ -1,0 +1,209 @@
+//! Atomic writes that take effect at most once, although stock clients re-send them without a request id.
+//!
+//! A write is submitted only when its client can no longer re-send it:
+//!
+//! - Deno (HTTP/2) re-sends after any failure that precedes the response headers, and never after them. The
+//!   gateway sends the 200 headers first, submits once a PING acknowledgment proves that they arrived, and sends
+//!   the outcome as the body. Without the acknowledgment it never submits.
+//! - npm's client (HTTP/1.1) re-sends only after certain statuses, so a submitted write fails with 400 or 409.
+//! - A write that carries a request id is idempotent. It is submitted at once, and may be answered with 503.
+//!
+//! The gateway retries under one request id until `WRITE_TIMEOUT`. It uses another id for the same write only
+//! after a recorded rejection. See `journal/kv-connect.md` for the alternatives.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, Request, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use denokv_proto::datapath::{AtomicWrite, AtomicWriteOutput, AtomicWriteStatus};
+use futures::stream;
+use kuroshio_control::Access;
+use kuroshio_proto::{
+    Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId, Route,
+};
+use prost::Message;
+use tokio::time::{Instant, sleep};
+
+use super::bundle::KvWrite;
+use super::{AdmittedRequest, KvError, admit_request, reply_with_protobuf};
+use crate::connection::HeaderReceipt;
+use crate::service::Service;
+
+/// The time after which a write starts no further attempt.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The reason that a write neither committed nor failed a check.
+enum WriteError {
+    /// The write certainly had no effect.
+    Rejected(String),
+    /// The write may have committed.
+    Unknown(RequestError),
+}
+
+pub(super) async fn write_atomically(
+    State(service): State<Arc<Service>>,
+    Path(name): Path<String>,
+    mut request: Request,
+) -> Result<Response, KvError> {
+    let receipt = request.extensions_mut().remove::<HeaderReceipt>();
+    let AdmittedRequest { route, message, reservation, .. } =
+        admit_request::<AtomicWrite>(&service, &name, Access::Write, request).await?;
+    let write = KvWrite::try_from(message)?;
+    let is_idempotent = write.request_id.is_some();
+
+    if let Some(receipt) = receipt.filter(|_| !is_idempotent) {
+        let confirmation = receipt.request_confirmation();
+        return Ok(reply_with_protobuf(Body::from_stream(stream::once(async move {
+            confirmation.await;
+            let output = perform_write(&service, route, write).await.unwrap_or_else(describe_error_in_body);
+            drop(reservation);
+            Ok::<_, Infallible>(output.encode_to_vec())
+        }))));
+    }
+    match perform_write(&service, route, write).await {
+        Ok(output) => Ok(reply_with_protobuf(output.encode_to_vec())),
+        Err(WriteError::Rejected(cause)) => Err(KvError {
+            status: StatusCode::BAD_REQUEST,
+            message: format!("the write had no effect: {cause}"),
+        }),
+        Err(WriteError::Unknown(error)) if is_idempotent => Err(error.into()),
+        Err(WriteError::Unknown(error)) => Err(KvError {
+            status: StatusCode::CONFLICT,
+            message: format!("the outcome of the write is unknown: {error}"),
+        }),
+    }
+}
+
+/// After the headers, only a status remains to report an error. Both statuses make the clients throw.
+fn describe_error_in_body(error: WriteError) -> AtomicWriteOutput {
+    match error {
+        WriteError::Rejected(cause) => {
+            tracing::debug!(cause, "a KV Connect write was rejected");
+            AtomicWriteOutput { status: AtomicWriteStatus::AwWriteDisabled.into(), ..Default::default() }
+        }
+        WriteError::Unknown(error) => {
+            tracing::debug!(%error, "the outcome of a KV Connect write is unknown");
+            AtomicWriteOutput { status: AtomicWriteStatus::AwUnspecified.into(), ..Default::default() }
+        }
+    }
+}
+
+async fn perform_write(
+    service: &Service,
+    route: Route,
+    write: KvWrite,
+) -> Result<AtomicWriteOutput, WriteError> {
+    let writer = Writer { service, route, deadline: Instant::now() + WRITE_TIMEOUT };
+    if write.v8_sums.keys.is_empty() {
+        describe_outcome(writer.commit_bundle(write.request_id, write.bundle).await?)
+    } else {
+        // Boxed, so that the future of every other write stays small.
+        Box::pin(writer.commit_with_v8_sums(write)).await
+    }
+}
+
+fn describe_outcome(outcome: Outcome) -> Result<AtomicWriteOutput, WriteError> {
+    match outcome {
+        Outcome::Committed(commit) => Ok(AtomicWriteOutput {
+            status: AtomicWriteStatus::AwSuccess.into(),
+            versionstamp: commit.versionstamp.to_bytes().into(),
+            failed_checks: Vec::new(),
+        }),
+        Outcome::NotCommitted(rejection) if rejection.reason == RejectionReason::CheckFailed => {
+            Ok(AtomicWriteOutput {
+                status: AtomicWriteStatus::AwCheckFailure.into(),
+                versionstamp: Vec::new(),
+                failed_checks: rejection.failed_checks.iter().map(|check| check.index).collect(),
+            })
+        }
+        Outcome::NotCommitted(rejection) => {
+            let reason = serde_json::to_string(&rejection.reason).expect("a reason is a string");
+            let location = rejection.mutation_index.map(|index| format!(" at mutations[{index}]"));
+            Err(WriteError::Rejected(format!("the reason is {reason}{}", location.unwrap_or_default())))
+        }
+    }
+}
+
+struct Writer<'a> {
+    service: &'a Service,
+    route: Route,
+    deadline: Instant,
+}
+
+impl Writer<'_> {
+    /// Repeats the idempotent `send_request` until its result is final or the deadline has passed.
+    async fn retry_request<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        send_request: impl Fn() -> F,
+    ) -> Result<T, RequestError> {
+        let mut delay = FIRST_RETRY_DELAY;
+        loop {
+            match send_request().await {
+                Err(RequestError::Unknown(unknown))
+                    if unknown.reason.is_retryable() && Instant::now() + delay < self.deadline => {}
+                result => return result,
+            }
+            sleep(delay).await;
+            delay = MAX_RETRY_DELAY.min(2 * delay);
+        }
+    }
+
+    /// Commits a valid `bundle` under `request_id`, or under a new id.
+    async fn commit_bundle(
+        &self,
+        request_id: Option<RequestId>,
+        bundle: Bundle,
+    ) -> Result<Outcome, WriteError> {
+        let request_id = request_id.unwrap_or_else(|| {
+            let mut random_bytes = [0; 10];
+            self.service.cluster.fill_random(&mut random_bytes);
+            RequestId::from_time(self.service.cluster.read_clock().wall_ms, &random_bytes)
+        });
+        let operation = Operation::new_commit(request_id, bundle);
+        self.retry_request(|| self.service.fetch_outcome(self.route, &operation))
+            .await
+            .map_err(WriteError::Unknown)
+    }
+
+    /// Commits `write` with guards (see [`super::v8_sum`]), again after each attempt in which only guards fail.
+    async fn commit_with_v8_sums(&self, write: KvWrite) -> Result<AtomicWriteOutput, WriteError> {
+        let KvWrite { bundle, v8_sums, .. } = write;
+        let read = ReadRequest { keys: v8_sums.keys.clone(), ..ReadRequest::default() };
+        let snapshot = self.retry_request(|| self.service.read_entries(self.route, read.clone())).await;
+        let mut entries = snapshot.map_err(|error| WriteError::Rejected(error.to_string()))?.entries;
+        while Instant::now() < self.deadline {
+            let checks = v8_sums.build_checks(&bundle, &entries);
+            let attempt = v8_sums.build_mutations(&bundle, &entries).and_then(|mutations| {
+                let attempt = Bundle { checks: checks.clone(), mutations };
+                attempt.validate_limits().map(|()| attempt)
+            });
+            // An evaluation error counts only if the checks pass, so they are then committed alone.
+            let (attempt, error): (_, Option<InvalidRequest>) = match attempt {
+                Ok(attempt) => (attempt, None),
+                Err(error) => (Bundle { checks, mutations: Vec::new() }, Some(error)),
+            };
+            match (self.commit_bundle(None, attempt).await?, error) {
+                (Outcome::NotCommitted(mut rejection), _)
+                    if rejection.reason == RejectionReason::CheckFailed =>
+                {
+                    let is_guard = |index: u32| index as usize >= bundle.checks.len();
+                    for guard in rejection.failed_checks.extract_if(.., |check| is_guard(check.index)) {
+                        entries[guard.index as usize - bundle.checks.len()] = guard.entry;
+                    }
+                    if !rejection.failed_checks.is_empty() {
+                        return describe_outcome(Outcome::NotCommitted(rejection));
+                    }
+                }
+                (_, Some(error)) => return Err(WriteError::Rejected(error.message)),
+                (outcome, None) => return describe_outcome(outcome),
+            }
+        }
+        Err(WriteError::Rejected(format!("other writes kept changing the summed keys for {WRITE_TIMEOUT:?}")))
+    }
+}
