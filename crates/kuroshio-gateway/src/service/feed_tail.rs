@@ -96,17 +96,20 @@ impl Service {
         self.feed_tails.0.lock().get(name).map(watch::Sender::subscribe)
     }
 
-    /// Returns the tail of the database `name`, and starts one at `after` if it has none.
+    /// Returns the tail of the database `name`, and starts one if it has none. The shard has just reported that
+    /// no event follows `after`.
     pub(super) fn join_tail(self: &Arc<Self>, name: &Arc<str>, after: u64) -> watch::Receiver<Window> {
         let mut tails = self.feed_tails.0.lock();
-        let start_tail = || {
-            let window =
-                Window { start_after: after, events: VecDeque::new(), size_bytes: 0, has_failed: false };
-            let sender = watch::Sender::new(window);
-            tokio::spawn(self.clone().run_tail(name.clone(), sender.clone()));
-            sender
-        };
-        tails.entry(name.clone()).or_insert_with(start_tail).subscribe()
+        // A tail that a subscriber started beyond the end of the feed is useless to others, and is replaced.
+        let is_premature = |window: &Window| window.events.is_empty() && window.start_after > after;
+        if let Some(tail) = tails.get(name).filter(|tail| !is_premature(&tail.borrow())) {
+            return tail.subscribe();
+        }
+        let window = Window { start_after: after, events: VecDeque::new(), size_bytes: 0, has_failed: false };
+        let (sender, receiver) = watch::channel(window);
+        tails.insert(name.clone(), sender.clone());
+        tokio::spawn(self.clone().run_tail(name.clone(), sender));
+        receiver
     }
 
     async fn run_tail(self: Arc<Self>, name: Arc<str>, window: watch::Sender<Window>) {
@@ -119,7 +122,9 @@ impl Service {
                 // Subscribers join under this lock, so none can join a tail that has decided to end.
                 let mut tails = self.feed_tails.0.lock();
                 if result.is_err() || window.is_closed() {
-                    tails.remove(&name);
+                    if tails.get(&name).is_some_and(|tail| tail.same_channel(&window)) {
+                        tails.remove(&name);
+                    }
                     drop(tails);
                     return window.send_modify(|window| window.has_failed = true);
                 }

@@ -56,7 +56,8 @@ pub struct Subscription {
     name: Arc<str>,
     after: u64,
     limit: u32,
-    prefix: Option<Key>,
+    /// Applied by the gateway, because only the size of an unfiltered page shows whether it is the last.
+    key_range: Option<KeyRange>,
     tail: Option<watch::Receiver<Window>>,
 }
 
@@ -111,7 +112,8 @@ impl Subscription {
         prefix: Option<Key>,
     ) -> Self {
         let tail = service.find_tail(name);
-        Self { service: service.clone(), session, name: name.into(), after, limit, prefix, tail }
+        let key_range = prefix.as_ref().map(KeyRange::from_prefix);
+        Self { service: service.clone(), session, name: name.into(), after, limit, key_range, tail }
     }
 
     /// Returns the next page. It is empty after `KEEP_ALIVE_INTERVAL` without an event and after a retryable
@@ -134,7 +136,12 @@ impl Subscription {
         let result = self.read_page(deadline).await;
         self.service.refresh_session(&mut self.session)?;
         self.session.authorize_access(&self.name, Access::Read)?;
-        result.inspect(|page| self.after = page.next_after)
+        let mut page = result?;
+        self.after = page.next_after;
+        if let Some(range) = &self.key_range {
+            page.events.iter_mut().for_each(|event| filter_changes(event, range));
+        }
+        Ok(page)
     }
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
@@ -169,19 +176,13 @@ impl Subscription {
     }
 
     async fn fetch_page(&self, wait_ms: u32) -> Result<FeedPage, RequestError> {
-        let request = ChangesRequest {
-            after: Some(self.after),
-            limit: self.limit,
-            wait_ms,
-            prefix: self.prefix.clone(),
-        };
+        let request = ChangesRequest { after: Some(self.after), limit: self.limit, wait_ms, prefix: None };
         Ok(self.service.fetch_changes(&self.name, request).await?.into())
     }
 
     fn copy_page(&self, window: &Window) -> Option<FeedPage> {
-        let range = self.prefix.as_ref().map(KeyRange::from_prefix);
         let events = window.get_events_after(self.after)?.take(self.limit as usize);
-        let events: Vec<_> = events.map(|event| filter_changes(event, range.as_ref())).collect();
+        let events: Vec<_> = events.cloned().collect();
         Some(FeedPage { next_after: self.after + events.len() as u64, events })
     }
 
@@ -190,14 +191,11 @@ impl Subscription {
     }
 }
 
-/// Returns `shared` with only the changes inside `range`.
-fn filter_changes(shared: &Arc<SharedEvent>, range: Option<&KeyRange>) -> Arc<SharedEvent> {
+/// Replaces `shared` with a copy that has only the changes inside `range`, if it has others.
+fn filter_changes(shared: &mut Arc<SharedEvent>, range: &KeyRange) {
     let FeedEvent { versionstamp, time_ms, changes } = &shared.event;
-    match range {
-        Some(range) if !changes.iter().all(|change| range.contains_key(&change.key)) => {
-            let changes = changes.iter().filter(|change| range.contains_key(&change.key)).cloned().collect();
-            SharedEvent::new(FeedEvent { versionstamp: *versionstamp, time_ms: *time_ms, changes })
-        }
-        _ => shared.clone(),
+    if !changes.iter().all(|change| range.contains_key(&change.key)) {
+        let changes = changes.iter().filter(|change| range.contains_key(&change.key)).cloned().collect();
+        *shared = SharedEvent::new(FeedEvent { versionstamp: *versionstamp, time_ms: *time_ms, changes });
     }
 }

@@ -1,0 +1,624 @@
+openapi: 3.1.0
+info:
+  title: Kuroshio
+  version: "1"
+  description: One-shot transactions on multi-region databases. api.md explains the semantics, limits and reasons.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:4500
+security:
+  - bearer: []
+
+paths:
+  /v1/databases/{name}/commit:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: commitBundle
+      summary: Applies a bundle atomically, at most once per request id.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Bundle"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/databases/{name}/requests/{request_id}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: request_id, in: path, required: true, schema: {$ref: "#/components/schemas/RequestId"}}
+    get:
+      operationId: lookUpRequest
+      summary: Returns the recorded outcome, or 404 not_seen. Changes nothing.
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/databases/{name}/cancel:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: cancelRequest
+      summary: Returns the recorded outcome. If there is none, records a cancellation.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [request_id]
+              properties: {request_id: {$ref: "#/components/schemas/RequestId"}}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/databases/{name}/read:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: readEntries
+      summary: Reads keys and ranges from one snapshot.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReadRequest"}}}
+      responses:
+        "200":
+          description: One result per key and per range.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReadReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/databases/{name}/changes:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: getChanges
+      summary: Returns a page of the change feed, or streams it if the request accepts text/event-stream.
+      parameters:
+        - name: after
+          in: query
+          description: The exclusive start. It is required unless a stream has Last-Event-ID.
+          schema: {type: string, pattern: "^([0-9]+|now)$"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
+        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
+        - {name: prefix, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
+        - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: Consecutive events.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [events, next_after]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
+                  next_after: {type: integer}
+            text/event-stream:
+              schema: {type: string, description: "The data of each message is a FeedEvent, or an Error for the type error."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/databases/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      operationId: putDatabase
+      summary: Creates a database, or updates the given settings.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Settings", unevaluatedProperties: false}
+      responses:
+        "200": {$ref: "#/components/responses/PutDatabase"}
+        "201": {$ref: "#/components/responses/PutDatabase"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: describeDatabase
+      summary: Returns the settings, placement and size of a database.
+      responses:
+        "200":
+          description: The leader, sequence and size are null while no leader answers.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Definition"
+                unevaluatedProperties: false
+                required: [leader, replicas, sequence, size_bytes]
+                properties:
+                  leader: {type: [string, "null"]}
+                  replicas: {type: array, items: {type: string}}
+                  sequence: {type: [integer, "null"]}
+                  size_bytes: {type: [integer, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteDatabase
+      summary: Deletes a database with all its keys.
+      responses:
+        "200":
+          description: The database is deleted.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [deleted], properties: {deleted: {const: true}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/databases:
+    get:
+      operationId: listDatabases
+      summary: Lists the databases that the token reaches, in name order.
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/DatabaseName"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: One page. next_after is null on the last one.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [databases, next_after]
+                properties:
+                  databases: {type: array, items: {$ref: "#/components/schemas/Definition", unevaluatedProperties: false}}
+                  next_after: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createDatabases
+      summary: Creates or updates many databases. It is not atomic, and is safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [databases]
+              properties:
+                databases:
+                  type: array
+                  maxItems: 100000
+                  items: {$ref: "#/components/schemas/Definition", unevaluatedProperties: false}
+      responses:
+        "200":
+          description: Whether each database was created.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [created]
+                properties: {created: {type: array, items: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tokens:
+    post:
+      operationId: createToken
+      summary: Issues a token. Like all token operations, it requires the admin token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TokenDefinition", unevaluatedProperties: false}
+      responses:
+        "201": {$ref: "#/components/responses/IssuedToken"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listTokens
+      summary: Lists the tokens, without their secrets.
+      responses:
+        "200":
+          description: All tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tokens]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/TokenRecord", unevaluatedProperties: false}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tokens/{id}:
+    parameters: [$ref: "#/components/parameters/TokenId"]
+    delete:
+      operationId: revokeToken
+      summary: Revokes a token.
+      responses:
+        "200":
+          description: The token is revoked.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [revoked], properties: {revoked: {const: true}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tokens/{id}/rotate:
+    parameters: [$ref: "#/components/parameters/TokenId"]
+    post:
+      operationId: rotateToken
+      summary: Replaces a token with one that has the same id and permissions.
+      responses:
+        "200": {$ref: "#/components/responses/IssuedToken"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: getLiveness
+      summary: Answers while the process runs.
+      security: []
+      responses:
+        "200":
+          description: The process runs.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [status], properties: {status: {const: ok}}}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Answers 200 once the node has caught up, and 503 with the cause before.
+      security: []
+      responses:
+        "200":
+          description: The node is ready.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [status], properties: {status: {const: ready}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns the node's metrics.
+      security: []
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/DatabaseName"}}
+    TokenId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
+
+  responses:
+    Outcome:
+      description: The final outcome, which is not necessarily committed.
+      content:
+        application/json:
+          schema: {oneOf: [$ref: "#/components/schemas/Committed", $ref: "#/components/schemas/Rejected"]}
+    Error:
+      description: An invalid request (400, 413), or a request without a final answer.
+      headers:
+        Retry-After: {description: Seconds to wait. Present with 429 and 503., schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    PutDatabase:
+      description: The database is usable through every node.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [name, home_region, created]
+            properties: {name: {type: string}, home_region: {type: string}, created: {type: boolean}}
+    IssuedToken:
+      description: The only copy of the token.
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/TokenRecord"
+            unevaluatedProperties: false
+            required: [token]
+            properties: {token: {type: string}}
+
+  schemas:
+    DatabaseName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
+    RequestId: {type: string, minLength: 1, maxLength: 128, description: At most 128 bytes; preferably a UUIDv7.}
+    Versionstamp: {type: string, pattern: "^[0-9a-f]{20}$"}
+    Base64: {type: string, contentEncoding: base64}
+    Int64:
+      description: A signed 64-bit integer. Replies write a magnitude above 2^53 - 1 as a string.
+      oneOf: [{type: integer}, {type: string, pattern: "^-?[0-9]+$"}]
+    TtlMs: {type: integer, minimum: 1, maximum: 3153600000000}
+
+    Key:
+      type: array
+      items:
+        oneOf:
+          - type: string
+          - type: boolean
+          - {type: number, minimum: -9007199254740991, maximum: 9007199254740991}
+          - type: object
+            additionalProperties: false
+            minProperties: 1
+            maxProperties: 1
+            properties:
+              bigint: {type: string, pattern: "^-?[0-9]+$"}
+              bytes: {$ref: "#/components/schemas/Base64"}
+              number: {type: string, description: A float that a bare number cannot denote.}
+
+    Value:
+      type: object
+      additionalProperties: false
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        int: {$ref: "#/components/schemas/Int64"}
+        string: {type: string}
+        json: {}
+        bytes: {$ref: "#/components/schemas/Base64"}
+        v8: {$ref: "#/components/schemas/Base64"}
+
+    Entry:
+      type: object
+      additionalProperties: false
+      required: [key, value, versionstamp]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        versionstamp: {$ref: "#/components/schemas/Versionstamp"}
+        expires_at_ms: {type: integer}
+    OptionalEntry: {oneOf: [$ref: "#/components/schemas/Entry", type: "null"]}
+
+    Range:
+      type: object
+      anyOf: [required: [prefix], required: [start, end]]
+      properties:
+        prefix: {$ref: "#/components/schemas/Key"}
+        start: {$ref: "#/components/schemas/Key"}
+        end: {$ref: "#/components/schemas/Key"}
+
+    Bundle:
+      type: object
+      additionalProperties: false
+      required: [request_id]
+      properties:
+        request_id: {$ref: "#/components/schemas/RequestId"}
+        checks: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Check"}}
+        mutations: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Mutation"}}
+
+    Check:
+      type: object
+      oneOf:
+        - additionalProperties: false
+          required: [key, versionstamp]
+          properties:
+            key: {$ref: "#/components/schemas/Key"}
+            versionstamp: {oneOf: [$ref: "#/components/schemas/Versionstamp", type: "null"]}
+        - additionalProperties: false
+          required: [key, equals]
+          properties:
+            key: {$ref: "#/components/schemas/Key"}
+            equals: {$ref: "#/components/schemas/Value"}
+        - additionalProperties: false
+          required: [key]
+          minProperties: 2
+          properties:
+            key: {$ref: "#/components/schemas/Key"}
+            at_least: {$ref: "#/components/schemas/Int64"}
+            at_most: {$ref: "#/components/schemas/Int64"}
+        - additionalProperties: false
+          required: [range_token]
+          properties:
+            range_token: {type: string}
+        - additionalProperties: false
+          required: [range, count_at_most]
+          properties:
+            range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
+            count_at_most: {type: integer, minimum: 0, maximum: 9999}
+
+    Mutation:
+      type: object
+      oneOf:
+        - additionalProperties: false
+          required: [op, key, value]
+          properties:
+            op: {const: set}
+            key: {$ref: "#/components/schemas/Key"}
+            value: {$ref: "#/components/schemas/Value"}
+            ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        - additionalProperties: false
+          required: [op, key]
+          properties:
+            op: {const: delete}
+            key: {$ref: "#/components/schemas/Key"}
+        - additionalProperties: false
+          required: [op, range]
+          properties:
+            op: {const: delete_range}
+            range: {$ref: "#/components/schemas/Range", unevaluatedProperties: false}
+        - additionalProperties: false
+          required: [op, key, amount]
+          properties:
+            op: {const: add}
+            key: {$ref: "#/components/schemas/Key"}
+            amount: {$ref: "#/components/schemas/Int64"}
+            min: {$ref: "#/components/schemas/Int64"}
+            max: {$ref: "#/components/schemas/Int64"}
+            clamp: {type: boolean, default: false}
+            ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        - additionalProperties: false
+          required: [op, key, amount]
+          properties:
+            op: {enum: [min, max]}
+            key: {$ref: "#/components/schemas/Key"}
+            amount: {$ref: "#/components/schemas/Int64"}
+            ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        - additionalProperties: false
+          required: [op, prefix, value]
+          properties:
+            op: {const: push}
+            prefix: {$ref: "#/components/schemas/Key"}
+            value: {$ref: "#/components/schemas/Value"}
+            ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        - additionalProperties: false
+          required: [op, prefix, count]
+          properties:
+            op: {const: pop}
+            prefix: {$ref: "#/components/schemas/Key"}
+            count: {type: integer, minimum: 1, maximum: 1000}
+            min_count: {type: integer, minimum: 0, description: The default is count.}
+            into: {$ref: "#/components/schemas/Key"}
+
+    Committed:
+      type: object
+      additionalProperties: false
+      required: [status, sequence, versionstamp, time_ms, results]
+      properties:
+        status: {const: committed}
+        sequence: {type: integer}
+        versionstamp: {$ref: "#/components/schemas/Versionstamp"}
+        time_ms: {type: integer}
+        results:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            maxProperties: 1
+            properties:
+              value: {$ref: "#/components/schemas/Value"}
+              key: {$ref: "#/components/schemas/Key"}
+              entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+
+    Rejected:
+      type: object
+      additionalProperties: false
+      required: [status, sequence, time_ms, reason, failed_checks]
+      properties:
+        status: {const: not_committed}
+        sequence: {type: integer}
+        time_ms: {type: integer}
+        reason:
+          enum: [check_failed, cancelled, type_mismatch, overflow, out_of_bounds, too_few_entries, quota_exceeded,
+                 result_too_large]
+        mutation_index: {type: integer}
+        failed_checks:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [index, entry]
+            properties:
+              index: {type: integer}
+              entry: {$ref: "#/components/schemas/OptionalEntry"}
+
+    Error:
+      type: object
+      oneOf:
+        - additionalProperties: false
+          required: [status, reason, message]
+          properties:
+            status: {const: not_committed}
+            reason: {const: invalid_request}
+            message: {type: string}
+        - additionalProperties: false
+          required: [status, retryable, reason, message]
+          properties:
+            status: {const: unknown}
+            retryable: {type: boolean}
+            reason:
+              enum: [invalid_request, unauthenticated, permission_denied, database_not_found, not_seen, token_not_found,
+                     route_not_found, method_not_allowed, request_id_conflict, conflict, request_id_expired,
+                     feed_trimmed, overloaded, rate_limited, disk_full, unavailable, timeout]
+            message: {type: string}
+            oldest_sequence: {type: integer}
+
+    ReadRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        keys: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
+        ranges:
+          type: array
+          maxItems: 100
+          items:
+            $ref: "#/components/schemas/Range"
+            unevaluatedProperties: false
+            properties:
+              limit: {type: integer, minimum: 1, maximum: 10000}
+              reverse: {type: boolean, default: false}
+              cursor: {type: [string, "null"]}
+              count: {type: boolean, default: false}
+        consistency: {enum: [strong, eventual], default: strong}
+
+    ReadReply:
+      type: object
+      additionalProperties: false
+      required: [sequence, time_ms, entries, ranges]
+      properties:
+        sequence: {type: integer}
+        time_ms: {type: integer}
+        entries: {type: array, items: {$ref: "#/components/schemas/OptionalEntry"}}
+        ranges:
+          type: array
+          items:
+            type: object
+            oneOf:
+              - additionalProperties: false
+                required: [entries, cursor, range_token]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+                  cursor: {type: [string, "null"]}
+                  range_token: {type: string}
+              - additionalProperties: false
+                required: [count, exact]
+                properties:
+                  count: {type: integer}
+                  exact: {type: boolean}
+                  cursor: {type: string}
+
+    FeedEvent:
+      type: object
+      additionalProperties: false
+      required: [sequence, versionstamp, time_ms, changes]
+      properties:
+        sequence: {type: integer}
+        versionstamp: {$ref: "#/components/schemas/Versionstamp"}
+        time_ms: {type: integer}
+        changes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [key, value]
+            properties:
+              key: {$ref: "#/components/schemas/Key"}
+              value: {oneOf: [$ref: "#/components/schemas/Value", type: "null"]}
+              expires_at_ms: {type: integer}
+
+    Settings:
+      type: object
+      required: [home_region]
+      properties:
+        home_region: {type: string}
+        survive: {enum: [zone, region]}
+        max_size_bytes: {type: integer, minimum: 1}
+        max_commits_per_s: {type: [integer, "null"], minimum: 1}
+        request_retention_ms: {type: integer, minimum: 1}
+        feed_retention_ms: {type: integer, minimum: 1}
+        max_feed_bytes: {type: integer, minimum: 1}
+        initial_sequence: {type: integer, minimum: 0, writeOnly: true}
+
+    Definition:
+      $ref: "#/components/schemas/Settings"
+      required: [name]
+      properties:
+        name: {$ref: "#/components/schemas/DatabaseName"}
+
+    TokenDefinition:
+      type: object
+      required: [databases, access]
+      properties:
+        databases:
+          description: Database names, or prefixes that end in an asterisk.
+          type: array
+          minItems: 1
+          maxItems: 100
+          items: {type: string}
+        access: {enum: [read, write, admin]}
+        description: {type: string, maxLength: 256}
+
+    TokenRecord:
+      $ref: "#/components/schemas/TokenDefinition"
+      required: [id, description, issued_at_ms]
+      properties:
+        id: {type: string}
+        issued_at_ms: {type: integer}
