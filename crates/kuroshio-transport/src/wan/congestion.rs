@@ -1,11 +1,12 @@
 //! A delay-based congestion controller that tolerates random loss.
 //!
-//! A round (one round trip) is congested if its lowest RTT exceeds the base RTT by 20 ms, or if it lost
-//! more than 10% of its bytes. After 3 consecutive congested rounds, the window becomes their highest
-//! delivery rate times the base RTT, which drains the queue. A single round is not sufficient, because
-//! a transient stall would then reduce the window. Otherwise the window grows by 5% per round, and
-//! doubles after 10 uncongested rounds. If repeated reductions do not lower the RTT, this link's queue
-//! is not its cause, and it becomes the new base RTT.
+//! A round (one round trip) is congested if it lost more than 10% of its bytes, or if its lowest RTT
+//! exceeds the base RTT by 20 ms. That threshold is 60 ms while little of the window is in use, because
+//! the delay then usually comes from a busy CPU. After 3 consecutive congested rounds, the window becomes
+//! their highest delivery rate times the base RTT, which drains the queue. A single round is not
+//! sufficient, because a transient stall would then reduce the window. After 6 rounds, the window is at
+//! least halved. After 9 rounds, this link's queue cannot be the cause, and the RTT becomes the new base.
+//! An uncongested round grows the window by 5%, or doubles it after 10 such rounds.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -15,10 +16,11 @@ use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
 /// quinn paces at 1.25 windows per RTT, so the window also limits the burst rate of an idle link.
-const INITIAL_WINDOW_BYTES: u64 = 8 << 20;
+const INITIAL_WINDOW_BYTES: u64 = 16 << 20;
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
 const MAX_WINDOW_BYTES: u64 = 256 << 20;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
+const MAX_APPLICATION_LIMITED_DELAY: Duration = Duration::from_millis(60);
 /// Below this, a round's RTT samples are dominated by delayed acknowledgments, and its loss by chance.
 const MIN_SIGNIFICANT_BYTES: u64 = 32 << 10;
 /// On a path with a very short RTT, a round still spans the scheduling delays of both nodes.
@@ -91,14 +93,15 @@ impl DelayController {
 
     fn finish_round(&mut self, now: Instant, round: &Round) {
         let total_bytes = round.acknowledged_bytes + round.lost_bytes;
-        let has_queue =
-            total_bytes > MIN_SIGNIFICANT_BYTES && round.min_rtt > self.base_rtt + MAX_QUEUE_DELAY;
+        let is_window_used = total_bytes > self.window_bytes / 3;
+        let max_delay = if is_window_used { MAX_QUEUE_DELAY } else { MAX_APPLICATION_LIMITED_DELAY };
+        let has_queue = total_bytes > MIN_SIGNIFICANT_BYTES && round.min_rtt > self.base_rtt + max_delay;
         let has_heavy_loss = round.lost_bytes > MIN_SIGNIFICANT_BYTES.max(total_bytes / 10);
         if !has_queue && !has_heavy_loss {
             self.congested_round_count = 0;
             self.uncongested_round_count = self.uncongested_round_count.saturating_add(1);
             self.max_bytes_per_s = 0.0;
-            if self.window_bytes < INITIAL_WINDOW_BYTES || total_bytes > self.window_bytes / 2 {
+            if self.window_bytes < INITIAL_WINDOW_BYTES || is_window_used {
                 let divisor =
                     if self.uncongested_round_count > UNCONGESTED_ROUNDS_BEFORE_DOUBLING { 1 } else { 20 };
                 self.window_bytes = (self.window_bytes + self.window_bytes / divisor).min(MAX_WINDOW_BYTES);
@@ -115,7 +118,9 @@ impl DelayController {
         if self.congested_round_count.is_multiple_of(CONGESTED_ROUNDS_PER_REDUCTION) {
             let bytes_per_s = std::mem::take(&mut self.max_bytes_per_s);
             let window_bytes = (bytes_per_s * self.base_rtt.as_secs_f64()) as u64;
-            self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, self.window_bytes);
+            let is_repeated = self.congested_round_count == 2 * CONGESTED_ROUNDS_PER_REDUCTION;
+            let max_window_bytes = if is_repeated { self.window_bytes / 2 } else { self.window_bytes };
+            self.window_bytes = window_bytes.min(max_window_bytes).max(MIN_WINDOW_BYTES);
             self.bottleneck = Some(Bottleneck { bytes_per_s, measured_at: now });
         }
     }
@@ -201,9 +206,10 @@ mod tests {
     }
 
     #[test]
-    fn ignores_random_loss_and_a_transient_stall() {
+    fn ignores_random_loss_scheduling_delay_and_a_transient_stall() {
         let (mut controller, mut now) = start_controller();
         acknowledge_packets(&mut controller, &mut now, 5000, 100, 5);
+        acknowledge_packets(&mut controller, &mut now, 5000, 140, 0);
         acknowledge_packets(&mut controller, &mut now, 400, 200, 0);
         acknowledge_packets(&mut controller, &mut now, 500, 100, 0);
         assert_eq!((controller.window(), controller.bottleneck), (INITIAL_WINDOW_BYTES, None));
@@ -211,9 +217,9 @@ mod tests {
 
     #[test]
     fn reduces_the_window_to_the_bandwidth_delay_product_and_recovers() {
-        for (rtt_ms, loss_percent) in [(150, 0), (100, 50)] {
+        for (rtt_ms, loss_percent) in [(170, 0), (100, 50)] {
             let (mut controller, mut now) = start_controller();
-            acknowledge_packets(&mut controller, &mut now, 750, rtt_ms, loss_percent);
+            acknowledge_packets(&mut controller, &mut now, 4 * rtt_ms + 50, rtt_ms, loss_percent);
             assert!((99_000..=101_000).contains(&controller.window()), "window is {}", controller.window());
             assert!(DelayController::get_bottleneck(&controller).is_some());
             acknowledge_packets(&mut controller, &mut now, 2000, 100, 0);
@@ -224,8 +230,8 @@ mod tests {
     #[test]
     fn adopts_a_permanently_longer_path() {
         let (mut controller, mut now) = start_controller();
-        acknowledge_packets(&mut controller, &mut now, 6000, 150, 0);
-        assert_eq!(controller.base_rtt, Duration::from_millis(150));
+        acknowledge_packets(&mut controller, &mut now, 6000, 170, 0);
+        assert_eq!(controller.base_rtt, Duration::from_millis(170));
         assert!(controller.window() >= INITIAL_WINDOW_BYTES);
     }
 }

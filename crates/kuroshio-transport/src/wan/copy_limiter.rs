@@ -4,7 +4,7 @@
 //!   48 KiB after 100 ms, the link is congested, and the caller should refuse new requests.
 //! - After the congestion controller has measured a bottleneck, the copy count is limited to what fits
 //!   in it at the current message rate. The measurement expires after 2 s, so a transient stall has a
-//!   short effect. Each recurrence doubles that time, up to 32 s, so a permanent limit is rarely probed.
+//!   short effect. Each recurrence quadruples that time, up to 32 s, so a permanent limit is rarely probed.
 
 use std::time::{Duration, Instant};
 
@@ -55,7 +55,7 @@ impl CopyLimiter {
             if interval > self.bottleneck_lifetime + MAX_BOTTLENECK_LIFETIME {
                 self.bottleneck_lifetime = MIN_BOTTLENECK_LIFETIME;
             } else if interval > self.bottleneck_lifetime {
-                self.bottleneck_lifetime = (self.bottleneck_lifetime * 2).min(MAX_BOTTLENECK_LIFETIME);
+                self.bottleneck_lifetime = (self.bottleneck_lifetime * 4).min(MAX_BOTTLENECK_LIFETIME);
             }
         }
         self.bandwidth_copy_limit = if now < bottleneck.measured_at + self.bottleneck_lifetime {
@@ -114,8 +114,8 @@ mod tests {
             (1, 0, 300.0, 1),
             (2, 0, 700.0, 3),
             (3, 3, 700.0, 0),
-            (6, 3, 700.0, 0),
-            (7, 3, 700.0, 3),
+            (10, 3, 700.0, 0),
+            (11, 3, 700.0, 3),
         ];
         for (time_s, measured_at_s, message_bytes_per_s, copy_limit) in steps {
             let [now, measured_at] =

@@ -19,9 +19,9 @@ use super::streams::{STREAM_COUNT, STREAM_WINDOW_BYTES};
 use crate::NodeCredentials;
 use crate::context::Context;
 
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
-/// A connection or handshake ends after this long without a packet from the peer.
-const SILENCE_TIMEOUT_MS: u32 = 5000;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
+/// A connection ends after this long without a packet from the peer.
+const SILENCE_TIMEOUT_MS: u32 = 8000;
 /// Acknowledgments do not affect message latency, so they are infrequent.
 pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(50);
 const PACKETS_PER_ACK: u32 = 32;

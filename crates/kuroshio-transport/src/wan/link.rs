@@ -20,6 +20,8 @@ use crate::tls::verify_node;
 /// The application error codes of a connection close.
 const CLOSE_CODE_ORDERLY: VarInt = VarInt::from_u32(0);
 const CLOSE_CODE_FAILURE: VarInt = VarInt::from_u32(1);
+/// A new attempt starts sooner than the exponential backoff of the handshake would retransmit.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest time between two polls of a link that has no timer.
 pub(super) const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -61,6 +63,7 @@ pub(super) struct Link {
     /// Whether a packet has arrived since the last poll.
     pub has_input: bool,
     phase: Phase,
+    handshake_deadline: Instant,
 }
 
 impl Link {
@@ -72,7 +75,15 @@ impl Link {
         request: Option<ConnectRequest>,
     ) -> Self {
         let phase = Phase::Handshaking(request);
-        Self { node, connection, signal: Arc::new(signal), deadline: now, has_input: false, phase }
+        Self {
+            node,
+            connection,
+            signal: Arc::new(signal),
+            deadline: now,
+            has_input: false,
+            phase,
+            handshake_deadline: now + HANDSHAKE_TIMEOUT,
+        }
     }
 
     pub fn is_established(&self) -> bool {
@@ -89,11 +100,14 @@ impl Link {
             Ok(false) => self.close_link(now, &environment.context, None),
             Err(error) => self.close_link(now, &environment.context, Some(error)),
         }
-        let mut deadline = now + MAX_POLL_INTERVAL;
-        match &self.phase {
-            Phase::Established(session) => deadline = session.get_deadline(),
-            _ => environment.collect_packets(now, &mut self.connection),
+        if !self.is_established() {
+            environment.collect_packets(now, &mut self.connection);
         }
+        let deadline = match &self.phase {
+            Phase::Handshaking(_) => self.handshake_deadline,
+            Phase::Established(session) => session.get_deadline(),
+            Phase::Closed => now + MAX_POLL_INTERVAL,
+        };
         self.deadline = self.connection.poll_timeout().map_or(deadline, |timeout| timeout.min(deadline));
         self.has_input = false;
     }
@@ -118,7 +132,11 @@ impl Link {
                 Event::HandshakeDataReady | Event::DatagramReceived | Event::DatagramsUnblocked => {}
             }
         }
-        let Phase::Established(session) = &mut self.phase else { return Ok(true) };
+        let session = match &mut self.phase {
+            Phase::Established(session) => session,
+            Phase::Handshaking(_) if now >= self.handshake_deadline => return Err(QuicError::TimedOut.into()),
+            Phase::Handshaking(_) | Phase::Closed => return Ok(true),
+        };
         if self.has_input {
             session.receive_messages(now, &mut self.connection, &environment.context, has_stream_event)?;
         }

@@ -33,7 +33,6 @@ enum UnitBody {
 struct Unit {
     sequence: u64,
     copy_count: usize,
-    sent_at: Instant,
     body: UnitBody,
 }
 
@@ -65,8 +64,8 @@ pub(super) struct RedundantSender {
     piggyback_window: Duration,
     has_fragment_parity: bool,
     next_sequence: u64,
-    /// Element `n` holds the units that wait for copy `n + 1`, oldest first.
-    scheduled_copies: [VecDeque<Arc<Unit>>; MAX_COPY_COUNT],
+    /// Element `n` holds the units that wait for copy `n + 1` with their send times, oldest first.
+    scheduled_copies: [VecDeque<(Instant, Arc<Unit>)>; MAX_COPY_COUNT],
 }
 
 impl RedundantSender {
@@ -112,8 +111,8 @@ impl RedundantSender {
     pub fn emit_eligible_copies(&mut self, now: Instant) {
         for index in 0..MAX_COPY_COUNT {
             let delay = self.copy_delays[index];
-            while let Some(unit) =
-                self.scheduled_copies[index].pop_front_if(|unit| unit.sent_at + delay <= now)
+            while let Some((_, unit)) =
+                self.scheduled_copies[index].pop_front_if(|(sent_at, _)| *sent_at + delay <= now)
             {
                 self.emit_transmission(&unit, index + 1);
             }
@@ -123,7 +122,7 @@ impl RedundantSender {
     /// Returns the time at which the next copy must be sent, even in a packet of its own.
     pub fn get_copy_deadline(&self) -> Option<Instant> {
         let queues = self.scheduled_copies.iter().zip(self.copy_delays);
-        let eligible_at = queues.filter_map(|(units, delay)| Some(units.front()?.sent_at + delay)).min()?;
+        let eligible_at = queues.filter_map(|(units, delay)| Some(units.front()?.0 + delay)).min()?;
         Some(eligible_at + self.piggyback_window)
     }
 
@@ -132,12 +131,11 @@ impl RedundantSender {
     }
 
     fn emit_unit(&mut self, now: Instant, body: UnitBody) {
-        let unit =
-            Arc::new(Unit { sequence: self.next_sequence, copy_count: self.copy_count, sent_at: now, body });
+        let unit = Arc::new(Unit { sequence: self.next_sequence, copy_count: self.copy_count, body });
         self.next_sequence += 1;
         self.emit_transmission(&unit, 0);
         for units in &mut self.scheduled_copies[..self.copy_count] {
-            units.push_back(unit.clone());
+            units.push_back((now, unit.clone()));
         }
     }
 

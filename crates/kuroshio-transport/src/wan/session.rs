@@ -3,8 +3,9 @@
 //! Messages stay in the peer's queue until congestion control permits to send them, so the backlog is
 //! measurable and stale messages can be dropped.
 //!
-//! After a simultaneous open, two connections exist. The node with the higher id selects the one on
-//! which it receives messages, so both directions, and the loss feedback, share one connection.
+//! After a simultaneous open, two connections exist. Both nodes select the one that the lower id opened
+//! whenever a packet arrives on it, so both directions and the loss feedback share one connection. A
+//! connection to a previous process receives no packets, so it never replaces a newer one.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,6 +30,9 @@ use crate::{RedundancyConfig, RedundancyMode};
 const BATCH_BYTES: usize = 16 << 10;
 /// On a congested link, an older message is dropped, because its sender has retried it.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
+/// The initiator closes an unselected connection after this long without a message. It exceeds the
+/// keep-alive interval, so the peer has selected the other connection by then.
+const DUPLICATE_CLOSE_TIMEOUT: Duration = Duration::from_secs(8);
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(200);
 /// The approximate number of recent packets in `LinkStatus::loss_fraction`.
 const LOSS_SAMPLE_PACKET_COUNT: f64 = 2000.0;
@@ -136,9 +140,8 @@ impl Session {
         }
         let mut state = self.peer.state.lock();
         state.status.received_message_count += messages.len() as u64;
-        let must_follow_peer = !messages.is_empty() && context.node > self.peer.node;
-        if !state.is_selected(Channel::Primary, &self.signal)
-            && (must_follow_peer || !state.status.is_connected)
+        let is_preferred = connection.side().is_client() == (context.node < self.peer.node);
+        if !state.is_selected(Channel::Primary, &self.signal) && (is_preferred || !state.status.is_connected)
         {
             let connections = &mut state.get_channel(Channel::Primary).connections;
             connections.sort_by_key(|signal| Arc::ptr_eq(signal, &self.signal));
@@ -239,10 +242,10 @@ impl Session {
             state.status.is_congested = self.limiter.is_congested(now);
             state.status.copy_count = self.sender.copy_count;
         }
-        let is_duplicate =
-            context.node > peer.node && state.get_channel(Channel::Primary).connections.len() > 1;
-        let is_idle = connection.side().is_client() && now >= self.last_message_at + IDLE_CLOSE_TIMEOUT;
-        let must_close = state.is_removed || (is_idle && (!state.is_warm || is_duplicate));
+        let is_idle_for = |timeout| connection.side().is_client() && now >= self.last_message_at + timeout;
+        let must_close = state.is_removed
+            || (!is_selected && is_idle_for(DUPLICATE_CLOSE_TIMEOUT))
+            || (!state.is_warm && is_idle_for(IDLE_CLOSE_TIMEOUT));
         drop(state);
         if is_unresponsive {
             context.report_failure(&peer, Channel::Primary, &ConnectionError::Unresponsive);

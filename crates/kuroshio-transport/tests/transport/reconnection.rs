@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_transport::Priority;
+use kuroshio_transport::{Emulation, Priority};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -91,6 +91,22 @@ async fn closes_the_connection_of_a_removed_peer_without_a_failure() {
         assert_eq!(*remote.recorder.disconnects.lock(), []);
         assert_eq!(*local.recorder.disconnects.lock(), []);
     }
+}
+
+#[tokio::test]
+async fn stays_connected_while_a_duplicate_connection_is_closed() {
+    let (local, remote) = start_pair(OTHER_REGION, |config| {
+        config.emulation = Some(Emulation { rtt_ms: vec![100.0; 2], ..Emulation::default() });
+    });
+    remote.add_peer(&local);
+    local.transport.keep_warm(OTHER_REGION);
+    remote.transport.keep_warm(LOCAL);
+    tokio::time::sleep(Duration::from_secs(13)).await;
+    local.deliver_text(&remote, "request").await;
+    remote.deliver_text(&local, "reply").await;
+    assert_eq!(local.get_status(OTHER_REGION).connection_count, 2);
+    assert_eq!(*local.recorder.disconnects.lock(), []);
+    assert_eq!(*remote.recorder.disconnects.lock(), []);
 }
 
 #[tokio::test]
