@@ -1,0 +1,174 @@
+//! Election timers and the filters in front of Raft's votes.
+//!
+//! Voters campaign in the order of the target membership, one stagger apart, and begin with a pre-vote. A
+//! replica that hears from a leader ignores pre-votes, so one replica alone cannot depose a working leader.
+
+use kuroshio_proto::NodeId;
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+
+use crate::Replica;
+use crate::entry_log::Position;
+use crate::membership::Address;
+
+#[derive(Default)]
+pub(crate) struct Election {
+    /// The time of the next campaign, unless a leader is heard before.
+    pub campaign_us: u64,
+    /// The latest leader, which is current only while `raft.leader_id` names it.
+    pub last_leader: Option<Address>,
+    pub leader_contact_us: u64,
+    /// The pre-vote rounds and the vote rounds since the last contact with a leader.
+    pub pre_vote_count: u32,
+    pub candidacy_count: u32,
+    /// Whether the host is shutting down.
+    pub is_handing_over: bool,
+}
+
+impl Replica {
+    pub(crate) fn get_leader(&self) -> Option<NodeId> {
+        self.election.last_leader.filter(|leader| leader.id == self.raft.leader_id).map(|leader| leader.node)
+    }
+
+    pub(crate) fn get_leaderless_us(&self) -> u64 {
+        if self.leadership.is_some() { 0 } else { self.clock.time_us - self.election.leader_contact_us }
+    }
+
+    pub(crate) fn record_leader_contact(&mut self, leader: Address) {
+        if self.get_leaderless_us() >= 2 * self.config.timing.election_timeout_us {
+            self.store.catch_up_index = None;
+        }
+        let election = &mut self.election;
+        (election.last_leader, election.leader_contact_us) = (Some(leader), self.clock.time_us);
+        (election.pre_vote_count, election.candidacy_count) = (0, 0);
+        self.reset_election_timer();
+    }
+
+    /// Returns the number of voters that campaign before this one. The previous leader is not among them.
+    pub(crate) fn get_election_rank(&self) -> u64 {
+        let Self { membership, election, config, .. } = self;
+        let get_order =
+            |node| (membership.target.iter().position(|&other| other == node).unwrap_or(usize::MAX), node);
+        let candidates = membership.voters.iter().filter(|&&voter| Some(voter) != election.last_leader);
+        candidates.filter(|voter| get_order(voter.node) < get_order(config.node)).count() as u64
+    }
+
+    /// Restarts the timeout. It doubles with each failed candidacy, so that slow disks still elect a leader.
+    pub(crate) fn reset_election_timer(&mut self) {
+        let timing = self.config.timing;
+        let timeout_us = timing.election_timeout_us << self.election.candidacy_count.saturating_sub(1).min(4);
+        let jitter_us = self.random.draw_up_to(timing.election_stagger_us / 4);
+        self.election.campaign_us = self.clock.time_us
+            + timeout_us
+            + self.get_election_rank() * timing.election_stagger_us
+            + jitter_us;
+    }
+
+    pub(crate) fn campaign_within(&mut self, delay_us: u64) {
+        self.election.campaign_us = self.election.campaign_us.min(self.clock.time_us + delay_us);
+    }
+
+    /// Starts the staggered election at once if `node` is the leader.
+    pub(crate) fn suspect_leader(&mut self, node: NodeId) {
+        if self.leadership.is_none() && self.get_leader() == Some(node) {
+            self.raft.leader_id = raft::INVALID_ID;
+            self.campaign_within(self.get_election_rank() * self.config.timing.election_stagger_us);
+        }
+    }
+
+    pub(crate) fn can_campaign(&self) -> bool {
+        self.is_voter()
+            && !self.recovery.is_blocking
+            && !self.store.is_installing
+            && !self.election.is_handing_over
+            && self.get_last_position() >= self.recovery.minimum_position
+    }
+
+    pub(crate) fn advance_election(&mut self) {
+        if self.leadership.is_some() || self.clock.time_us < self.election.campaign_us {
+            return;
+        }
+        let timing = self.config.timing;
+        self.raft.leader_id = raft::INVALID_ID;
+        let backoff_us = timing.election_stagger_us << (self.election.pre_vote_count / 4).min(3);
+        self.election.campaign_us = self.clock.time_us + backoff_us + self.random.draw_up_to(backoff_us / 2);
+        // A replica with a stalled disk lets the others win, and campaigns only if none of them does.
+        let should_defer =
+            self.is_storage_stalled() && self.get_leaderless_us() < 4 * timing.election_timeout_us;
+        if !should_defer && !self.writes.is_holding_vote() {
+            self.election.pre_vote_count = self.election.pre_vote_count.saturating_add(1);
+            self.start_campaign(raft::CAMPAIGN_PRE_ELECTION);
+        }
+    }
+
+    pub(crate) fn handle_timeout_now(&mut self) {
+        self.start_campaign(raft::CAMPAIGN_TRANSFER);
+    }
+
+    fn start_campaign(&mut self, campaign_type: &'static [u8]) {
+        // A sole voter wins without a message, and `raft` requires the log of a new leader to be durable.
+        if self.can_campaign() && (self.membership.voters.len() > 1 || self.writes.is_durable()) {
+            self.metrics.campaign_count += 1;
+            self.raft.campaign(campaign_type);
+            self.absorb_raft_changes();
+        }
+    }
+
+    pub(crate) fn handle_vote_request(
+        &mut self,
+        sender: Address,
+        term: u64,
+        is_pre_vote: bool,
+        last: Position,
+    ) {
+        let timing = self.config.timing;
+        let is_leader_alive = self.get_leader().is_some_and(|leader| leader != sender.node)
+            && self.get_leaderless_us() < timing.election_timeout_us * 2 / 3;
+        if (is_pre_vote && is_leader_alive) || last < self.recovery.minimum_position {
+            return;
+        }
+        let own_last = self.get_last_position();
+        let is_split_vote = !is_pre_vote && term == self.raft.term && self.raft.state == StateRole::Candidate;
+        let message_type =
+            if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
+        let message = Message { index: last.index, log_term: last.term, ..Default::default() };
+        self.step_raft(sender, term, message_type, message);
+        if is_split_vote && (own_last, sender.id) > (last, self.raft.id) {
+            self.campaign_within(timing.election_stagger_us << self.election.candidacy_count.min(6) >> 1);
+        } else if is_pre_vote && own_last > last && self.election.pre_vote_count == 0 && term > self.raft.term
+        {
+            // The sender has lost the leader too, and cannot win against this log.
+            self.campaign_within(0);
+        }
+    }
+
+    pub(crate) fn handle_vote_reply(
+        &mut self,
+        sender: Address,
+        term: u64,
+        is_pre_vote: bool,
+        is_granted: bool,
+        minimum: Position,
+    ) {
+        let is_current = if is_pre_vote {
+            term == self.raft.term + 1
+        } else {
+            let is_log_durable = self.raft.raft_log.persisted == self.get_last_position().index;
+            term == self.raft.term && term == self.writes.durable_term && is_log_durable
+        };
+        // A grant above `minimum` may answer a request that was sent before a restart, with a longer log.
+        if is_granted && !(is_current && self.get_last_position() >= minimum) {
+            return;
+        }
+        let was_pre_candidate = self.raft.state == StateRole::PreCandidate;
+        let message_type = if is_pre_vote {
+            MessageType::MsgRequestPreVoteResponse
+        } else {
+            MessageType::MsgRequestVoteResponse
+        };
+        self.step_raft(sender, term, message_type, Message { reject: !is_granted, ..Default::default() });
+        if was_pre_candidate && self.raft.state == StateRole::Candidate {
+            self.election.candidacy_count = self.election.candidacy_count.saturating_add(1);
+        }
+    }
+}

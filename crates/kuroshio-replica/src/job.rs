@@ -1,0 +1,75 @@
+//! The blocking work that a replica hands to its host.
+
+use std::fmt;
+
+use bytes::Bytes;
+use kuroshio_pipeline::{Applier, PipelineJobResult};
+use kuroshio_proto::{ReplyAddress, ShardReply};
+use kuroshio_storage::StorageError;
+
+use crate::entry_log::Position;
+use crate::membership::ReplicaId;
+use crate::records::AppliedState;
+use crate::snapshot::Cursor;
+
+/// The purpose of a [`Job`], by which a host may choose a thread or a priority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum JobKind {
+    /// A job of the leader's pipeline. Commits wait for it.
+    Evaluate,
+    /// Writes committed entries to the store.
+    Apply,
+    /// Serves eventual reads on a follower.
+    Read,
+    /// Reads the log for a follower that lags.
+    ReadLog,
+    /// Makes the store durable. It may take seconds.
+    Flush,
+    /// Reads or writes part of a snapshot, or deletes the shard's data.
+    Snapshot,
+}
+
+pub(crate) type Work = Box<dyn FnOnce() -> Result<Completion, StorageError> + Send>;
+
+/// Work that may block. Jobs may run on any threads and in any order, and each must run once.
+pub struct Job {
+    pub(crate) kind: JobKind,
+    pub(crate) instance: u64,
+    pub(crate) work: Work,
+}
+
+impl Job {
+    /// Returns the purpose of the job.
+    pub fn get_kind(&self) -> JobKind {
+        self.kind
+    }
+
+    /// Performs the work. The host passes the result to `Replica::handle_job_result`.
+    pub fn run(self) -> JobResult {
+        JobResult { instance: self.instance, completion: Box::new((self.work)()) }
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Job").field(&self.kind).finish()
+    }
+}
+
+/// The result of a [`Job`].
+pub struct JobResult {
+    /// Identifies the `Replica` value that issued the job, because a shard may be closed and opened again.
+    pub(crate) instance: u64,
+    pub(crate) completion: Box<Result<Completion, StorageError>>,
+}
+
+pub(crate) enum Completion {
+    Evaluated { term: u64, job_number: u64, result: PipelineJobResult },
+    Applied { position: Position, applier: Applier },
+    Flushed { install_count: u64, durable_index: u64 },
+    ReadsServed(Vec<(ReplyAddress, Option<ShardReply>)>),
+    LogRead { term: u64, peer: ReplicaId, entries: Vec<(u64, Bytes)> },
+    ChunkRead { term: u64, peer: ReplicaId, transfer: u64, items: Bytes, cursor: Option<Cursor> },
+    ChunksWritten { installed: Option<AppliedState> },
+    DataDeleted,
+}

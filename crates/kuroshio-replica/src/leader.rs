@@ -1,0 +1,247 @@
+//! The leadership of one term, which is one epoch of the pipeline.
+//!
+//! The pipeline starts once an entry of this term is applied. An entry is reported to it as committed when any
+//! quorum holds the entry, with or without the leader's own fsync. A read barrier is confirmed when a quorum has
+//! answered a heartbeat round that began after the barrier; no round number is used twice in a term. When the
+//! term or the role changes, all of this state is dropped at once, and every waiter is redirected.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kuroshio_pipeline::{Pipeline, PipelineJobResult};
+use kuroshio_storage::StorageError;
+use raft::StateRole;
+
+use crate::Replica;
+use crate::entry_log::Entry;
+use crate::job::{Completion, JobKind};
+use crate::membership::{Address, ReplicaId};
+use crate::reconfiguration::Reconfiguration;
+use crate::replication::Peer;
+use crate::transfer::Transfer;
+
+/// The time after which a new read barrier starts a round although the previous round is unconfirmed.
+const BARRIER_ROUND_INTERVAL_US: u64 = 2_000;
+
+#[derive(Default)]
+pub(crate) struct Leadership {
+    pub term: u64,
+    /// The index of the first entry of the term.
+    pub first_index: u64,
+    pub peers: BTreeMap<ReplicaId, Peer>,
+    pub pipeline: Option<Pipeline>,
+    /// The log indexes of the pipeline's entries.
+    uncommitted_indexes: VecDeque<u64>,
+    unapplied_indexes: VecDeque<u64>,
+    /// The start times of the pipeline's running jobs, by their number.
+    pub running_jobs: BTreeMap<u64, u64>,
+    job_count: u64,
+    /// The number and the start time of the last heartbeat round, and the time of the next.
+    pub round: u64,
+    pub round_started_us: u64,
+    pub heartbeat_us: u64,
+    /// The unconfirmed read barriers, each after the first round that confirms it.
+    barriers: VecDeque<(u64, u64)>,
+    /// The number of snapshot transfers begun, and the time at which the rate limit permits the next chunk.
+    pub snapshot_count: u64,
+    pub snapshot_read_us: u64,
+    pub transfer: Option<Transfer>,
+    pub reconfiguration: Reconfiguration,
+}
+
+impl Leadership {
+    pub fn find_peer(&mut self, term: u64, id: ReplicaId) -> Option<&mut Peer> {
+        self.peers.get_mut(&id).filter(|_| term == self.term)
+    }
+
+    /// Returns whether no request is being evaluated, replicated or confirmed.
+    pub fn is_idle(&self) -> bool {
+        self.uncommitted_indexes.is_empty() && self.running_jobs.is_empty() && self.barriers.is_empty()
+    }
+
+    pub fn get_deadline_us(&self) -> u64 {
+        let is_rate_limited = self.peers.values().any(Peer::can_read_chunk);
+        self.heartbeat_us.min(if is_rate_limited { self.snapshot_read_us } else { u64::MAX })
+    }
+
+    pub fn report_applied(&mut self, applied_index: u64) {
+        let entry_count = self.unapplied_indexes.partition_point(|&index| index <= applied_index);
+        if let Some(pipeline) = self.pipeline.as_mut().filter(|_| entry_count > 0) {
+            self.unapplied_indexes.drain(..entry_count);
+            pipeline.handle_entries_applied(entry_count);
+        }
+    }
+}
+
+impl Replica {
+    /// Makes `leadership` agree with the role and the term of `raft`, and opens the output gate.
+    pub(crate) fn update_leadership(&mut self) {
+        let (is_leader, term) = (self.raft.state == StateRole::Leader, self.raft.term);
+        if let Some(leadership) = self.leadership.take_if(|leadership| !is_leader || leadership.term != term)
+        {
+            self.discard_epoch(leadership);
+        }
+        if is_leader && self.leadership.is_none() {
+            tracing::info!(shard = %self.config.shard, term, "became the leader");
+            self.metrics.leadership_count += 1;
+            let first_index = self.get_last_position().index;
+            self.leadership = Some(Leadership { term, first_index, ..Leadership::default() });
+            self.record_leader_contact(Address { node: self.config.node, id: self.raft.id });
+            self.raft.pending_conf_index = 0;
+            // `raft` paused each follower after an append that `translate_message` drops.
+            self.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
+            self.update_peers();
+        }
+        if let Some(Leadership { pipeline: Some(pipeline), uncommitted_indexes, unapplied_indexes, .. }) =
+            &mut self.leadership
+        {
+            while let Some(index) =
+                uncommitted_indexes.pop_front_if(|index| *index <= self.raft.raft_log.committed)
+            {
+                unapplied_indexes.push_back(index);
+                pipeline.handle_entry_committed(self.clock.now);
+            }
+        }
+    }
+
+    fn discard_epoch(&mut self, leadership: Leadership) {
+        tracing::info!(shard = %self.config.shard, term = leadership.term, "stepped down");
+        self.election.leader_contact_us = self.clock.time_us;
+        self.reset_election_timer();
+        // A term without a candidate or a transfer comes from a recovery, after which this log is the newest.
+        let is_contested = self.raft.vote != raft::INVALID_ID || self.raft.leader_id != raft::INVALID_ID;
+        if !is_contested && leadership.transfer.is_none() {
+            self.campaign_within(0);
+        }
+        if let Some(mut pipeline) = leadership.pipeline {
+            self.outbox.replies.append(&mut pipeline.take_replies());
+            self.redirect_requests(pipeline.into_waiters());
+        }
+        self.redirect_requests(leadership.reconfiguration.into_waiters());
+        self.redirect_held_requests();
+    }
+
+    pub(crate) fn handle_evaluated(
+        &mut self,
+        term: u64,
+        job_number: u64,
+        result: PipelineJobResult,
+    ) -> Result<(), StorageError> {
+        match self.leadership.as_mut().filter(|leadership| leadership.term == term) {
+            Some(Leadership { pipeline: Some(pipeline), running_jobs, .. }) => {
+                running_jobs.remove(&job_number);
+                pipeline.handle_job_result(self.clock.now, result)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn advance_leadership(&mut self) -> Result<(), StorageError> {
+        if self.leadership.is_none() {
+            return Ok(());
+        }
+        // A change of the membership can commit entries.
+        self.absorb_raft_changes();
+        self.check_leader_health();
+        self.start_pipeline();
+        self.serve_held_requests();
+        self.advance_pipeline()?;
+        self.advance_transfer();
+        self.advance_reconfiguration();
+        self.advance_outgoing_snapshots();
+        self.send_appends();
+        self.send_heartbeats();
+        Ok(())
+    }
+
+    fn start_pipeline(&mut self) {
+        let quorum_time_ms = self.compute_quorum_time_ms();
+        let Some(leadership) = &mut self.leadership else { return };
+        if leadership.pipeline.is_none() && self.store.applied.index >= leadership.first_index {
+            let (store, budget) = (self.store.handle.clone(), self.budget.clone());
+            let config = self.config.pipeline.clone();
+            leadership.pipeline = Some(Pipeline::new(
+                self.config.shard,
+                leadership.term,
+                store,
+                budget,
+                config,
+                self.clock.now,
+            ));
+            leadership.heartbeat_us = self.clock.time_us;
+            self.store.catch_up_index = Some(leadership.first_index);
+        }
+        if let Some(pipeline) = &mut leadership.pipeline {
+            pipeline.set_quorum_time(quorum_time_ms);
+        }
+    }
+
+    /// Returns the highest time that the wall clocks of a quorum have reached. A follower's reading is advanced
+    /// by its age, up to a limit, so that the time is current although heartbeats are rare.
+    fn compute_quorum_time_ms(&self) -> u64 {
+        let Some(leadership) = &self.leadership else { return 0 };
+        let max_age_us = 2 * self.config.timing.election_timeout_us;
+        self.membership.find_quorum_value(|voter| match leadership.peers.get(&voter.id) {
+            Some(peer) => peer.wall_clock.map_or(0, |reading| {
+                reading.wall_ms + (self.clock.now.monotonic_us - reading.monotonic_us).min(max_age_us) / 1000
+            }),
+            None => self.clock.now.wall_ms,
+        })
+    }
+
+    fn advance_pipeline(&mut self) -> Result<(), StorageError> {
+        self.confirm_barriers();
+        let Some(leadership) = &mut self.leadership else { return Ok(()) };
+        let Some(pipeline) = &mut leadership.pipeline else { return Ok(()) };
+        let (term, now, time_us) = (leadership.term, self.clock.now, self.clock.time_us);
+        pipeline.advance(now)?;
+        while let Some(barrier) = pipeline.poll_read_barrier() {
+            if self.membership.voters.len() == 1 {
+                pipeline.handle_read_barrier_confirmed(now, barrier);
+                pipeline.advance(now)?;
+            } else {
+                leadership.barriers.pop_back_if(|(round, _)| *round > leadership.round);
+                leadership.barriers.push_back((leadership.round + 1, barrier));
+            }
+        }
+        if leadership.barriers.back().is_some_and(|&(round, _)| round > leadership.round) {
+            let delay_us = if leadership.barriers.len() == 1 { 0 } else { BARRIER_ROUND_INTERVAL_US };
+            leadership.heartbeat_us = leadership.heartbeat_us.min(leadership.round_started_us + delay_us);
+        }
+        while let Some(job) = pipeline.poll_job() {
+            leadership.job_count += 1;
+            let job_number = leadership.job_count;
+            leadership.running_jobs.insert(job_number, time_us);
+            self.outbox.start_job(JobKind::Evaluate, move || {
+                Ok(Completion::Evaluated { term, job_number, result: job.run() })
+            });
+        }
+        let mut entries = Vec::new();
+        if leadership.transfer.as_ref().is_none_or(|transfer| transfer.is_draining) {
+            entries.extend(std::iter::from_fn(|| pipeline.poll_entry()));
+        }
+        self.outbox.replies.append(&mut pipeline.take_replies());
+        let first_index = self.raft.store().get_last().index + 1;
+        leadership.uncommitted_indexes.extend(first_index..first_index + entries.len() as u64);
+        self.metrics.proposed_entry_count += entries.len() as u64;
+        for data in entries {
+            self.propose_entry(Entry::from_data(term, &data));
+        }
+        Ok(())
+    }
+
+    fn confirm_barriers(&mut self) {
+        let Some(Leadership { pipeline: Some(pipeline), barriers, peers, .. }) = &mut self.leadership else {
+            return;
+        };
+        if barriers.is_empty() {
+            return;
+        }
+        let confirmed_round = self
+            .membership
+            .find_quorum_value(|voter| peers.get(&voter.id).map_or(u64::MAX, |peer| peer.answered_round));
+        let confirmed_count = barriers.partition_point(|&(round, _)| round <= confirmed_round);
+        if let Some((_, barrier)) = barriers.drain(..confirmed_count).next_back() {
+            pipeline.handle_read_barrier_confirmed(self.clock.now, barrier);
+        }
+    }
+}

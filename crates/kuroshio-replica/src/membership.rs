@@ -1,0 +1,147 @@
+//! The members of a shard, and what a replica knows of their history.
+//!
+//! A membership is a log entry that takes effect when it is appended, and differs from its predecessor by at
+//! most one voter. A leader proposes one only after it has committed the predecessor and an entry of its own
+//! term. So committed memberships have consecutive versions, and a log holds at most one uncommitted one.
+
+use kuroshio_proto::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// The largest number of nodes in a target membership.
+pub(crate) const MAX_TARGET_COUNT: usize = 9;
+
+/// A Raft id. A founder's derives from its node; every other is random, and is admitted at most once.
+pub(crate) type ReplicaId = u64;
+
+/// The destination or the source of a message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Address {
+    pub node: NodeId,
+    pub id: ReplicaId,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    /// 0 if the replica knows no membership, 1 for the founders, and one more with each change.
+    pub version: u64,
+    pub voters: Vec<Address>,
+    pub learners: Vec<Address>,
+    /// The nodes that should be voters, in order of preference for the leadership.
+    pub target: Vec<NodeId>,
+    /// The revision of the `SetMembers` that set `target`.
+    pub revision: u64,
+}
+
+impl Membership {
+    pub fn from_founders(nodes: Vec<NodeId>) -> Self {
+        let voters = nodes.iter().map(|&node| Address { node, id: Identity::for_founder(node).id }).collect();
+        Self { version: u64::from(!nodes.is_empty()), voters, target: nodes, ..Self::default() }
+    }
+
+    pub fn iter_members(&self) -> impl Iterator<Item = Address> + Clone {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn find_member(&self, id: ReplicaId) -> Option<Address> {
+        self.iter_members().find(|member| member.id == id)
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.iter_members().any(|member| member.node == node)
+    }
+
+    pub fn has_voter(&self, id: ReplicaId) -> bool {
+        self.voters.iter().any(|voter| voter.id == id)
+    }
+
+    /// Returns whether `predicate` holds for a majority of the voters.
+    pub fn has_quorum(&self, predicate: impl Fn(Address) -> bool) -> bool {
+        2 * self.voters.iter().filter(|&&voter| predicate(voter)).count() > self.voters.len()
+    }
+
+    /// Returns the highest value that a majority of the voters has reached.
+    pub fn find_quorum_value(&self, get_value: impl Fn(Address) -> u64) -> u64 {
+        let values = self.voters.iter().map(|&voter| get_value(voter));
+        values.filter(|&value| self.has_quorum(|voter| get_value(voter) >= value)).max().unwrap_or(0)
+    }
+
+    /// Returns whether there is a voter, and no two members share a node or an id.
+    pub fn is_valid(&self) -> bool {
+        let is_unique = |member: Address| {
+            self.iter_members().filter(|other| other.id == member.id || other.node == member.node).count()
+                == 1
+        };
+        (1..u64::MAX / 2).contains(&self.version)
+            && !self.voters.is_empty()
+            && self.target.len() <= 4 * MAX_TARGET_COUNT
+            && self.voters.len() + self.learners.len() <= 4 * MAX_TARGET_COUNT
+            && self.iter_members().all(|member| member.id != raft::INVALID_ID && is_unique(member))
+    }
+}
+
+/// The id under which a replica takes part in Raft.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub id: ReplicaId,
+    /// The only membership version that can add `id`. It is `None` until a leader has invited the replica.
+    pub first_version: Option<u64>,
+}
+
+impl Identity {
+    pub fn for_founder(node: NodeId) -> Self {
+        Self { id: u64::from(node.0) + 1, first_version: Some(1) }
+    }
+
+    pub fn from_random(random_number: u64, first_version: Option<u64>) -> Self {
+        Self { id: random_number | 1 << 63, first_version }
+    }
+
+    /// Returns whether the `committed` membership proves that this id will never be a member again.
+    pub fn is_retired(&self, committed: &Membership) -> bool {
+        self.first_version.is_some_and(|version| version <= committed.version)
+            && committed.find_member(self.id).is_none()
+    }
+}
+
+/// The newest membership that is known to be committed, and its successor in the log.
+#[derive(Debug, Default)]
+pub(crate) struct MembershipHistory {
+    /// It may be newer than the log. The replica then lacks a committed entry, and cannot win an election.
+    pub committed: Membership,
+    /// The log index and the content of a newer membership.
+    pub pending: Option<(u64, Membership)>,
+}
+
+impl MembershipHistory {
+    pub fn get_latest(&self) -> &Membership {
+        self.pending.as_ref().map_or(&self.committed, |(_, membership)| membership)
+    }
+
+    /// Records a membership entry at the end of the log. Its existence proves its predecessor committed.
+    pub fn append_entry(&mut self, index: u64, membership: Membership) {
+        if membership.version > self.get_latest().version
+            && let Some((_, predecessor)) = self.pending.replace((index, membership))
+        {
+            self.committed = predecessor;
+        }
+    }
+
+    /// Records that the entries from `index` on were removed.
+    pub fn truncate_from(&mut self, index: u64) {
+        self.pending.take_if(|(pending_index, _)| *pending_index >= index);
+    }
+
+    pub fn commit_through(&mut self, index: u64) {
+        if let Some((_, membership)) = self.pending.take_if(|(pending_index, _)| *pending_index <= index) {
+            self.committed = membership;
+        }
+    }
+
+    /// Records a membership that another source knows to be committed.
+    pub fn adopt_committed(&mut self, membership: Membership) {
+        if membership.version > self.committed.version {
+            self.pending.take_if(|(_, pending)| pending.version <= membership.version);
+            self.committed = membership;
+        }
+    }
+}

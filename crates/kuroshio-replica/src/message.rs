@@ -1,0 +1,215 @@
+//! The messages between the replicas of a shard. Decoding checks every condition that does not depend on the
+//! receiver's state, so that network bytes reach neither a protobuf parser nor an assertion of `raft`.
+
+use bytes::Bytes;
+use kuroshio_proto::codec::{self, DecodeError};
+use serde::{Deserialize, Serialize};
+
+use crate::entry_log::{Entry, Position};
+use crate::membership::{Membership, ReplicaId};
+use crate::records::AppliedState;
+use crate::snapshot::iter_chunk_items;
+
+const WIRE_VERSION: u8 = 1;
+
+/// The limit of terms, indexes and times, far below an arithmetic overflow.
+const MAX_NUMBER: u64 = 1 << 62;
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub sender: ReplicaId,
+    /// Zero if the message is for whichever replica the node hosts.
+    pub recipient: ReplicaId,
+    pub term: u64,
+    /// The sender's wall clock, from which the leader derives the quorum time.
+    pub wall_ms: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Append(Append),
+    /// The sender's log durably matches the leader's up to `index`.
+    AppendAccepted {
+        index: u64,
+    },
+    /// The sender lacks the entry at `index`. No entry of its log after `hint` matches.
+    AppendRejected {
+        index: u64,
+        hint: Position,
+    },
+    Heartbeat(Heartbeat),
+    HeartbeatReply(HeartbeatReply),
+    /// Answers a heartbeat for a replica that is lost or cannot complete its recovery.
+    ReplicaUnavailable,
+    VoteRequest {
+        is_pre_vote: bool,
+        last: Position,
+    },
+    /// A grant is valid only for a candidate whose log has reached `minimum`.
+    VoteReply {
+        is_pre_vote: bool,
+        is_granted: bool,
+        minimum: Position,
+    },
+    /// Tells the target of a leadership transfer to campaign without a pre-vote.
+    TimeoutNow,
+    SnapshotChunk(SnapshotChunk),
+    SnapshotReply(SnapshotReply),
+    Recover {
+        nonce: u64,
+        first_version: u64,
+    },
+    RecoverReply(RecoverReply),
+    /// Asks for a `MembershipNotice`.
+    MembershipQuery,
+    /// A committed membership. An invitation comes from the leader, to a target node that has no member.
+    MembershipNotice {
+        membership: Membership,
+        is_invitation: bool,
+    },
+    /// Asks the leader to add the sender as a learner in exactly the membership `first_version`.
+    Join {
+        first_version: u64,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub previous: Position,
+    pub commit_index: u64,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    /// Increases with every broadcast of a term, so a reply proves when the follower was still in that term.
+    pub round: u64,
+    /// The highest committed index that the recipient has acknowledged.
+    pub commit_index: u64,
+    /// The leader's commit index, once it has committed an entry of its own term.
+    pub leader_commit_index: Option<u64>,
+    /// The index up to which no member needs the log.
+    pub replicated_index: u64,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct HeartbeatReply {
+    pub round: u64,
+    /// Whether the sender would accept the leadership, and has no stalled disk or apply.
+    pub can_lead: bool,
+    /// Whether the sender's store holds an incomplete snapshot.
+    pub needs_snapshot: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk {
+    /// Increases with every transfer of a term.
+    pub transfer: u64,
+    pub number: u64,
+    pub is_last: bool,
+    pub applied: AppliedState,
+    pub items: Bytes,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SnapshotReply {
+    pub transfer: u64,
+    /// The number of chunks that are written, or `None` if the sender needs no more of them.
+    pub written_count: Option<u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct RecoverReply {
+    pub nonce: u64,
+    /// The last durable position, or zero unless the sender is a voter in its own latest membership.
+    pub last: Position,
+    pub committed: Option<Membership>,
+    pub pending: Option<Membership>,
+}
+
+/// The reason that a message is dropped.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum MessageError {
+    #[error("wire version is {0}, expected {WIRE_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("a field is out of range or contradicts another, in a message with {0:?}")]
+    Inconsistent(Header),
+}
+
+/// How the host treats a message, stored in its second byte.
+#[derive(PartialEq)]
+enum Class {
+    Ordinary,
+    Opening,
+    Bulk,
+}
+
+/// Returns whether a node that does not host the shard of `message` must open a replica to answer it.
+pub fn should_open_replica(message: &[u8]) -> bool {
+    message.get(1) == Some(&(Class::Opening as u8))
+}
+
+/// Returns whether `message` is part of a snapshot, and should be sent at a low priority.
+pub fn is_bulk_message(message: &[u8]) -> bool {
+    message.get(1) == Some(&(Class::Bulk as u8))
+}
+
+pub(crate) fn encode_message(header: Header, body: &Body) -> Bytes {
+    let class = match body {
+        Body::Heartbeat(_) | Body::Recover { .. } | Body::MembershipNotice { is_invitation: true, .. } => {
+            Class::Opening
+        }
+        Body::SnapshotChunk(_) => Class::Bulk,
+        _ => Class::Ordinary,
+    };
+    codec::encode(&(WIRE_VERSION, class as u8, header, body))
+}
+
+pub(crate) fn decode_message(input: &[u8]) -> Result<(Header, Body), MessageError> {
+    let ((version, _class), remainder): ((u8, u8), _) = codec::decode_prefix(input)?;
+    if version != WIRE_VERSION {
+        return Err(MessageError::UnsupportedVersion(version));
+    }
+    let (header, body): (Header, Body) = codec::decode(remainder)?;
+    let is_valid = header.sender != raft::INVALID_ID
+        && header.term.max(header.wall_ms) < MAX_NUMBER
+        && is_body_valid(&body, header.term);
+    if is_valid { Ok((header, body)) } else { Err(MessageError::Inconsistent(header)) }
+}
+
+fn is_body_valid(body: &Body, term: u64) -> bool {
+    let is_position_valid = |position: Position| {
+        position.term <= term && position.index < MAX_NUMBER && (position.term == 0) == (position.index == 0)
+    };
+    match body {
+        Body::Append(Append { previous, entries, .. }) => {
+            let entry_terms = entries.iter().map(Entry::get_term);
+            term > 0
+                && is_position_valid(*previous)
+                && entries.iter().all(Entry::is_valid)
+                && [previous.term].into_iter().chain(entry_terms).chain([term]).is_sorted()
+        }
+        Body::AppendRejected { index, hint } => hint.index <= *index,
+        Body::VoteRequest { last, .. } => term > 0 && is_position_valid(*last),
+        Body::VoteReply { .. } | Body::Heartbeat(_) | Body::TimeoutNow => term > 0,
+        Body::SnapshotChunk(SnapshotChunk { applied, items, .. }) => {
+            applied.position.index > 0
+                && is_position_valid(applied.position)
+                && applied.membership.is_valid()
+                && iter_chunk_items(items).all(|item| item.is_some())
+        }
+        Body::RecoverReply(RecoverReply { last, committed, pending, .. }) => {
+            is_position_valid(*last) && committed.iter().chain(pending).all(Membership::is_valid)
+        }
+        Body::MembershipNotice { membership, .. } => membership.is_valid(),
+        Body::AppendAccepted { .. }
+        | Body::HeartbeatReply(_)
+        | Body::ReplicaUnavailable
+        | Body::SnapshotReply(_)
+        | Body::Recover { .. }
+        | Body::MembershipQuery
+        | Body::Join { .. } => true,
+    }
+}

@@ -1,0 +1,84 @@
+//! The outputs that accumulate until the next `Replica::advance`.
+
+use bytes::Bytes;
+use kuroshio_proto::{NodeId, ReplyAddress, ShardReply};
+use kuroshio_storage::{LogRecord, StorageError};
+
+use crate::job::{Completion, Job, JobKind};
+use crate::membership::{Address, ReplicaId};
+use crate::message::{Body, Header, encode_message};
+
+/// An action that the host performs for a replica.
+#[derive(Debug)]
+pub enum ReplicaOutput {
+    /// Passes `message` to `Replica::handle_message` of the same shard on another node, at best effort.
+    Send {
+        /// The destination.
+        to: NodeId,
+        /// The encoded message.
+        message: Bytes,
+    },
+    /// Appends to the node's log, in the order of the outputs.
+    AppendLog {
+        /// The argument for `Replica::handle_log_durable`.
+        write_id: u64,
+        /// The records.
+        records: Vec<LogRecord>,
+        /// Whether the replica waits for the records to become durable.
+        needs_sync: bool,
+    },
+    /// Answers requests.
+    Replies(Vec<(ReplyAddress, ShardReply)>),
+    /// Runs blocking work.
+    RunJob(Job),
+    /// Reports a change that routers should know.
+    GroupChanged {
+        /// The Raft term.
+        term: u64,
+        /// The leader's node, if it is known.
+        leader: Option<NodeId>,
+        /// The nodes of the voters and learners.
+        members: Vec<NodeId>,
+    },
+    /// The replica is no member and holds no data. The host drops it.
+    Removed,
+}
+
+pub(crate) struct Outbox {
+    pub instance: u64,
+    /// The header fields of the messages that are sent next.
+    pub sender: ReplicaId,
+    pub wall_ms: u64,
+    pub outputs: Vec<ReplicaOutput>,
+    pub replies: Vec<(ReplyAddress, ShardReply)>,
+    pub sent_message_count: u64,
+}
+
+impl Outbox {
+    pub fn new(instance: u64, sender: ReplicaId, wall_ms: u64) -> Self {
+        Self { instance, sender, wall_ms, outputs: Vec::new(), replies: Vec::new(), sent_message_count: 0 }
+    }
+
+    pub fn send_message(&mut self, to: Address, term: u64, body: &Body) {
+        self.send_message_as(self.sender, to, term, body);
+    }
+
+    /// Sends `body` to whichever replica of the shard `node` hosts.
+    pub fn send_to_node(&mut self, node: NodeId, term: u64, body: &Body) {
+        self.send_message(Address { node, id: raft::INVALID_ID }, term, body);
+    }
+
+    pub fn send_message_as(&mut self, sender: ReplicaId, to: Address, term: u64, body: &Body) {
+        let header = Header { sender, recipient: to.id, term, wall_ms: self.wall_ms };
+        self.sent_message_count += 1;
+        self.outputs.push(ReplicaOutput::Send { to: to.node, message: encode_message(header, body) });
+    }
+
+    pub fn start_job(
+        &mut self,
+        kind: JobKind,
+        work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
+    ) {
+        self.outputs.push(ReplicaOutput::RunJob(Job { kind, instance: self.instance, work: Box::new(work) }));
+    }
+}

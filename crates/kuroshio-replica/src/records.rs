@@ -1,0 +1,99 @@
+//! The records that a replica keeps in the log and in the state store. Each begins with a format version.
+
+use bytes::Bytes;
+use kuroshio_proto::{ShardId, codec};
+use kuroshio_storage::{ReadError, StorageError, Table, WriteBatch};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::entry_log::Position;
+use crate::membership::{Identity, Membership, ReplicaId};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The tables whose content is the same on every replica.
+pub(crate) const REPLICATED_TABLES: [Table; 4] = [Table::Metadata, Table::Data, Table::Requests, Table::Feed];
+
+/// The payload of `LogRecord::State`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub identity: Identity,
+    pub term: u64,
+    pub vote: ReplicaId,
+    /// The position after which the log's entries begin.
+    pub base: Position,
+    /// A committed membership that is at least as new as `base`.
+    pub membership: Membership,
+}
+
+/// Describes the replicated tables. It is written in the same batch as they are.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AppliedState {
+    pub position: Position,
+    /// A committed membership that is at least as new as `position`.
+    pub membership: Membership,
+}
+
+/// The value of [`get_store_state_key`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum StoreState {
+    Applied(AppliedState),
+    /// The replicated tables hold part of a snapshot.
+    Installing,
+}
+
+pub(crate) fn get_key_prefix(shard: ShardId) -> [u8; 4] {
+    shard.0.to_be_bytes()
+}
+
+/// Returns the first key after those of `shard`.
+pub(crate) fn get_key_limit(shard: ShardId) -> [u8; 4] {
+    shard.0.checked_add(1).expect("the highest shard id is reserved").to_be_bytes()
+}
+
+pub(crate) fn get_store_state_key(shard: ShardId) -> Vec<u8> {
+    [&get_key_prefix(shard)[..], &[0]].concat()
+}
+
+/// Returns the key of the membership that removed this node. It keeps a founder from founding the shard again,
+/// and directs a replica with an old disk to the later voters.
+pub(crate) fn get_tombstone_key(shard: ShardId) -> Vec<u8> {
+    [&get_key_prefix(shard)[..], &[1]].concat()
+}
+
+pub(crate) fn put_store_state(batch: &mut WriteBatch, shard: ShardId, state: &StoreState) {
+    batch.put_key(Table::Replica, &get_store_state_key(shard), &encode_record(state));
+}
+
+pub(crate) fn delete_replicated_tables(batch: &mut WriteBatch, shard: ShardId) {
+    for table in REPLICATED_TABLES {
+        batch.delete_range(table, &get_key_prefix(shard), &get_key_limit(shard));
+    }
+}
+
+pub(crate) fn encode_record<T: Serialize>(record: &T) -> Bytes {
+    codec::encode(&(FORMAT_VERSION, record))
+}
+
+pub(crate) fn decode_record<T: DeserializeOwned>(input: Option<Bytes>) -> Result<Option<T>, StorageError> {
+    let name = std::any::type_name::<T>();
+    match input.as_deref() {
+        None => Ok(None),
+        Some([FORMAT_VERSION, content @ ..]) => match codec::decode(content) {
+            Ok(record) => Ok(Some(record)),
+            Err(error) => Err(StorageError::Corruption(format!("{name}: {error}"))),
+        },
+        Some([version, ..]) => Err(StorageError::UnsupportedFormat(format!(
+            "{name} has version {version}, expected {FORMAT_VERSION}"
+        ))),
+        Some([]) => Err(StorageError::Corruption(format!("{name} is empty"))),
+    }
+}
+
+/// Converts the error of a read in `ReadMode::Blocking`.
+pub(crate) fn convert_read_error(error: ReadError) -> StorageError {
+    match error {
+        ReadError::Storage(error) => error,
+        ReadError::NotCached => unreachable!("a blocking read returned NotCached"),
+    }
+}

@@ -1,0 +1,211 @@
+//! The restart rule. A node cannot tell its disk from an old copy, so every start may have lost acknowledged
+//! votes and entries.
+//!
+//! 1. The replica steps no Raft message until every other voter has answered its `Recover(nonce)`. The voters are
+//!    those of the newest membership that any answer knows to be committed, and of every uncommitted successor
+//!    that any answer holds.
+//! 2. Once per nonce, a replica steps down and durably raises its term, which voids every vote and
+//!    acknowledgment that the requester sent before. It answers with its term, last position and memberships.
+//! 3. The requester adopts the highest term and votes only in later ones. It neither votes for nor campaigns with
+//!    a log older than the newest reported, which contains every entry that it helped to commit.
+//! 4. That position may be uncommitted and may disappear, so it repeats the round while its log is older and
+//!    there is no leader.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use kuroshio_proto::{NodeId, Now};
+use raft::StateRole;
+
+use crate::Replica;
+use crate::entry_log::Position;
+use crate::membership::{Address, Identity, Membership, ReplicaId};
+use crate::message::{Body, RecoverReply};
+
+/// A nonce that is forgotten only costs one more election.
+const REMEMBERED_NONCE_COUNT: usize = 64;
+
+struct Answer {
+    id: ReplicaId,
+    term: u64,
+    last: Position,
+    pending: Option<Membership>,
+}
+
+struct Round {
+    nonce: u64,
+    answers: BTreeMap<NodeId, Answer>,
+    /// The time of the last request to each node.
+    request_times_us: BTreeMap<NodeId, u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Recovery {
+    /// Whether the first round is incomplete.
+    pub is_blocking: bool,
+    /// The oldest log that this replica may vote for or campaign with.
+    pub minimum_position: Position,
+    round: Option<Round>,
+    first_heartbeat_us: Option<u64>,
+    completed_us: u64,
+    /// The nodes whose answer the operator has waived.
+    waived_nodes: BTreeSet<NodeId>,
+    answered_nonces: VecDeque<u64>,
+}
+
+impl Replica {
+    /// Completes the recovery without an answer from the nodes in `absent`. If this replica's disk is an old
+    /// copy, commits that only it and an absent node had acknowledged are lost.
+    pub fn force_recovery(&mut self, now: Now, absent: &[NodeId]) {
+        self.update_time(now);
+        if self.recovery.round.is_some() {
+            tracing::warn!(shard = %self.config.shard, ?absent, "the operator waived answers to Recover");
+            self.recovery.waived_nodes.extend(absent);
+        }
+    }
+
+    pub(crate) fn begin_recovery(&mut self) {
+        self.recovery.is_blocking = true;
+        self.begin_round();
+    }
+
+    fn begin_round(&mut self) {
+        let nonce = self.random.draw_number();
+        self.recovery.round =
+            Some(Round { nonce, answers: BTreeMap::new(), request_times_us: BTreeMap::new() });
+    }
+
+    /// Records a heartbeat that arrived during the first round. Returns whether a leader has worked without this
+    /// replica for so long that it should readmit it as a learner.
+    pub(crate) fn check_recovery_overdue(&mut self) -> bool {
+        let time_us = self.clock.time_us;
+        self.recovery.is_blocking
+            && time_us - *self.recovery.first_heartbeat_us.get_or_insert(time_us)
+                >= self.config.timing.readmission_timeout_us
+    }
+
+    pub(crate) fn handle_recover(&mut self, sender: Address, nonce: u64, first_version: u64) {
+        if (Identity { id: sender.id, first_version: Some(first_version) })
+            .is_retired(&self.history.committed)
+        {
+            return self.send_membership_notice(sender.node);
+        }
+        if self.identity.first_version.is_some() && !self.recovery.answered_nonces.contains(&nonce) {
+            self.recovery.answered_nonces.truncate(REMEMBERED_NONCE_COUNT);
+            self.recovery.answered_nonces.push_front(nonce);
+            self.suspect_leader(sender.node);
+            if self.raft.state == StateRole::Candidate {
+                self.campaign_within(0);
+            }
+            self.become_follower(self.raft.term + 1);
+            // The sender has just started, so it may have missed this replica's own request.
+            if let Some(round) = &mut self.recovery.round {
+                round.request_times_us.remove(&sender.node);
+            }
+        }
+        // The position of a replica that cannot campaign might be one that no candidate reaches.
+        let last = if self.is_voter() { self.get_last_position() } else { Position::default() };
+        let committed = Some(self.history.committed.clone()).filter(Membership::is_valid);
+        let pending = self.history.pending.clone().map(|(_, membership)| membership);
+        let reply = Body::RecoverReply(RecoverReply { nonce, last, committed, pending });
+        self.writes.hold_message(sender, self.raft.term, reply);
+    }
+
+    pub(crate) fn handle_recover_reply(&mut self, sender: Address, term: u64, reply: RecoverReply) {
+        let RecoverReply { nonce, last, committed, pending } = reply;
+        let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) else { return };
+        round.answers.insert(sender.node, Answer { id: sender.id, term, last, pending });
+        self.adopt_membership(committed.unwrap_or_default());
+    }
+
+    /// Iterates over the memberships under which a leader may have counted this replica's vote or acknowledgment.
+    fn iter_relevant_memberships<'a>(&'a self, round: &'a Round) -> impl Iterator<Item = &'a Membership> {
+        let committed = &self.history.committed;
+        let reported = round.answers.values().filter_map(|answer| answer.pending.as_ref());
+        let pending = reported.chain([self.history.get_latest()]);
+        pending.filter(|membership| membership.version > committed.version).chain([committed])
+    }
+
+    /// Returns the nodes whose answer the current round still needs.
+    pub(crate) fn list_awaited_nodes(&self) -> Vec<NodeId> {
+        let Some(round) = &self.recovery.round else { return Vec::new() };
+        let is_waived = |voter: Address| self.recovery.waived_nodes.contains(&voter.node);
+        let is_present = |voter: Address| {
+            voter.id == self.raft.id
+                || is_waived(voter)
+                || round.answers.get(&voter.node).is_some_and(|answer| answer.id == voter.id)
+        };
+        // A node that has lost its replica counts as an answer, unless a majority has: then the shard has either
+        // lost its quorum or moved to other nodes, whose leader readmits this replica.
+        let has_quorum =
+            self.iter_relevant_memberships(round).any(|membership| membership.has_quorum(is_present));
+        let voters = self.iter_relevant_memberships(round).flat_map(|membership| &membership.voters);
+        let awaited_nodes: BTreeSet<NodeId> = voters
+            .filter(|&&voter| voter.node != self.config.node && !is_present(voter))
+            .filter(|voter| !has_quorum || !round.answers.contains_key(&voter.node))
+            .map(|voter| voter.node)
+            .collect();
+        awaited_nodes.into_iter().collect()
+    }
+
+    pub(crate) fn advance_recovery(&mut self) {
+        let (timing, time_us) = (self.config.timing, self.clock.time_us);
+        if !self.recovery.is_blocking {
+            let idle_us = self.get_leaderless_us().min(time_us - self.recovery.completed_us);
+            if self.get_last_position() >= self.recovery.minimum_position || self.get_leader().is_some() {
+                self.recovery.round = None;
+                self.recovery.waived_nodes.clear();
+            } else if self.recovery.round.is_none()
+                && idle_us
+                    >= (6 * timing.election_timeout_us)
+                        << self.metrics.recovery_count.saturating_sub(1).min(4)
+            {
+                self.begin_round();
+            }
+        }
+        let awaited_nodes = self.list_awaited_nodes();
+        let (Some(round), Some(first_version)) = (&mut self.recovery.round, self.identity.first_version)
+        else {
+            return;
+        };
+        if awaited_nodes.is_empty() {
+            return self.complete_round();
+        }
+        for node in awaited_nodes {
+            if round
+                .request_times_us
+                .get(&node)
+                .is_none_or(|sent_us| time_us - sent_us >= timing.retransmit_timeout_us)
+            {
+                round.request_times_us.insert(node, time_us);
+                self.outbox.send_to_node(
+                    node,
+                    self.raft.term,
+                    &Body::Recover { nonce: round.nonce, first_version },
+                );
+            }
+        }
+    }
+
+    fn complete_round(&mut self) {
+        let Some(round) = self.recovery.round.take() else { return };
+        let is_voter = |id| self.iter_relevant_memberships(&round).any(|membership| membership.has_voter(id));
+        let positions = round.answers.values().filter(|answer| is_voter(answer.id)).map(|answer| answer.last);
+        let minimum_position = positions.max().unwrap_or_default();
+        self.adopt_term(round.answers.values().map(|answer| answer.term).max().unwrap_or(0));
+        if self.raft.vote == raft::INVALID_ID {
+            // A vote for itself, without a candidacy, excludes any other vote in this term.
+            self.raft.vote = self.raft.id;
+            self.absorb_raft_changes();
+        }
+        self.recovery.minimum_position = minimum_position;
+        self.recovery.is_blocking = false;
+        self.recovery.completed_us = self.clock.time_us;
+        self.metrics.recovery_count += 1;
+        tracing::info!(shard = %self.config.shard, term = self.raft.term, ?minimum_position, "recovered");
+        self.election.pre_vote_count = 0;
+        self.reset_election_timer();
+        if self.get_election_rank() == 0 {
+            self.campaign_within(self.config.timing.election_stagger_us / 4);
+        }
+    }
+}

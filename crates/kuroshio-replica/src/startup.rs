@@ -1,0 +1,151 @@
+//! Reconciles the log with the store when a replica is opened.
+//!
+//! Either may be older than the other. The store is authoritative, because it holds committed state only: if
+//! the log does not contain the store's applied position, the log is discarded and continues from that position.
+//! The replica then looks like one with an old disk, which the restart rule covers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_pipeline::NodeBudget;
+use kuroshio_proto::{DiskId, NodeId, Now};
+use kuroshio_storage::{LogReader, ReadMode, RecoveredShard, StateStore, StorageError, Table};
+use raft::Raft;
+
+use crate::admission::Admission;
+use crate::apply::{Store, read_durable_index};
+use crate::clock::{Clock, Random};
+use crate::entry_log::{Entry, EntryLog, Position};
+use crate::membership::{Identity, Membership, MembershipHistory};
+use crate::outbox::Outbox;
+use crate::records::{self, AppliedState, HardState, StoreState, convert_read_error, decode_record};
+use crate::replication::MAX_INFLIGHT_MESSAGE_COUNT;
+use crate::{Replica, ReplicaConfig};
+
+impl Replica {
+    /// Opens the replica from what the node's log (`recovered`) and `store` hold of the shard. It may block.
+    ///
+    /// `founders` are the shard's initial voters, or empty if the host does not know them. Only a founder whose
+    /// disk id matches may be a voter without stored state. Any other replica without it answers `Recover`
+    /// with position zero, and waits for a leader to admit it. `peers` are nodes to ask for the membership.
+    #[expect(clippy::too_many_arguments, reason = "each is a distinct resource of the host")]
+    pub fn open(
+        config: ReplicaConfig,
+        founders: &[(NodeId, DiskId)],
+        peers: &[NodeId],
+        recovered: Option<RecoveredShard>,
+        store: Arc<dyn StateStore>,
+        log_reader: LogReader,
+        budget: Arc<NodeBudget>,
+        now: Now,
+    ) -> Result<Self, StorageError> {
+        let shard = config.shard;
+        let view = store.take_snapshot();
+        let read_value = |key: Vec<u8>| {
+            view.get_value(Table::Replica, &key, ReadMode::Blocking).map_err(convert_read_error)
+        };
+        let store_state: Option<StoreState> =
+            decode_record(read_value(records::get_store_state_key(shard))?)?;
+        let tombstone: Option<Membership> = decode_record(read_value(records::get_tombstone_key(shard))?)?;
+        let (state, entries) = recovered.map_or_else(Default::default, |shard| (shard.state, shard.entries));
+        let state: Option<HardState> = decode_record(state)?;
+        let has_stored_data = state.is_some() || store_state.is_some() || !entries.is_empty();
+
+        let mut random = Random::new(config.seed);
+        let identity = match &state {
+            Some(state) => state.identity,
+            None if tombstone.is_none() && founders.contains(&(config.node, config.disk)) => {
+                Identity::for_founder(config.node)
+            }
+            None => Identity::from_random(random.draw_number(), None),
+        };
+        let is_installing = matches!(store_state, Some(StoreState::Installing));
+        let applied = match store_state {
+            Some(StoreState::Applied(applied)) => applied,
+            _ => AppliedState::default(),
+        };
+
+        let mut history = MembershipHistory::default();
+        history.adopt_committed(Membership::from_founders(founders.iter().map(|&(node, _)| node).collect()));
+        history.adopt_committed(tombstone.unwrap_or_default());
+        history.adopt_committed(applied.membership);
+        let (term, vote, base) = state.map_or_else(Default::default, |state| {
+            history.adopt_committed(state.membership);
+            (state.term, state.vote, state.base)
+        });
+        let (log, is_log_complete) = load_log(base, entries, &mut history)?;
+        let is_log_usable = is_log_complete && !is_installing && log.contains_position(applied.position);
+
+        let raft_config = raft::Config {
+            pre_vote: true,
+            skip_bcast_commit: true,
+            max_inflight_msgs: MAX_INFLIGHT_MESSAGE_COUNT,
+            ..raft::Config::new(identity.id)
+        };
+        let mut raft = Raft::new(&raft_config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+            .map_err(|error| StorageError::Corruption(format!("{identity:?} of shard {shard}: {error}")))?;
+        raft.term = term.max(applied.position.term).max(raft.store().get_last().term);
+        raft.vote = if raft.term == term { vote } else { identity.id };
+        raft.raft_log.committed = applied.position.index;
+
+        let durable_index = read_durable_index(&*store, shard)?;
+        let mut replica = Self {
+            clock: Clock::new(now, config.timing.heartbeat_interval_us * 4 / 3),
+            outbox: Outbox::new(random.draw_number(), identity.id, now.wall_ms),
+            store: Store::new(store, &config, applied.position, durable_index, is_installing),
+            admission: Admission::new(peers, has_stored_data),
+            config,
+            random,
+            budget,
+            log_reader,
+            raft,
+            identity,
+            history,
+            membership: Membership::default(),
+            metrics: Default::default(),
+            writes: Default::default(),
+            written_state: None,
+            recovery: Default::default(),
+            election: Default::default(),
+            follower: Default::default(),
+            incoming_snapshot: None,
+            leadership: None,
+            stall_backoff: Default::default(),
+            requests: Default::default(),
+            reported_group: None,
+        };
+        if !is_log_usable {
+            let last = replica.get_last_position();
+            tracing::warn!(%shard, ?base, ?last, applied = ?applied.position, "the log does not continue the store");
+            replica.reset_log(applied.position);
+        }
+        replica.absorb_raft_changes();
+        if identity.first_version.is_some() {
+            replica.begin_recovery();
+        }
+        Ok(replica)
+    }
+}
+
+/// Returns the entries after `base`, and whether they follow it without a gap.
+fn load_log(
+    base: Position,
+    entries: Vec<(u64, Bytes)>,
+    history: &mut MembershipHistory,
+) -> Result<(EntryLog, bool), StorageError> {
+    let mut log = EntryLog::new(base);
+    for (index, payload) in entries.into_iter().filter(|&(index, _)| index > base.index) {
+        let entry = Entry(payload);
+        if !entry.is_valid() {
+            return Err(StorageError::Corruption(format!("the log entry at index {index} is malformed")));
+        }
+        if index != log.get_last().index + 1 {
+            return Ok((log, false));
+        }
+        if let Some(membership) = entry.decode_membership() {
+            history.append_entry(index, membership);
+        }
+        log.append_entry(index, entry);
+    }
+    Ok((log, true))
+}

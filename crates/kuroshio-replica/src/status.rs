@@ -1,0 +1,155 @@
+//! What a replica reports to its host.
+
+use kuroshio_pipeline::{DatabaseLoad, PipelineMetrics};
+use kuroshio_proto::NodeId;
+use raft::StateRole;
+
+use crate::Replica;
+
+/// The part that a replica plays in its shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// It has started, and waits for the other voters to answer its `Recover`.
+    Recovering,
+    /// It is no member, and waits for a leader to admit it.
+    Joining,
+    /// It receives the log and does not count toward a quorum.
+    Learner,
+    /// It is a voter that follows a leader or waits for one.
+    Follower,
+    /// It requests votes or pre-votes.
+    Candidate,
+    /// It leads the shard.
+    Leader,
+    /// It has left the shard, and deletes its data.
+    Removing,
+}
+
+/// The state of a replica.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    /// The part that it plays.
+    pub role: Role,
+    /// The Raft id, which changes when the replica is readmitted.
+    pub replica_id: u64,
+    /// The Raft term.
+    pub term: u64,
+    /// The leader's node, if it is known.
+    pub leader: Option<NodeId>,
+    /// The nodes of the voters and learners.
+    pub members: Vec<NodeId>,
+    /// The nodes of the voters.
+    pub voters: Vec<NodeId>,
+    /// Whether the replica is a voter that has caught up with a leader and still hears from one.
+    pub is_ready: bool,
+    /// Whether the store holds an incomplete snapshot.
+    pub is_installing_snapshot: bool,
+    /// The nodes whose answer the recovery needs.
+    pub waiting_for: Vec<NodeId>,
+    /// The index up to which the log is truncated.
+    pub compacted_index: u64,
+    /// The index of the last entry.
+    pub last_index: u64,
+    /// The highest index that is known to be committed.
+    pub commit_index: u64,
+    /// The index of the last entry that the store reflects.
+    pub applied_index: u64,
+}
+
+/// The counters and gauges of a replica. Counters begin at zero when it is opened.
+#[derive(Debug, Clone, Default)]
+pub struct ReplicaMetrics {
+    /// Pre-vote rounds and transfers that this replica started as a candidate.
+    pub campaign_count: u64,
+    /// Elections won.
+    pub leadership_count: u64,
+    /// Epochs that this leader ended because of a stalled job, fsync or apply.
+    pub stall_count: u64,
+    /// Recovery rounds completed.
+    pub recovery_count: u64,
+    /// Replica ids under which it asked to be admitted.
+    pub admission_count: u64,
+    /// Memberships proposed.
+    pub membership_change_count: u64,
+    /// Entries of the pipeline proposed.
+    pub proposed_entry_count: u64,
+    /// Apply jobs completed.
+    pub apply_count: u64,
+    /// Truncations of the log.
+    pub compaction_count: u64,
+    /// Reads of the log for a follower that lags.
+    pub log_read_count: u64,
+    /// Snapshot transfers started.
+    pub sent_snapshot_count: u64,
+    /// Snapshots installed.
+    pub installed_snapshot_count: u64,
+    /// Appends that arrived before their predecessor.
+    pub reordered_append_count: u64,
+    /// Messages sent.
+    pub sent_message_count: u64,
+    /// Messages dropped as malformed.
+    pub invalid_message_count: u64,
+    /// The size of the retained entries.
+    pub log_bytes: u64,
+    /// The size of the entries that are not applied.
+    pub unapplied_bytes: u64,
+    /// The metrics of the current epoch, on a leader.
+    pub pipeline: Option<PipelineMetrics>,
+}
+
+impl Replica {
+    /// Returns the part that the replica plays.
+    pub fn get_role(&self) -> Role {
+        match self.raft.state {
+            _ if self.admission.removal.is_some() => Role::Removing,
+            _ if self.recovery.is_blocking => Role::Recovering,
+            StateRole::Leader => Role::Leader,
+            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
+            StateRole::Follower if self.is_voter() => Role::Follower,
+            StateRole::Follower if self.membership.find_member(self.raft.id).is_some() => Role::Learner,
+            StateRole::Follower => Role::Joining,
+        }
+    }
+
+    /// Returns the state of the replica.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let has_recent_leader = self.get_leaderless_us() < 2 * self.config.timing.election_timeout_us;
+        ReplicaStatus {
+            role: self.get_role(),
+            replica_id: self.raft.id,
+            term: self.raft.term,
+            leader: self.get_leader(),
+            members: self.list_member_nodes(),
+            voters: self.membership.voters.iter().map(|voter| voter.node).collect(),
+            is_ready: self.is_caught_up() && self.is_voter() && has_recent_leader,
+            is_installing_snapshot: self.store.is_installing,
+            waiting_for: self.list_awaited_nodes(),
+            compacted_index: self.raft.store().get_base().index,
+            last_index: self.get_last_position().index,
+            commit_index: self.raft.raft_log.committed,
+            applied_index: self.store.applied.index,
+        }
+    }
+
+    /// Returns the counters and gauges.
+    pub fn get_metrics(&self) -> ReplicaMetrics {
+        let pipeline = self.leadership.as_ref().and_then(|leadership| leadership.pipeline.as_ref());
+        ReplicaMetrics {
+            sent_message_count: self.outbox.sent_message_count,
+            log_bytes: self.raft.store().measure_bytes(0, u64::MAX),
+            unapplied_bytes: self.raft.store().measure_bytes(self.store.applied.index, u64::MAX),
+            pipeline: pipeline.map(|pipeline| pipeline.get_metrics()),
+            ..self.metrics.clone()
+        }
+    }
+
+    /// Returns the busiest databases since the last call, on a leader.
+    pub fn get_database_loads(&mut self) -> Vec<DatabaseLoad> {
+        let pipeline = self.leadership.as_mut().and_then(|leadership| leadership.pipeline.as_mut());
+        pipeline.map_or_else(Vec::new, |pipeline| pipeline.get_database_loads())
+    }
+
+    pub(crate) fn list_member_nodes(&self) -> Vec<NodeId> {
+        self.membership.iter_members().map(|member| member.node).collect()
+    }
+}

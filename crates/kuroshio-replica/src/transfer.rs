@@ -1,0 +1,137 @@
+//! The ways in which a leader gives up its term.
+//!
+//! A transfer holds new requests, lets the pipeline drain, waits until the target has the whole log, and tells
+//! it to campaign. A leader steps down if no quorum answers, or if its own work stalls.
+
+use kuroshio_proto::Now;
+
+use crate::Replica;
+use crate::membership::Address;
+use crate::message::Body;
+
+/// The time without a stall after which the stall timeout returns to its configured value.
+const STALL_BACKOFF_RESET_US: u64 = 60_000_000;
+
+pub(crate) struct Transfer {
+    target: Address,
+    started_us: u64,
+    /// Whether the pipeline's entries are still proposed.
+    pub is_draining: bool,
+    /// Whether the leader steps down even if the target does not take over.
+    is_forced: bool,
+    timeout_now_us: u64,
+}
+
+/// Doubles the stall timeout with each stall, so that a shard whose replicas are all slow keeps a leader.
+#[derive(Default)]
+pub(crate) struct StallBackoff {
+    exponent: u32,
+    last_stall_us: u64,
+}
+
+impl Replica {
+    /// Prepares a shutdown: the replica stops campaigning, and a leader finishes its work and transfers the
+    /// leadership as soon as a follower can take it. The host waits, with a timeout, until the role has changed.
+    pub fn begin_handover(&mut self, now: Now) {
+        self.update_time(now);
+        self.election.is_handing_over = true;
+    }
+
+    /// Ends the leader's epoch because a stage of its pipeline has failed. It discards all speculative state.
+    pub fn abort_epoch(&mut self, now: Now) {
+        self.update_time(now);
+        if self.leadership.is_some() {
+            self.step_down();
+        }
+    }
+
+    fn step_down(&mut self) {
+        self.become_follower(self.raft.term);
+        self.campaign_within(self.config.timing.election_stagger_us);
+    }
+
+    /// Returns the healthy voter that should lead next: a target node, with the longest log.
+    pub(crate) fn find_successor(&self) -> Option<Address> {
+        let peers = self.leadership.as_ref()?.peers.values();
+        let candidates = peers.filter(|peer| peer.can_lead).map(|peer| peer.address);
+        candidates
+            .filter(|&voter| self.membership.has_voter(voter.id) && self.is_member_healthy(voter))
+            .min_by_key(|voter| {
+                let order = self.membership.target.iter().position(|&node| node == voter.node);
+                (order.is_none(), std::cmp::Reverse(self.get_matched_index(voter.id)), order)
+            })
+    }
+
+    pub(crate) fn begin_transfer(&mut self, target: Address, is_forced: bool) {
+        let Some(leadership) = &mut self.leadership else { return };
+        if leadership.transfer.is_none() {
+            tracing::info!(shard = %self.config.shard, target = %target.node, is_forced, "transferring the leadership");
+            let started_us = self.clock.time_us;
+            leadership.transfer =
+                Some(Transfer { target, started_us, is_draining: !is_forced, is_forced, timeout_now_us: 0 });
+        }
+    }
+
+    pub(crate) fn check_leader_health(&mut self) {
+        let Some(leadership) = &self.leadership else { return };
+        let (timing, time_us) = (self.config.timing, self.clock.time_us);
+        let has_quorum = self.membership.has_quorum(|voter| {
+            let peer = leadership.peers.get(&voter.id);
+            peer.is_none_or(|peer| time_us - peer.contact_us < 2 * timing.election_timeout_us)
+        });
+        if !has_quorum {
+            tracing::warn!(shard = %self.config.shard, term = self.raft.term, "no quorum answers the leader");
+            return self.become_follower(self.raft.term);
+        }
+        if leadership.transfer.is_some() {
+            return;
+        }
+        let job_delay_us = leadership.running_jobs.values().next().map_or(0, |start_us| time_us - start_us);
+        let storage_delay_us = self.get_storage_delay_us();
+        if time_us - self.stall_backoff.last_stall_us > STALL_BACKOFF_RESET_US {
+            self.stall_backoff.exponent = 0;
+        }
+        let timeout_us = timing.stall_timeout_us << self.stall_backoff.exponent;
+        let is_stalled = job_delay_us.max(storage_delay_us) >= timeout_us;
+        if !is_stalled && !self.election.is_handing_over {
+            return;
+        }
+        let successor = self.find_successor();
+        // Without a successor, a new epoch replaces a stalled job but would wait for the same disk.
+        if is_stalled && (successor.is_some() || job_delay_us >= timeout_us) {
+            tracing::warn!(shard = %self.config.shard, job_delay_us, storage_delay_us, "the leader has stalled");
+            self.metrics.stall_count += 1;
+            let exponent = (self.stall_backoff.exponent + 1).min(5);
+            self.stall_backoff = StallBackoff { exponent, last_stall_us: time_us };
+            if successor.is_none() {
+                self.step_down();
+            }
+        }
+        if let Some(successor) = successor {
+            self.begin_transfer(successor, is_stalled);
+        }
+    }
+
+    pub(crate) fn advance_transfer(&mut self) {
+        let (timing, time_us, last_index) =
+            (self.config.timing, self.clock.time_us, self.get_last_position().index);
+        let Some(leadership) = &mut self.leadership else { return };
+        let is_idle = leadership.is_idle();
+        let Some(transfer) = &mut leadership.transfer else { return };
+        let elapsed_us = time_us - transfer.started_us;
+        transfer.is_draining &= !is_idle && elapsed_us < timing.election_timeout_us / 2;
+        let has_log =
+            self.raft.prs().get(transfer.target.id).is_some_and(|progress| progress.matched == last_index);
+        if elapsed_us >= 2 * timing.election_timeout_us {
+            let is_forced = transfer.is_forced;
+            leadership.transfer = None;
+            leadership.heartbeat_us = time_us;
+            if is_forced {
+                self.step_down();
+            }
+        } else if !transfer.is_draining && has_log && time_us >= transfer.timeout_now_us {
+            transfer.timeout_now_us = time_us + timing.retransmit_timeout_us;
+            self.outbox.send_message(transfer.target, leadership.term, &Body::TimeoutNow);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Scenarios in which several replicas, with the real pipeline and log, run in virtual time.
+
+mod cluster;
+mod elections;
+mod membership;
+mod random_faults;
+mod replication;
+mod restarts;

@@ -1,0 +1,188 @@
+//! Commits, reads, clocks, log truncation and snapshots.
+
+use kuroshio_proto::{Consistency, Response, ShardReply};
+use kuroshio_replica::JobKind;
+
+use crate::cluster::*;
+
+fn count_sent_messages(cluster: &Cluster) -> u64 {
+    (0..3).map(|index| cluster.get_metrics(index).sent_message_count).sum()
+}
+
+#[test]
+fn commit_takes_one_fsync_of_any_quorum() {
+    for slow_node in 0..3 {
+        let mut cluster = Cluster::start(3, |_| {});
+        cluster.nodes[slow_node].fsync_us = 400 * MS;
+        let (_, latency_us) = cluster.commit_once();
+        assert!((8 * MS..10 * MS).contains(&latency_us), "node {slow_node} is slow: {latency_us} us");
+    }
+}
+
+#[test]
+fn commit_waits_for_two_durable_copies() {
+    let mut cluster = Cluster::start(3, |_| {});
+    (cluster.nodes[0].fsync_us, cluster.nodes[1].fsync_us) = (400 * MS, 300 * MS);
+    assert!(cluster.commit_once().1 >= 300 * MS);
+}
+
+#[test]
+fn entry_costs_four_messages_and_applies_are_coalesced() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.run_for(SECOND);
+    let (start_count, apply_count) = (count_sent_messages(&cluster), cluster.get_metrics(1).apply_count);
+    cluster.run_for(3 * SECOND);
+    let idle_count = count_sent_messages(&cluster) - start_count;
+    assert_eq!(idle_count, 4 * 40);
+    for _ in 0..300 {
+        cluster.send_commit(0);
+        cluster.run_for(10 * MS);
+    }
+    assert_eq!(cluster.get_last_sequence(), 300);
+    assert!(count_sent_messages(&cluster) - start_count <= 2 * idle_count + 4 * 302);
+    assert!(cluster.get_metrics(1).apply_count - apply_count <= 30);
+}
+
+#[test]
+fn sole_voter_commits_reads_and_restarts() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.commit_many(3);
+    cluster.restart_node(0);
+    cluster.call_leader(&build_read(Consistency::Strong)).unwrap();
+    cluster.set_members(1, &[0, 1, 2]).unwrap();
+    cluster.assert_convergence(&[0, 1, 2]);
+}
+
+#[test]
+fn reordered_appends_cost_no_round_trip() {
+    let mut cluster = Cluster::start_with(1, 3, 200 * MS, |_| {});
+    (cluster.jitter_us, cluster.loss_probability) = (10 * MS, 0.0);
+    for commit_count in 1..=1_000u64 {
+        cluster.send_commit(0);
+        cluster.run_for(2 * MS);
+        // 120 commits span the round trip, the jitter in both directions, the fsync and a margin of 12 ms.
+        assert!(cluster.get_last_sequence() >= commit_count.saturating_sub(120));
+    }
+    assert!(cluster.get_metrics(1).reordered_append_count > 100);
+}
+
+#[test]
+fn lost_messages_are_retransmitted_without_an_election() {
+    let mut cluster = Cluster::start_with(1, 3, 300 * MS, |_| {});
+    let term = cluster.get_status(0).term;
+    (cluster.jitter_us, cluster.loss_probability) = (10 * MS, 0.1);
+    cluster.commit_many(100);
+    cluster.assert_convergence(&[0, 1, 2]);
+    assert_eq!(cluster.get_status(0).term, term);
+}
+
+#[test]
+fn deposed_leader_serves_no_strong_read() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.recorded_messages = Some(Vec::new());
+    cluster.call_leader(&build_read(Consistency::Strong)).unwrap();
+    let old_messages = cluster.recorded_messages.take().unwrap();
+    cluster.isolate_node(0);
+    cluster.nodes[0].paused_until_us = cluster.time_us + 2 * SECOND;
+    cluster.commit_once();
+    cluster.run_for(cluster.nodes[0].paused_until_us - cluster.time_us);
+    let token = cluster.send_request(0, &build_read(Consistency::Strong));
+    for (from, to, message) in old_messages {
+        cluster.deliver_message(from, to, message);
+    }
+    assert_eq!(cluster.wait_for_reply(token), ShardReply::NotLeader(None));
+}
+
+#[test]
+fn follower_serves_eventual_reads_only_when_caught_up() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.commit_many(3);
+    cluster.assert_convergence(&[0, 1, 2]);
+    let token = cluster.send_request(1, &build_read(Consistency::Strong));
+    assert_eq!(cluster.wait_for_reply(token), ShardReply::NotLeader(Some(get_node_id(0))));
+    let token = cluster.send_request(1, &build_read(Consistency::Eventual));
+    let result = decode_result(&cluster.wait_for_reply(token));
+    assert!(matches!(&result, Some(Ok(Response::Read(read))) if read.sequence == 4), "{result:?}");
+    cluster.restart_node(1);
+    let token = cluster.send_request(1, &build_read(Consistency::Eventual));
+    assert_eq!(cluster.wait_for_reply(token), ShardReply::NotLeader(None));
+}
+
+#[test]
+fn commit_time_is_current_and_ignores_one_wrong_clock() {
+    for (wrong_node, offset_ms) in [(0, 3_600_000), (1, 3_600_000), (0, -3_600_000)] {
+        let mut cluster = Cluster::start(3, |_| {});
+        cluster.nodes[wrong_node].clock_offset_ms = offset_ms;
+        cluster.run_for(1_030 * MS);
+        let expected_ms = cluster.get_now(2).wall_ms;
+        assert!(cluster.commit_once().0.get_time_ms().abs_diff(expected_ms) <= 2);
+    }
+}
+
+#[test]
+fn follower_catches_up_from_the_log_on_disk() {
+    let mut cluster =
+        Cluster::start(3, |config| (config.entry_cache_bytes, config.flush_interval_us) = (300, 200 * MS));
+    cluster.isolate_node(2);
+    cluster.commit_many(200);
+    cluster.blocked_links.clear();
+    cluster.assert_convergence(&[0, 1, 2]);
+    let metrics = cluster.get_metrics(0);
+    assert!(metrics.log_read_count > 0 && metrics.sent_snapshot_count == 0, "{metrics:?}");
+    cluster.wait_until(|cluster| (0..3).all(|index| cluster.get_metrics(index).log_bytes == 0));
+}
+
+#[test]
+fn log_is_truncated_only_after_a_flush() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.commit_many(10);
+    cluster.run_for(SECOND);
+    cluster.nodes[0].job_durations_us.insert(JobKind::Flush, SECOND);
+    cluster.call_replica(0, |replica, _| replica.request_compaction());
+    cluster.run_for(900 * MS);
+    assert_eq!(cluster.get_status(0).compacted_index, 0);
+    cluster.run_for(200 * MS);
+    assert!(cluster.get_status(0).compacted_index > 10);
+}
+
+#[test]
+fn slow_apply_on_followers_throttles_commits() {
+    let mut cluster = Cluster::start(3, |config| config.max_apply_lag_bytes = 1_000);
+    (1..3).for_each(|index| _ = cluster.nodes[index].job_durations_us.insert(JobKind::Apply, 400 * MS));
+    for _ in 0..100 {
+        cluster.commit_once();
+        assert!(cluster.get_metrics(1).unapplied_bytes < 2_000);
+    }
+}
+
+fn start_with_lagging_follower() -> Cluster {
+    let mut cluster = Cluster::start(3, shorten_log);
+    cluster.isolate_node(2);
+    cluster.commit_many(200);
+    cluster.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.get_status(2).is_installing_snapshot);
+    cluster
+}
+
+#[test]
+fn one_snapshot_suffices_under_load_and_loss() {
+    let mut cluster = start_with_lagging_follower();
+    (cluster.jitter_us, cluster.loss_probability) = (MS, 0.05);
+    cluster.nodes[2].job_durations_us.insert(JobKind::Snapshot, 100 * MS);
+    cluster.commit_many(500);
+    assert!(cluster.get_status(2).is_ready);
+    assert_eq!(cluster.get_metrics(2).installed_snapshot_count, 1);
+    cluster.assert_convergence(&[0, 1, 2]);
+}
+
+#[test]
+fn snapshot_survives_a_crash_of_either_side_at_any_time() {
+    for (crashed_node, delay_ms) in
+        [0, 2].into_iter().flat_map(|node| (0..200).step_by(7).map(move |delay| (node, delay)))
+    {
+        let mut cluster = start_with_lagging_follower();
+        cluster.run_for(delay_ms * MS);
+        cluster.restart_node(crashed_node);
+        cluster.assert_convergence(&[0, 1, 2]);
+    }
+}
