@@ -1,0 +1,72 @@
+//! The HTTP routes that act on one node. The gateway admits only the admin token to them.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use bytes::Bytes;
+use kuroshio_gateway::HttpError;
+use kuroshio_proto::{InvalidRequest, NodeId};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::inspector::NodeStatus;
+use crate::node::Node;
+use crate::shard_task::ShardInput;
+
+type StatusResult = Result<Json<NodeStatus>, HttpError>;
+
+/// The body of `POST /v1/node/force-recovery`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ForcedRecovery {
+    /// The names of the nodes for which this node's replicas stop waiting.
+    absent_nodes: Vec<String>,
+}
+
+pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
+    Router::new()
+        .route("/v1/node/status", get(get_status))
+        .route("/v1/node/force-recovery", post(force_recovery))
+        .route("/v1/node/faults", put(inject_faults))
+        .with_state(node)
+}
+
+fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, InvalidRequest> {
+    serde_json::from_slice(body).map_err(|error| InvalidRequest::new(error.to_string()))
+}
+
+async fn get_status(State(node): State<Arc<Node>>) -> StatusResult {
+    Ok(Json(node.collect_status()))
+}
+
+async fn force_recovery(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
+    let ForcedRecovery { absent_nodes } = parse_body(&body)?;
+    let absent_ids = node.find_nodes("absent_nodes", &absent_nodes)?;
+    tracing::warn!(?absent_nodes, "the operator overrides the restart rule");
+    node.broadcast_shard_input(|| {
+        let absent_ids = absent_ids.clone();
+        ShardInput::Call(Box::new(move |replica, now| replica.force_recovery(now, &absent_ids)))
+    });
+    get_status(node).await
+}
+
+async fn inject_faults(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
+    node.inject_faults(&parse_body(&body)?)?;
+    get_status(node).await
+}
+
+impl Node {
+    /// Returns the ids of the nodes with `names`, which are the value of the request's `field`.
+    pub(crate) fn find_nodes(&self, field: &str, names: &[String]) -> Result<Vec<NodeId>, InvalidRequest> {
+        let topology = self.get_catalog().get_topology();
+        let find_node = |name: &String| {
+            let record = topology.nodes.values().find(|record| record.spec.name == *name);
+            record.map(|record| record.spec.id).ok_or_else(|| {
+                InvalidRequest::new(format!("{field} contains {name:?}, expected the name of a node"))
+            })
+        };
+        names.iter().map(find_node).collect()
+    }
+}

@@ -1,0 +1,191 @@
+//! The configuration file of a node.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kuroshio_routing::RouterConfig;
+use kuroshio_transport::{Emulation, NodeCredentials, RedundancyConfig};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{read_text_file, read_toml_file};
+
+/// The smallest `memory_mib` with which the queues of a node still hold its largest requests.
+pub const MIN_MEMORY_MIB: usize = 128;
+
+/// The settings of one node. Relative paths start at the directory of the configuration file.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's name in the cluster specification.
+    pub name: String,
+    /// The random id that `init` gave the cluster.
+    pub cluster_id: String,
+    /// The cluster specification that `init` wrote.
+    pub spec_file: PathBuf,
+    /// The directory of the log and the state store.
+    pub data_directory: PathBuf,
+    /// The address for clients: HTTP/JSON, gRPC and KV Connect.
+    pub client_listen_address: SocketAddr,
+    /// The address for other nodes, on both TCP and UDP.
+    pub peer_listen_address: SocketAddr,
+    /// The memory for caches, the overlay, the request index and queues together.
+    pub memory_mib: usize,
+    /// The number of event loop threads.
+    pub worker_thread_count: NonZeroUsize,
+    /// Permits clients without TLS on an address other than loopback.
+    #[serde(default)]
+    pub allow_plaintext_clients: bool,
+    /// The certificates for mutual TLS between nodes.
+    pub peer_tls: PeerTlsConfig,
+    /// The certificate that clients see. With it, clients must use TLS.
+    pub client_tls: Option<ClientTlsConfig>,
+    /// The choice of ingresses.
+    #[serde(default)]
+    pub routing: RouterConfig,
+    /// The redundancy of datagrams between regions.
+    #[serde(default)]
+    pub redundancy: RedundancyConfig,
+    /// Alternatives to the default pipeline and log behavior.
+    #[serde(default)]
+    pub tuning: TuningConfig,
+    /// Emulated delays and faults, for tests.
+    #[serde(default)]
+    pub testing: TestingConfig,
+}
+
+/// The PEM files for mutual TLS between nodes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerTlsConfig {
+    /// The certificate of the cluster's authority.
+    pub authority_file: PathBuf,
+    /// The node's certificate.
+    pub certificate_file: PathBuf,
+    /// The node's private key.
+    pub key_file: PathBuf,
+}
+
+/// The PEM files for TLS toward clients.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientTlsConfig {
+    /// The certificate chain.
+    pub certificate_file: PathBuf,
+    /// The private key.
+    pub key_file: PathBuf,
+}
+
+/// Overrides of the defaults of the pipeline, the replicas and the log.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TuningConfig {
+    /// Whether a batch is evaluated before its predecessor is durable.
+    pub speculation: Option<bool>,
+    /// The time for which committed entries accumulate before they are applied together.
+    pub apply_interval_ms: Option<u16>,
+    /// The number of log fsyncs that may overlap.
+    pub max_concurrent_syncs: Option<NonZeroUsize>,
+}
+
+/// Emulation of a wide-area network and a slow disk on one machine.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TestingConfig {
+    /// The time added to every log fsync.
+    pub fsync_delay_ms: f64,
+    /// Enables `PUT /v1/node/faults` for the admin token.
+    pub allow_fault_injection: bool,
+    /// The delay and loss of packets to other regions.
+    pub network: Option<Emulation>,
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load_file(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml_file(path)?;
+        config.validate_fields().with_context(|| format!("{} is invalid", path.display()))?;
+        let Self { spec_file, data_directory, peer_tls, client_tls, .. } = &mut config;
+        let PeerTlsConfig { authority_file, certificate_file, key_file } = peer_tls;
+        let client_files =
+            client_tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        for file in [spec_file, data_directory, authority_file, certificate_file, key_file]
+            .into_iter()
+            .chain(client_files)
+        {
+            *file = path.parent().unwrap_or(path).join(&file);
+        }
+        Ok(config)
+    }
+
+    /// Checks the values that their types do not constrain.
+    pub fn validate_fields(&self) -> Result<()> {
+        let Self { memory_mib, client_listen_address, .. } = self;
+        ensure!(
+            *memory_mib >= MIN_MEMORY_MIB,
+            "memory_mib is {memory_mib}, expected at least {MIN_MEMORY_MIB}"
+        );
+        ensure!(self.routing.ingress_count > 0, "routing.ingress_count is 0, expected at least 1");
+        self.redundancy.validate_ranges().context("[redundancy] is invalid")?;
+        self.testing
+            .network
+            .iter()
+            .try_for_each(Emulation::validate_ranges)
+            .context("[testing.network] is invalid")?;
+        let fsync_delay_ms = self.testing.fsync_delay_ms;
+        ensure!(
+            (0.0..=60_000.0).contains(&fsync_delay_ms),
+            "testing.fsync_delay_ms is {fsync_delay_ms}, expected 0..=60000"
+        );
+        ensure!(
+            self.client_tls.is_some()
+                || self.allow_plaintext_clients
+                || client_listen_address.ip().is_loopback(),
+            "client_listen_address {client_listen_address} is not a loopback address, so tokens would cross the \
+             network in plain text; configure [client_tls], or set allow_plaintext_clients = true"
+        );
+        Ok(())
+    }
+
+    /// Returns `percent` of `memory_mib`, in bytes.
+    pub(crate) fn get_memory_share(&self, percent: usize) -> usize {
+        (self.memory_mib << 20) / 100 * percent
+    }
+}
+
+impl TestingConfig {
+    pub(crate) fn get_fsync_delay(&self) -> Duration {
+        Duration::from_secs_f64(self.fsync_delay_ms / 1000.0)
+    }
+}
+
+impl PeerTlsConfig {
+    pub(crate) fn load_credentials(&self) -> Result<NodeCredentials> {
+        Ok(NodeCredentials {
+            authority_pem: read_text_file(&self.authority_file)?,
+            certificate_pem: read_text_file(&self.certificate_file)?,
+            key_pem: read_text_file(&self.key_file)?,
+        })
+    }
+}
+
+impl ClientTlsConfig {
+    pub(crate) fn load_server_config(&self) -> Result<Arc<rustls::ServerConfig>> {
+        let chain =
+            CertificateDer::pem_file_iter(&self.certificate_file).and_then(Iterator::collect).with_context(
+                || format!("cannot read client_tls.certificate_file {}", self.certificate_file.display()),
+            )?;
+        let key = PrivateKeyDer::from_pem_file(&self.key_file)
+            .with_context(|| format!("cannot read client_tls.key_file {}", self.key_file.display()))?;
+        let config = rustls::ServerConfig::builder()
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .context("client_tls.certificate_file and client_tls.key_file do not form a valid pair")?;
+        Ok(Arc::new(config))
+    }
+}

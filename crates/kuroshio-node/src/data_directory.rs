@@ -1,0 +1,146 @@
+//! The directory that holds a node's log, state store and copy of the catalog.
+//!
+//! An identity file binds the directory to one node of one cluster, and gives it a random disk id. A directory
+//! that lost its content gets a new disk id, so its replicas return as learners. Corrupt content is moved to a
+//! `corrupt-TIME` subdirectory and never deleted, because it may hold the only copy of a shard.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use kuroshio_proto::DiskId;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{read_json_file, write_json_file, write_private_file};
+
+const FORMAT_VERSION: u32 = 1;
+const IDENTITY_FILE: &str = "identity.json";
+const LOCK_FILE: &str = "lock";
+/// Left by a process that found corruption while it ran, for the next start.
+const CORRUPTION_FILE: &str = "corruption.txt";
+const LOG_DIRECTORY: &str = "log";
+const STORE_DIRECTORY: &str = "store";
+const CATALOG_FILE: &str = "catalog";
+
+/// The node to which a data directory belongs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskOwner {
+    /// The random id of the cluster.
+    pub cluster_id: String,
+    /// The name of the node.
+    pub node_name: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    format_version: u32,
+    owner: DiskOwner,
+    disk: DiskId,
+}
+
+/// An open data directory, locked against other processes.
+pub struct DataDirectory {
+    path: PathBuf,
+    identity: Identity,
+    _lock_file: File,
+}
+
+impl DataDirectory {
+    /// Creates the data directory of a founding node, with the `disk` id that the cluster specification names.
+    pub fn initialize_directory(path: &Path, owner: DiskOwner, disk: DiskId) -> Result<()> {
+        write_json_file(&path.join(IDENTITY_FILE), &Identity { format_version: FORMAT_VERSION, owner, disk })
+    }
+
+    pub(crate) fn open(path: &Path, owner: DiskOwner) -> Result<Self> {
+        let lock_file = fs::create_dir_all(path)
+            .and_then(|()| File::create(path.join(LOCK_FILE)))
+            .with_context(|| format!("cannot open data_directory {}", path.display()))?;
+        lock_file
+            .try_lock()
+            .with_context(|| format!("another process uses data_directory {}", path.display()))?;
+        let identity = Identity { format_version: FORMAT_VERSION, owner, disk: DiskId(0) };
+        let mut directory = Self { path: path.to_owned(), identity, _lock_file: lock_file };
+        match read_json_file::<Identity>(&path.join(IDENTITY_FILE)) {
+            Ok(Identity { format_version, owner, disk }) => {
+                ensure!(
+                    format_version == FORMAT_VERSION,
+                    "data_directory {} has format_version {format_version}, expected {FORMAT_VERSION}",
+                    path.display()
+                );
+                let expected_owner = &directory.identity.owner;
+                ensure!(
+                    owner == *expected_owner,
+                    "data_directory {} belongs to node {:?} of cluster {}, expected node {:?} of cluster {}",
+                    path.display(),
+                    owner.node_name,
+                    owner.cluster_id,
+                    expected_owner.node_name,
+                    expected_owner.cluster_id
+                );
+                directory.identity.disk = disk;
+            }
+            // A file that exists but cannot be read, for lack of permission perhaps, says nothing about the data.
+            Err(error) if error.downcast_ref::<std::io::Error>().is_some_and(is_access_error) => {
+                return Err(error);
+            }
+            Err(error) => directory.reset_directory(&format!("{error:#}"))?,
+        }
+        if let Ok(cause) = fs::read_to_string(path.join(CORRUPTION_FILE)) {
+            directory.reset_directory(&cause)?;
+        }
+        Ok(directory)
+    }
+
+    /// Moves the content aside and assigns a new disk id. The identity moves first, so that a crash in
+    /// between repeats the reset.
+    pub(crate) fn reset_directory(&mut self, cause: &str) -> Result<()> {
+        let quarantine_path =
+            self.path.join(format!("corrupt-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis()));
+        for name in [IDENTITY_FILE, LOG_DIRECTORY, STORE_DIRECTORY, CATALOG_FILE, CORRUPTION_FILE] {
+            if self.path.join(name).exists() {
+                fs::create_dir_all(&quarantine_path)
+                    .and_then(|()| fs::rename(self.path.join(name), quarantine_path.join(name)))
+                    .and_then(|()| File::open(&self.path)?.sync_all())
+                    .with_context(|| format!("cannot move {name} to {}", quarantine_path.display()))?;
+            }
+        }
+        if quarantine_path.exists() {
+            tracing::error!(cause, moved_to = %quarantine_path.display(), "the data directory is corrupt");
+        }
+        self.identity.disk = DiskId(rand::random());
+        tracing::info!("starting with an empty data directory; replicas join as learners");
+        write_json_file(&self.path.join(IDENTITY_FILE), &self.identity)
+    }
+
+    /// Makes the next start discard the content.
+    pub(crate) fn mark_corrupt(&self, cause: &str) -> Result<()> {
+        write_private_file(&self.path.join(CORRUPTION_FILE), cause.as_bytes())
+    }
+
+    /// Returns the free and the total bytes of the file system.
+    pub(crate) fn measure_space(&self) -> Result<(u64, u64)> {
+        let statistics = rustix::fs::statvfs(&self.path)?;
+        Ok((statistics.f_bavail * statistics.f_frsize, statistics.f_blocks * statistics.f_frsize))
+    }
+
+    pub(crate) fn get_disk(&self) -> DiskId {
+        self.identity.disk
+    }
+
+    pub(crate) fn get_log_path(&self) -> PathBuf {
+        self.path.join(LOG_DIRECTORY)
+    }
+
+    pub(crate) fn get_store_path(&self) -> PathBuf {
+        self.path.join(STORE_DIRECTORY)
+    }
+
+    pub(crate) fn get_catalog_path(&self) -> PathBuf {
+        self.path.join(CATALOG_FILE)
+    }
+}
+
+fn is_access_error(error: &std::io::Error) -> bool {
+    !matches!(error.kind(), std::io::ErrorKind::NotFound | std::io::ErrorKind::InvalidData)
+}

@@ -1,0 +1,140 @@
+//! Runs the router for the gateway, the transport and the shard tasks, and performs its outputs in batches.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use kuroshio_proto::{NodeId, Now};
+use kuroshio_routing::{ClusterClient, ResultSink, Router, RouterOutput, Submission};
+use kuroshio_transport::{MessageHandler, Priority};
+use rand::RngCore;
+
+use crate::node::Node;
+use crate::shard_task::ShardInput;
+
+/// The number of recent groups that [`push_to_group`] searches, which keeps grouping linear.
+const GROUP_SEARCH_COUNT: usize = 32;
+
+/// A local caller: its sink, and its tag for the request.
+pub(crate) type Caller = (Arc<dyn ResultSink>, u64);
+
+pub(crate) struct RouterState {
+    pub router: Router<Caller>,
+    /// The time at which the timer task next wakes.
+    pub timer_deadline_us: u64,
+}
+
+/// Appends `item` to the latest group whose key `is_match` accepts, or starts a group with `key`.
+pub(crate) fn push_to_group<K, T>(
+    groups: &mut Vec<(K, Vec<T>)>,
+    key: K,
+    item: T,
+    is_match: fn(&K, &K) -> bool,
+) {
+    match groups.iter_mut().rev().take(GROUP_SEARCH_COUNT).find(|(group_key, _)| is_match(group_key, &key)) {
+        Some((_, items)) => items.push(item),
+        None => groups.push((key, vec![item])),
+    }
+}
+
+impl Node {
+    /// Gives inputs to the router, then performs its outputs outside the lock.
+    pub(crate) fn update_router<T>(&self, update: impl FnOnce(&mut Router<Caller>, Now) -> T) -> T {
+        let mut state = self.router_state.lock();
+        let result = update(&mut state.router, self.clock.read_now());
+        let outputs = state.router.take_outputs();
+        if let Some(deadline_us) = state.router.get_next_deadline_us()
+            && deadline_us < state.timer_deadline_us
+        {
+            state.timer_deadline_us = deadline_us;
+            self.router_timer.notify_one();
+        }
+        drop(state);
+        self.perform_router_outputs(outputs);
+        result
+    }
+
+    pub(crate) async fn run_router_timer(&self) {
+        loop {
+            self.update_router(Router::handle_timeout);
+            let deadline_us = {
+                let mut state = self.router_state.lock();
+                state.timer_deadline_us = state.router.get_next_deadline_us().unwrap_or(u64::MAX);
+                state.timer_deadline_us
+            };
+            let deadline = self.clock.convert_deadline(self.clock.read_now(), deadline_us);
+            // Either event only causes another iteration.
+            let _ = tokio::time::timeout_at(deadline, self.router_timer.notified()).await;
+        }
+    }
+
+    fn perform_router_outputs(&self, outputs: Vec<RouterOutput<Caller>>) {
+        let (mut messages, mut requests, mut results) = (Vec::new(), Vec::new(), Vec::new());
+        for output in outputs {
+            match output {
+                RouterOutput::Send(peer, message) => {
+                    push_to_group(&mut messages, peer, message, PartialEq::eq)
+                }
+                RouterOutput::Request(address, request) => {
+                    push_to_group(&mut requests, request.route.shard, (address, request), PartialEq::eq);
+                }
+                RouterOutput::ReplicaMessage(sender, shard, message) => {
+                    self.deliver_replica_message(sender, shard, message);
+                }
+                RouterOutput::Result((sink, tag), result) => {
+                    push_to_group(&mut results, sink, (tag, result), Arc::ptr_eq);
+                }
+            }
+        }
+        for (shard, requests) in requests {
+            self.send_shard_input(shard, ShardInput::Requests(requests));
+        }
+        for (peer, messages) in messages {
+            self.get_transport().send_messages(peer, Priority::Normal, messages);
+        }
+        for (sink, results) in results {
+            sink.deliver_results(results);
+        }
+    }
+}
+
+impl ClusterClient for Node {
+    fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>) {
+        self.update_router(|router, now| {
+            for Submission { tag, request } in submissions {
+                router.submit_request(now, (sink.clone(), tag), request, timeout.as_micros() as u64);
+            }
+        });
+    }
+
+    fn read_clock(&self) -> Now {
+        self.clock.read_now()
+    }
+
+    fn sleep_for(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn fill_random(&self, output: &mut [u8]) {
+        rand::rng().fill_bytes(output);
+    }
+}
+
+impl MessageHandler for Node {
+    fn handle_messages(&self, from: NodeId, messages: Vec<Bytes>) {
+        self.update_router(|router, now| {
+            for message in messages {
+                router.handle_message(now, from, message);
+            }
+        });
+    }
+
+    fn handle_disconnect(&self, peer: NodeId) {
+        // Between regions a disconnect may be a short stall, which does not justify an election.
+        if peer.get_region() == self.id.get_region() {
+            self.broadcast_shard_input(|| ShardInput::PeerDisconnected(peer));
+        }
+        self.update_router(|router, now| router.handle_peer_disconnected(now, peer));
+    }
+}

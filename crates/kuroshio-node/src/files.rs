@@ -1,0 +1,44 @@
+//! Reading and durably writing the small files that configure a node.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Replaces the file at `path` atomically and durably. Only its owner can read it.
+pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
+    let write_file = || -> std::io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().unwrap_or(&path);
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(directory)?.sync_all()
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes `value` as JSON with [`write_private_file`].
+pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_private_file(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+}
+
+/// Reads a text file.
+pub fn read_text_file(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Reads a JSON file.
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_text_file(path)?).with_context(|| format!("{} is invalid", path.display()))
+}
+
+/// Reads a TOML file. An error names the field and shows its line.
+pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text_file(path)?).with_context(|| format!("{} is invalid", path.display()))
+}

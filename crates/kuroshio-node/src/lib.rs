@@ -1,0 +1,31 @@
+//! The server process. It owns the clocks, threads, sockets and files, and connects the sans-I/O cores:
+//!
+//! ```text
+//! gateway --ClusterClient--> router <--messages--> transport
+//!                              |
+//!                     one task per shard replica --> log writer (group commit)
+//!                              `--> blocking jobs: evaluation, apply, flush, snapshots --> RocksDB
+//! ```
+//!
+//! The router has no task of its own: whichever task has input for it runs it under a lock (`dispatch`). With
+//! one worker thread, a request therefore crosses a node without waking another thread.
+
+mod admin;
+mod clock;
+mod config;
+mod data_directory;
+mod dispatch;
+mod faults;
+pub mod files;
+mod inspector;
+mod maintenance;
+mod metrics;
+mod node;
+mod server;
+mod shard_task;
+
+pub use config::*;
+pub use data_directory::{DataDirectory, DiskOwner};
+pub use faults::Faults;
+pub use inspector::{NodeStatus, ReplicaReport};
+pub use server::{listen_for_stop_signal, run_node};

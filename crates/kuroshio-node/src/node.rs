@@ -1,0 +1,223 @@
+//! The state that all tasks of a node share, and the set of replicas that it hosts.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use kuroshio_control::{Catalog, ClusterSpec, FileControlStorage, Topology};
+use kuroshio_pipeline::NodeBudget;
+use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_replica::{Replica, ReplicaConfig, Timing, should_open_replica};
+use kuroshio_rocksdb::{RocksOptions, RocksStore};
+use kuroshio_routing::{Router, RouterConfig};
+use kuroshio_storage::{
+    Log, LogOptions, LogWriter, LogWriterOptions, OsFileSystem, RecoveredShard, StorageError,
+};
+use kuroshio_transport::Transport;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+
+use crate::clock::Clock;
+use crate::config::NodeConfig;
+use crate::data_directory::{DataDirectory, DiskOwner};
+use crate::dispatch::RouterState;
+use crate::files::read_json_file;
+use crate::shard_task::{ShardHandle, ShardInput, ShardReport, spawn_shard_task};
+
+/// The percentages of `memory_mib` for each consumer. The rest is left for network buffers and the allocator.
+const STORE_MEMORY_PERCENT: usize = 30;
+const PIPELINE_MEMORY_PERCENT: usize = 25;
+const ROUTER_MEMORY_PERCENT: usize = 8;
+pub(crate) const GATEWAY_MEMORY_PERCENT: usize = 8;
+
+pub(crate) type RecoveredShards = BTreeMap<ShardId, RecoveredShard>;
+
+pub(crate) struct Node {
+    pub id: NodeId,
+    pub config: NodeConfig,
+    pub spec: Arc<ClusterSpec>,
+    pub clock: Clock,
+    pub directory: DataDirectory,
+    pub store: Arc<RocksStore>,
+    pub log_writer: LogWriter,
+    pub budget: Arc<NodeBudget>,
+    pub router_state: Mutex<RouterState>,
+    /// Wakes the router's timer task for an earlier deadline.
+    pub router_timer: Notify,
+    pub shards: RwLock<foldhash::HashMap<ShardId, ShardHandle>>,
+    pub is_stopping: AtomicBool,
+    /// The catalog and the transport both call back into the node, so they are set after its construction.
+    catalog: OnceLock<Arc<Catalog>>,
+    pub transport: OnceLock<Transport>,
+    self_reference: Weak<Self>,
+}
+
+fn open_storage(
+    config: &NodeConfig,
+    directory: &DataDirectory,
+) -> Result<(Log, RecoveredShards, RocksStore), StorageError> {
+    let (log, shards) =
+        Log::open(Arc::new(OsFileSystem::open(directory.get_log_path())?), LogOptions::default())?;
+    let options = RocksOptions {
+        memory_bytes: config.get_memory_share(STORE_MEMORY_PERCENT),
+        background_thread_count: config.worker_thread_count.get().div_ceil(2),
+    };
+    Ok((log, shards, RocksStore::open(directory.get_store_path(), options)?))
+}
+
+impl Node {
+    /// Opens the storage. The caller then opens the replicas of the returned shards and starts the transport.
+    pub fn open(config: NodeConfig) -> Result<(Arc<Self>, RecoveredShards)> {
+        let spec: Arc<ClusterSpec> = read_json_file(&config.spec_file)?;
+        spec.validate_spec().with_context(|| format!("{} is invalid", config.spec_file.display()))?;
+        let node_spec = spec.nodes.iter().find(|node| node.name == config.name);
+        let id = node_spec
+            .with_context(|| format!("name {:?} is not in {}", config.name, config.spec_file.display()))?
+            .id;
+        let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
+        let mut directory = DataDirectory::open(&config.data_directory, owner)?;
+        let (log, recovered_shards, store) = match open_storage(&config, &directory) {
+            Err(StorageError::Corruption(cause)) => {
+                directory.reset_directory(&cause)?;
+                open_storage(&config, &directory)?
+            }
+            result => result?,
+        };
+        let mut log_options =
+            LogWriterOptions { fsync_delay: config.testing.get_fsync_delay(), ..Default::default() };
+        log_options.max_concurrent_syncs =
+            config.tuning.max_concurrent_syncs.unwrap_or(log_options.max_concurrent_syncs);
+        let router_config = RouterConfig {
+            max_pending_bytes: config.get_memory_share(ROUTER_MEMORY_PERCENT),
+            ..config.routing
+        };
+        let router = Router::new(id, router_config, rand::random());
+        let node = Arc::new_cyclic(|self_reference| Self {
+            id,
+            spec,
+            clock: Clock::new(),
+            directory,
+            store: Arc::new(store),
+            log_writer: LogWriter::start(log, log_options),
+            budget: NodeBudget::new(config.get_memory_share(PIPELINE_MEMORY_PERCENT)),
+            router_state: Mutex::new(RouterState { router, timer_deadline_us: u64::MAX }),
+            router_timer: Notify::new(),
+            shards: RwLock::default(),
+            is_stopping: AtomicBool::new(false),
+            catalog: OnceLock::new(),
+            transport: OnceLock::new(),
+            self_reference: self_reference.clone(),
+            config,
+        });
+        let catalog_storage = Arc::new(FileControlStorage::new(node.directory.get_catalog_path()));
+        node.catalog.get_or_init(|| Catalog::new(node.spec.clone(), node.clone(), catalog_storage));
+        Ok((node, recovered_shards))
+    }
+
+    pub fn get_catalog(&self) -> &Arc<Catalog> {
+        self.catalog.wait()
+    }
+
+    /// Blocks a task that runs before the start of the transport has finished.
+    pub fn get_transport(&self) -> &Transport {
+        self.transport.wait()
+    }
+
+    /// Opens the replica of `shard` unless it is open. `recovered` is its content in the log, and `sender` a
+    /// node that has a replica of it.
+    pub fn open_replica(&self, shard: ShardId, recovered: Option<RecoveredShard>, sender: Option<NodeId>) {
+        let mut shards = self.shards.write();
+        if shards.contains_key(&shard) {
+            return;
+        }
+        let topology = self.get_catalog().get_topology();
+        let founded_shard = self.spec.shards.iter().find(|founded| founded.id == shard);
+        let founders = founded_shard.map(|founded| self.spec.get_founder_disks(founded)).unwrap_or_default();
+        let mut peers = topology.shards.get(&shard).map(|record| record.members.clone()).unwrap_or_default();
+        peers.extend(sender.filter(|sender| !peers.contains(sender)));
+        let config = self.build_replica_config(shard, measure_max_rtt(&topology, &peers));
+        let (store, log_reader, budget) =
+            (self.store.clone(), self.log_writer.get_reader(), self.budget.clone());
+        let replica = Replica::open(
+            config,
+            &founders,
+            &peers,
+            recovered,
+            store,
+            log_reader,
+            budget,
+            self.clock.read_now(),
+        )
+        .unwrap_or_else(|error| self.stop_on_storage_error(&error));
+        let node = self.self_reference.upgrade().expect("the caller holds a reference");
+        shards.insert(shard, spawn_shard_task(node, shard, replica));
+    }
+
+    fn build_replica_config(&self, shard: ShardId, max_rtt: Duration) -> ReplicaConfig {
+        let mut config = ReplicaConfig::new(shard, self.id, self.directory.get_disk(), rand::random());
+        let tuning = &self.config.tuning;
+        config.timing = Timing::for_round_trip(max_rtt);
+        config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
+        config.apply_interval_us =
+            tuning.apply_interval_ms.map_or(config.apply_interval_us, |ms| u64::from(ms) * 1000);
+        config
+    }
+
+    /// Delivers a message of another replica. A message for an unknown shard opens an empty replica, which
+    /// takes part in recovery or is admitted as a learner.
+    pub fn deliver_replica_message(&self, sender: NodeId, shard: ShardId, message: Bytes) {
+        if let Some(handle) = self.shards.read().get(&shard) {
+            return handle.send_input(ShardInput::Message(sender, message));
+        }
+        if should_open_replica(&message) {
+            self.open_replica(shard, None, Some(sender));
+            self.send_shard_input(shard, ShardInput::Message(sender, message));
+        }
+    }
+
+    /// Drops `input` if the replica was removed; routers send requests again.
+    pub fn send_shard_input(&self, shard: ShardId, input: ShardInput) {
+        if let Some(handle) = self.shards.read().get(&shard) {
+            handle.send_input(input);
+        }
+    }
+
+    /// Returns the latest report of each replica, in shard order.
+    pub fn list_shard_reports(&self) -> BTreeMap<ShardId, Arc<ShardReport>> {
+        self.shards.read().iter().map(|(&shard, handle)| (shard, handle.get_report())).collect()
+    }
+
+    pub fn broadcast_shard_input(&self, build_input: impl Fn() -> ShardInput) {
+        self.shards.read().values().for_each(|handle| handle.send_input(build_input()));
+    }
+
+    /// Ends the process, because the node can no longer trust its disk. After corruption the next start
+    /// begins with an empty disk.
+    pub fn stop_on_storage_error(&self, error: &StorageError) -> ! {
+        tracing::error!(%error, "stopping the node");
+        if let StorageError::Corruption(cause) = error
+            && let Err(marking_error) = self.directory.mark_corrupt(cause)
+        {
+            tracing::error!("{marking_error:#}");
+        }
+        exit_process(1)
+    }
+}
+
+/// Ends the process without running exit handlers, which would destroy RocksDB's globals under its threads.
+/// Everything that was acknowledged is already durable.
+pub(crate) fn exit_process(exit_code: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(exit_code) }
+}
+
+/// Returns the highest configured round-trip time between two of `nodes`.
+fn measure_max_rtt(topology: &Topology, nodes: &[NodeId]) -> Duration {
+    let pairs = nodes.iter().flat_map(|from| nodes.iter().map(|to| (from.get_region(), to.get_region())));
+    let rtts =
+        pairs.filter_map(|(from, to)| topology.regions.get(&from)?.rtt_ms.get(usize::from(to.0)).copied());
+    Duration::from_secs_f64(rtts.fold(0.0, f64::max) / 1000.0)
+}

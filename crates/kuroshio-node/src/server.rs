@@ -1,0 +1,146 @@
+//! The life of the node process: start, reload on SIGHUP, and graceful stop.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kuroshio_gateway::{GatewayContext, GatewayLimits, serve_clients};
+use kuroshio_replica::ReplicaStatus;
+use kuroshio_transport::{Transport, TransportConfig};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::admin::build_admin_routes;
+use crate::config::{ClientTlsConfig, NodeConfig};
+use crate::node::{GATEWAY_MEMORY_PERCENT, Node, exit_process};
+use crate::shard_task::ShardInput;
+
+/// The threads for jobs. Cold reads wait for the disk, so there are more threads than cores.
+const MAX_JOB_THREAD_COUNT: usize = 64;
+/// The time for which a stopping node waits for other nodes to take over its shards.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Runs the node that the file at `config_path` configures, and ends the process after SIGINT or SIGTERM.
+/// It returns only if the node cannot start.
+pub fn run_node(config_path: &Path) -> Result<()> {
+    let config = NodeConfig::load_file(config_path)?;
+    let file_limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.worker_thread_count.get())
+        .max_blocking_threads(MAX_JOB_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve_node(config));
+    // A task may be waiting for a transport that failed to start.
+    runtime.shutdown_background();
+    result?;
+    exit_process(0)
+}
+
+/// Installs handlers for SIGINT and SIGTERM, and returns a future that completes on either signal.
+pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+async fn serve_node(config: NodeConfig) -> Result<()> {
+    let stop_signal = listen_for_stop_signal()?;
+    let mut reload_signal = signal(SignalKind::hangup())?;
+    let credentials = config.peer_tls.load_credentials()?;
+    let client_tls = config.client_tls.as_ref().map(ClientTlsConfig::load_server_config).transpose()?;
+    let (node, recovered_shards) = Node::open(config)?;
+    let config = &node.config;
+    let listener = TcpListener::bind(config.client_listen_address).await.with_context(|| {
+        format!("cannot listen on client_listen_address {}", config.client_listen_address)
+    })?;
+
+    // The replicas in the log open before any message can arrive, which would open them as empty.
+    for (shard, recovered) in recovered_shards {
+        node.open_replica(shard, Some(recovered), None);
+    }
+    let transport_config = TransportConfig {
+        node: node.id,
+        listen_address: config.peer_listen_address,
+        credentials,
+        redundancy: config.redundancy.clone(),
+        emulation: config.testing.network.clone(),
+    };
+    let transport = Transport::start(transport_config, node.clone())?;
+    for (&peer, record) in &node.get_catalog().get_topology().nodes {
+        transport.set_peer_address(peer, record.spec.peer_address.clone());
+    }
+    node.transport.get_or_init(|| transport);
+    node.apply_topology(&node.get_catalog().get_topology());
+    node.open_member_replicas(&node.get_catalog().get_topology());
+
+    spawn_task(&node, |node| async move { node.run_router_timer().await });
+    spawn_task(&node, |node| async move { node.get_catalog().run_replication().await });
+    spawn_task(&node, |node| async move { node.follow_topology().await });
+    spawn_task(&node, |node| async move { node.monitor_links().await });
+    spawn_task(&node, |node| async move { node.monitor_disk().await });
+    spawn_task(&node, |node| async move {
+        while reload_signal.recv().await.is_some() {
+            match node.reload_certificates() {
+                Ok(()) => tracing::info!("reloaded the certificates"),
+                Err(error) => tracing::error!("keeping the previous certificates: {error:#}"),
+            }
+        }
+    });
+    tracing::info!(name = config.name, id = %node.id, address = %config.client_listen_address, "serving clients");
+
+    let context = GatewayContext {
+        cluster: node.clone(),
+        catalog: node.get_catalog().clone(),
+        inspector: node.clone(),
+        tls: client_tls,
+        admin_routes: build_admin_routes(node.clone()),
+        limits: GatewayLimits {
+            max_in_flight_bytes: config.get_memory_share(GATEWAY_MEMORY_PERCENT),
+            ..Default::default()
+        },
+    };
+    let stopping_node = node.clone();
+    let shutdown = async move {
+        stop_signal.await;
+        if tokio::time::timeout(HANDOVER_TIMEOUT, stopping_node.hand_over_shards()).await.is_err() {
+            tracing::warn!("stopping without a successor for some shards");
+        }
+    };
+    tokio::spawn(serve_clients(listener, context, shutdown)).await?;
+    node.get_transport().shut_down().await;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn spawn_task<F: Future<Output = ()> + Send + 'static>(
+    node: &Arc<Node>,
+    build_task: impl FnOnce(Arc<Node>) -> F,
+) {
+    tokio::spawn(build_task(node.clone()));
+}
+
+impl Node {
+    fn reload_certificates(&self) -> Result<()> {
+        Ok(self.get_transport().set_credentials(self.config.peer_tls.load_credentials()?)?)
+    }
+
+    async fn hand_over_shards(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.broadcast_shard_input(|| ShardInput::Call(Box::new(|replica, now| replica.begin_handover(now))));
+        let needs_successor =
+            |status: &ReplicaStatus| status.leader == Some(self.id) && status.voters.len() > 1;
+        while self.list_shard_reports().values().any(|report| needs_successor(&report.status)) {
+            tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+        }
+    }
+}

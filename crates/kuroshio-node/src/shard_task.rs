@@ -1,0 +1,174 @@
+//! The event loop of one shard replica. Each iteration takes all waiting inputs and then advances the replica
+//! once, so batches grow with the load and need no batching delay.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardRequest};
+use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaOutput, ReplicaStatus, is_bulk_message};
+use kuroshio_routing::encode_replica_message;
+use kuroshio_storage::{DurableCallback, StorageError};
+use kuroshio_transport::Priority;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::dispatch::push_to_group;
+use crate::node::Node;
+
+/// The number of inputs after which the replica advances even if more are waiting.
+const MAX_INPUT_COUNT: usize = 256;
+const REPORT_INTERVAL_US: u64 = 20_000;
+
+pub(crate) type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now) + Send>;
+
+pub(crate) enum ShardInput {
+    Requests(Vec<(ReplyAddress, ShardRequest)>),
+    Message(NodeId, Bytes),
+    PeerDisconnected(NodeId),
+    LogDurable(u64),
+    JobFinished(JobResult),
+    /// A rare command.
+    Call(ReplicaCall),
+}
+
+/// The inbox of a shard task. The routers and the transport bound what they put in it.
+#[derive(Clone)]
+pub(crate) struct ShardHandle {
+    inbox: mpsc::UnboundedSender<ShardInput>,
+    report: Arc<Mutex<Arc<ShardReport>>>,
+}
+
+impl ShardHandle {
+    pub fn send_input(&self, input: ShardInput) {
+        // The task ends only when its replica is removed, and the input then has no purpose.
+        let _ = self.inbox.send(input);
+    }
+
+    pub fn get_report(&self) -> Arc<ShardReport> {
+        self.report.lock().clone()
+    }
+}
+
+/// The state of a replica, which its task publishes for other tasks.
+pub(crate) struct ShardReport {
+    pub status: ReplicaStatus,
+    pub metrics: ReplicaMetrics,
+}
+
+impl ShardReport {
+    fn from_replica(replica: &Replica) -> Arc<Self> {
+        Arc::new(Self { status: replica.get_status(), metrics: replica.get_metrics() })
+    }
+}
+
+struct ShardTask {
+    node: Arc<Node>,
+    shard: ShardId,
+    replica: Replica,
+    handle: ShardHandle,
+    is_removed: bool,
+}
+
+pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica) -> ShardHandle {
+    let (sender, inbox) = mpsc::unbounded_channel();
+    let handle =
+        ShardHandle { inbox: sender, report: Arc::new(Mutex::new(ShardReport::from_replica(&replica))) };
+    let task = ShardTask { node: node.clone(), shard, replica, handle: handle.clone(), is_removed: false };
+    tokio::spawn(async move {
+        if let Err(error) = task.run_loop(inbox).await {
+            node.stop_on_storage_error(&error);
+        }
+        node.update_router(|router, _| router.remove_local_group(shard));
+        node.shards.write().remove(&shard);
+    });
+    handle
+}
+
+impl ShardTask {
+    async fn run_loop(mut self, mut inbox: mpsc::UnboundedReceiver<ShardInput>) -> Result<(), StorageError> {
+        let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
+        let mut next_report_us = 0;
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(tokio::time::Instant::now()));
+        loop {
+            let now = self.node.clock.read_now();
+            for input in inputs.drain(..) {
+                self.handle_input(now, input)?;
+            }
+            self.replica.advance(now, &mut outputs)?;
+            self.perform_outputs(&mut outputs);
+            if self.is_removed {
+                return Ok(());
+            }
+            if now.monotonic_us >= next_report_us {
+                next_report_us = now.monotonic_us + REPORT_INTERVAL_US;
+                *self.handle.report.lock() = ShardReport::from_replica(&self.replica);
+            }
+            // A timer that fires early costs one iteration, which is cheaper than moving it on every iteration.
+            let deadline = self.node.clock.convert_deadline(now, self.replica.get_next_deadline_us());
+            if deadline < timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                _ = inbox.recv_many(&mut inputs, MAX_INPUT_COUNT) => {}
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    fn handle_input(&mut self, now: Now, input: ShardInput) -> Result<(), StorageError> {
+        match input {
+            ShardInput::Requests(requests) => {
+                for (address, request) in requests {
+                    self.replica.handle_request(now, address, request);
+                }
+            }
+            ShardInput::Message(sender, message) => self.replica.handle_message(now, sender, message),
+            ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
+            ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
+            ShardInput::JobFinished(result) => self.replica.handle_job_result(now, result)?,
+            ShardInput::Call(call) => call(&mut self.replica, now),
+        }
+        Ok(())
+    }
+
+    fn perform_outputs(&mut self, outputs: &mut Vec<ReplicaOutput>) {
+        let (node, shard) = (&self.node, &self.shard);
+        let mut messages = Vec::new();
+        for output in outputs.drain(..) {
+            match output {
+                ReplicaOutput::Send { to, message } => {
+                    let priority = if is_bulk_message(&message) { Priority::Bulk } else { Priority::Normal };
+                    let message = encode_replica_message(*shard, &message);
+                    push_to_group(&mut messages, (to, priority), message, PartialEq::eq);
+                }
+                ReplicaOutput::AppendLog { write_id, records, needs_sync } => {
+                    let handle = self.handle.clone();
+                    let on_durable: DurableCallback =
+                        Box::new(move || handle.send_input(ShardInput::LogDurable(write_id)));
+                    node.log_writer.submit_records(records, needs_sync.then_some(on_durable));
+                }
+                ReplicaOutput::Replies(replies) => node.update_router(|router, now| {
+                    for (address, reply) in replies {
+                        router.handle_replica_reply(now, address, reply);
+                    }
+                }),
+                ReplicaOutput::RunJob(job) => {
+                    let handle = self.handle.clone();
+                    tokio::task::spawn_blocking(move || {
+                        handle.send_input(ShardInput::JobFinished(job.run()))
+                    });
+                }
+                ReplicaOutput::GroupChanged { term, leader, members } => {
+                    node.update_router(|router, now| {
+                        router.set_local_group(now, *shard, term, leader, members)
+                    });
+                }
+                ReplicaOutput::Removed => self.is_removed = true,
+            }
+        }
+        for ((peer, priority), messages) in messages {
+            self.node.get_transport().send_messages(peer, priority, messages);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! `kuroshio init`: founds a cluster of real machines from a plan file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use kuroshio_control::NodeSpec;
+use kuroshio_node::files::{read_toml_file, write_json_file, write_private_file};
+use kuroshio_proto::{DiskId, NodeId, RegionId};
+use serde::Deserialize;
+
+use crate::founding::{CLUSTER_FILE, CONFIG_FILE, Founding, NodeSettings, get_node_directory};
+use crate::region_matrix::RegionMatrix;
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The regions and nodes, in TOML.
+    #[arg(long, value_name = "FILE")]
+    plan: PathBuf,
+    /// The directory to write. Copy nodes/NAME to each machine, and keep the rest secret.
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Plan {
+    regions: Vec<String>,
+    rtt_ms: Vec<Vec<f64>>,
+    shards_per_node: Option<usize>,
+    /// Fields for every `node.toml`.
+    #[serde(default)]
+    config: toml::Table,
+    #[serde(rename = "node")]
+    nodes: Vec<PlannedNode>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlannedNode {
+    name: String,
+    region: String,
+    zone: String,
+    host: String,
+    #[serde(default = "get_default_port::<4500>")]
+    client_port: u16,
+    #[serde(default = "get_default_port::<4501>")]
+    peer_port: u16,
+    core_count: usize,
+    memory_mib: usize,
+}
+
+fn get_default_port<const PORT: u16>() -> u16 {
+    PORT
+}
+
+fn build_node_specs(plan: &Plan) -> Result<Vec<NodeSpec>> {
+    let scheme = if plan.config.contains_key("client_tls") { "https" } else { "http" };
+    let mut node_counts = vec![0; plan.regions.len()];
+    let build_spec = |node: &PlannedNode| {
+        let PlannedNode { name, region, host, .. } = node;
+        let region_index = plan.regions.iter().position(|known| known == region).with_context(|| {
+            format!("node {name:?} has region {region:?}, expected one of {:?}", plan.regions)
+        })?;
+        let id = NodeId::new(RegionId(region_index.try_into()?), node_counts[region_index]);
+        node_counts[region_index] += 1;
+        Ok(NodeSpec {
+            id,
+            name: name.clone(),
+            zone: node.zone.clone(),
+            peer_address: format!("{host}:{}", node.peer_port),
+            client_url: format!("{scheme}://{host}:{}", node.client_port),
+            disk: DiskId(rand::random()),
+            core_count: node.core_count,
+        })
+    };
+    plan.nodes.iter().map(build_spec).collect()
+}
+
+pub fn run_init(arguments: &InitArguments) -> Result<()> {
+    let directory = &arguments.output_directory;
+    ensure!(
+        Founding::load_founding(directory)?.is_none(),
+        "{} already holds a cluster, expected an unused directory",
+        directory.display()
+    );
+    let plan: Plan = read_toml_file(&arguments.plan)?;
+    let matrix = RegionMatrix { regions: plan.regions.clone(), rtt_ms: plan.rtt_ms.clone() };
+    let min_core_count = plan.nodes.iter().map(|node| node.core_count).min().unwrap_or(1);
+    let founding = Founding::plan_founding(
+        matrix.select_regions(plan.regions.len())?,
+        build_node_specs(&plan)?,
+        plan.shards_per_node.unwrap_or(min_core_count.div_ceil(2)),
+    )?;
+    let render_config = |(node, spec): (&PlannedNode, &NodeSpec)| {
+        let settings = NodeSettings {
+            client_listen_address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, node.client_port)),
+            peer_listen_address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, node.peer_port)),
+            memory_mib: node.memory_mib,
+            worker_thread_count: node.core_count,
+        };
+        founding.render_config(spec, &settings, &plan.config)
+    };
+    let configs: Vec<String> =
+        plan.nodes.iter().zip(&founding.spec.nodes).map(render_config).collect::<Result<_>>()?;
+    founding.write_founding(directory)?;
+    for (node, config) in plan.nodes.iter().zip(configs) {
+        write_private_file(&get_node_directory(directory, &node.name).join(CONFIG_FILE), config.as_bytes())?;
+    }
+    write_json_file(&directory.join(CLUSTER_FILE), &founding.build_cluster_file())?;
+    println!(
+        "Founded {} nodes and {} shards in {}.\nCopy nodes/NAME to each machine, and run there: kuroshio node --config {CONFIG_FILE}",
+        plan.nodes.len(),
+        founding.spec.shards.len(),
+        directory.display()
+    );
+    Ok(())
+}
