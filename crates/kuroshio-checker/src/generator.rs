@@ -1,0 +1,308 @@
+//! A seeded workload for one database, which uses every operation on a few contended keys.
+//!
+//! The generator remembers recent answers, so that its checks use real versionstamps, values and range tokens,
+//! and its retries, cancellations and lookups name real request ids, many of them still in flight. Pops remove
+//! more than pushes add, so the database stays small.
+
+use std::collections::VecDeque;
+
+use kuroshio_proto::{
+    Bounds, Bundle, ChangesRequest, Check, Consistency, CounterOperation, Entry, Expiry, Key, KeyRange,
+    Mutation, Operation, OperationResult, Outcome, RangeRead, RangeToken, ReadRequest, RequestId, Response,
+    Value, key,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const RECENT_ITEM_COUNT: usize = 16;
+const OLD_REQUEST_COUNT: usize = 256;
+const QUEUE_COUNT: u32 = 3;
+
+/// The shape of a workload.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct GeneratorOptions {
+    /// The number of counters, and also of other keys. Fewer keys mean more contention. It is at least 1.
+    pub key_count: u32,
+    /// The longest time to live. With `None` no key expires, so every sequence number must belong to a request.
+    pub max_ttl_ms: Option<u64>,
+}
+
+impl Default for GeneratorOptions {
+    fn default() -> Self {
+        Self { key_count: 8, max_ttl_ms: Some(500) }
+    }
+}
+
+/// Produces the operations of all clients of one database. Equal seeds and inputs give equal operations.
+pub struct Generator {
+    options: GeneratorOptions,
+    random: SmallRng,
+    unix_time_ms: u64,
+    request_count: u64,
+    last_sequence: u64,
+    recent_requests: VecDeque<(RequestId, Bundle)>,
+    /// A uniform sample of all requests, for retries long after the original.
+    old_requests: Vec<(RequestId, Bundle)>,
+    recent_entries: VecDeque<Entry>,
+    recent_tokens: VecDeque<RangeToken>,
+}
+
+impl Generator {
+    /// Starts a workload for a database whose `initial_sequence` is 0.
+    pub fn new(seed: u64, options: GeneratorOptions) -> Self {
+        Self {
+            options,
+            random: SmallRng::seed_from_u64(seed),
+            unix_time_ms: 0,
+            request_count: 0,
+            last_sequence: 0,
+            recent_requests: VecDeque::new(),
+            old_requests: Vec::new(),
+            recent_entries: VecDeque::new(),
+            recent_tokens: VecDeque::new(),
+        }
+    }
+
+    /// Returns the next operation. `unix_time_ms` is the client's clock.
+    pub fn generate_operation(&mut self, unix_time_ms: u64) -> Operation {
+        self.unix_time_ms = unix_time_ms;
+        match self.random.random_range(0..100) {
+            0..20 => Operation::Read(self.generate_read()),
+            20 => Operation::Changes(self.generate_changes_request()),
+            21..33 if self.request_count > 0 => self.generate_follow_up(),
+            33 => {
+                // The cancellation precedes every copy of the bundle, which a later retry sends.
+                Operation::Cancel(self.generate_request().0)
+            }
+            _ => {
+                let (request_id, bundle) = self.generate_request();
+                Operation::new_commit(request_id, bundle)
+            }
+        }
+    }
+
+    /// Learns from the answer to a call that is recorded in the same history.
+    pub fn observe_result(&mut self, result: &OperationResult) {
+        match result {
+            Ok(Response::Read(response)) => {
+                for entry in response.entries.iter().flatten() {
+                    push_recent(&mut self.recent_entries, entry.clone());
+                }
+                for range in &response.ranges {
+                    push_recent(&mut self.recent_tokens, range.token.clone());
+                }
+            }
+            Ok(Response::Outcome(outcome)) => {
+                self.last_sequence = self.last_sequence.max(outcome.get_sequence());
+                if let Outcome::NotCommitted(rejection) = outcome {
+                    for entry in rejection.failed_checks.iter().filter_map(|check| check.entry.as_ref()) {
+                        push_recent(&mut self.recent_entries, entry.clone());
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn generate_request(&mut self) -> (RequestId, Bundle) {
+        self.request_count += 1;
+        let request_id = match self.random.random_ratio(1, 10) {
+            true => RequestId::Permanent(format!("request-{:x}", self.random.random::<u64>()).into()),
+            false => RequestId::from_time(self.unix_time_ms, &self.random.random()),
+        };
+        let request = (request_id, self.generate_bundle());
+        push_recent(&mut self.recent_requests, request.clone());
+        if self.old_requests.len() < OLD_REQUEST_COUNT {
+            self.old_requests.push(request.clone());
+        } else if let Some(slot) =
+            self.old_requests.get_mut(self.random.random_range(0..self.request_count) as usize)
+        {
+            *slot = request.clone();
+        }
+        request
+    }
+
+    /// Returns a retry, lookup, cancellation or conflicting reuse of an earlier request id.
+    fn generate_follow_up(&mut self) -> Operation {
+        let (request_id, bundle) = match self.random.random_bool(0.5) {
+            true => choose_recent(&mut self.random, &self.recent_requests).expect("a request was generated"),
+            false => self.old_requests[self.random.random_range(0..self.old_requests.len())].clone(),
+        };
+        match self.random.random_range(0..10) {
+            0..6 => Operation::new_commit(request_id, bundle),
+            6..8 => Operation::Lookup(request_id),
+            8 => Operation::Cancel(request_id),
+            _ => Operation::new_commit(request_id, self.generate_bundle()),
+        }
+    }
+
+    fn generate_bundle(&mut self) -> Bundle {
+        let check_count = [0, 0, 0, 1, 1, 2][self.random.random_range(0..6)];
+        let mutation_count = [0, 1, 1, 1, 1, 2, 2, 2, 3, 5][self.random.random_range(0..10)];
+        Bundle {
+            checks: (0..check_count).map(|_| self.generate_check()).collect(),
+            mutations: (0..mutation_count).map(|_| self.generate_mutation()).collect(),
+        }
+    }
+
+    fn generate_check(&mut self) -> Check {
+        let entry = choose_recent(&mut self.random, &self.recent_entries);
+        let token = choose_recent(&mut self.random, &self.recent_tokens);
+        match (self.random.random_range(0..7), entry, token) {
+            (0, Some(entry), _) => Check::Versionstamp { key: entry.key, expected: Some(entry.versionstamp) },
+            (1, Some(entry), _) => Check::Equals { key: entry.key, expected: entry.value },
+            (2, _, Some(token)) => Check::RangeUnchanged(token),
+            (3, ..) => Check::Versionstamp { key: self.generate_key("value"), expected: None },
+            (4, ..) => {
+                Check::CountAtMost { range: self.generate_range(), count: self.random.random_range(0..8) }
+            }
+            _ => {
+                let at_least = self.generate_optional_integer(-30, 10);
+                let at_most = self.generate_optional_integer(0, 40).or(at_least.is_none().then_some(0));
+                Check::Counter { key: self.generate_key("counter"), at_least, at_most }
+            }
+        }
+    }
+
+    fn generate_mutation(&mut self) -> Mutation {
+        let expiry = self.generate_expiry();
+        match self.random.random_range(0..40) {
+            0..7 => Mutation::Set { key: self.generate_key("value"), value: self.generate_value(), expiry },
+            7..10 => Mutation::Delete { key: self.generate_key("value") },
+            10 => Mutation::Delete { key: self.generate_key("counter") },
+            11 => Mutation::DeleteRange { range: self.generate_range() },
+            12..17 => Mutation::Push { prefix: self.generate_queue(), value: self.generate_value(), expiry },
+            17 => Mutation::SetVersionstamped {
+                prefix: self.generate_queue(),
+                value: self.generate_value(),
+                expiry,
+            },
+            18..22 => {
+                let count = self.random.random_range(1..=4);
+                let into = self.random.random_ratio(1, 4).then(|| self.generate_queue());
+                let min_count = self.random.random_range(0..=count.min(2));
+                Mutation::Pop { prefix: self.generate_queue(), count, min_count, into }
+            }
+            // Nothing overwrites this counter, so a lost or doubled addition persists in the final state.
+            22..26 => {
+                let operation = CounterOperation::Add(self.random.random_range(1..1000), Bounds::default());
+                Mutation::Counter { key: key!["total"], operation, expiry: None }
+            }
+            _ => Mutation::Counter {
+                key: self.generate_key("counter"),
+                operation: self.generate_counter_operation(),
+                expiry,
+            },
+        }
+    }
+
+    fn generate_counter_operation(&mut self) -> CounterOperation {
+        let operand = match self.random.random_range(0..40) {
+            0 => i64::MAX,
+            1 => i64::MIN,
+            _ => self.random.random_range(-20..=20),
+        };
+        match self.random.random_range(0..12) {
+            0 => CounterOperation::Min(operand),
+            1 => CounterOperation::Max(operand),
+            2 => CounterOperation::WrappingAdd(operand.cast_unsigned()),
+            3 => CounterOperation::UnsignedMin(operand.cast_unsigned()),
+            4 => CounterOperation::UnsignedMax(operand.cast_unsigned()),
+            5..8 => CounterOperation::Add(operand, Bounds::default()),
+            _ => {
+                let (min, max) =
+                    (self.generate_optional_integer(-20, 0), self.generate_optional_integer(0, 20));
+                CounterOperation::Add(operand, Bounds { min, max, clamp: self.random.random() })
+            }
+        }
+    }
+
+    fn generate_read(&mut self) -> ReadRequest {
+        let mut keys = vec![key!["total"], self.generate_key("counter"), self.generate_key("value")];
+        keys.drain(..self.random.random_range(0..=2));
+        let generate_range_read = |generator: &mut Self| RangeRead {
+            range: generator.generate_range(),
+            limit: [1, 2, 3, 100][generator.random.random_range(0..4)],
+            reverse: generator.random.random(),
+            count_only: generator.random.random_ratio(1, 5),
+        };
+        let range_count = [0, 0, 1, 2][self.random.random_range(0..4)];
+        let ranges = (0..range_count).map(|_| generate_range_read(self)).collect();
+        let consistency =
+            if self.random.random_ratio(1, 4) { Consistency::Eventual } else { Consistency::Strong };
+        ReadRequest { keys, ranges, consistency, is_unpaged: false }
+    }
+
+    fn generate_changes_request(&mut self) -> ChangesRequest {
+        let after = match self.random.random_range(0..10) {
+            0 => None,
+            1..5 => Some(self.random.random_range(0..=self.last_sequence)),
+            _ => Some(self.last_sequence.saturating_sub(self.random.random_range(0..4))),
+        };
+        ChangesRequest {
+            after,
+            limit: self.random.random_range(1..=32),
+            wait_ms: if self.random.random() { 100 } else { 0 },
+            prefix: self.random.random_ratio(1, 4).then(|| key!["counter"]),
+        }
+    }
+
+    /// Returns a key of `family`, or rarely one of the other family, which causes type mismatches.
+    fn generate_key(&mut self, family: &str) -> Key {
+        let other_family = if family == "counter" { "value" } else { "counter" };
+        let family = if self.random.random_ratio(1, 50) { other_family } else { family };
+        key![family, self.random.random_range(0..self.options.key_count)]
+    }
+
+    fn generate_queue(&mut self) -> Key {
+        key!["queue", self.random.random_range(0..QUEUE_COUNT)]
+    }
+
+    fn generate_range(&mut self) -> KeyRange {
+        let family = if self.random.random_ratio(1, 3) { "counter" } else { "value" };
+        match self.random.random_range(0..4) {
+            0 => KeyRange::from_prefix(&self.generate_queue()),
+            1 => KeyRange::from_prefix(&key![family]),
+            _ => {
+                let start_index = self.random.random_range(0..self.options.key_count);
+                let end_index = start_index + self.random.random_range(0..4);
+                KeyRange { start: key![family, start_index], end: key![family, end_index] }
+            }
+        }
+    }
+
+    fn generate_value(&mut self) -> Value {
+        let number = self.request_count;
+        match self.random.random_range(0..6) {
+            0 => Value::Int(self.random.random_range(-5..5)),
+            1 => Value::Json(format!("{{\"request\":{number}}}").into()),
+            2 => Value::V8(number.to_le_bytes().to_vec().into()),
+            3 => Value::from(vec![number as u8; self.random.random_range(0..200)]),
+            _ => Value::from(number.to_string()),
+        }
+    }
+
+    fn generate_expiry(&mut self) -> Option<Expiry> {
+        let max_ttl_ms = self.options.max_ttl_ms?;
+        // A log-uniform distribution makes keys expire before they are overwritten, at any request rate.
+        let ttl_ms = (self.random.random_range(1..=max_ttl_ms) >> self.random.random_range(0..8)).max(1);
+        match self.random.random_range(0..20) {
+            0..4 => Some(Expiry::AfterMs(ttl_ms)),
+            4 => Some(Expiry::AtMs(self.unix_time_ms + ttl_ms)),
+            _ => None,
+        }
+    }
+
+    fn generate_optional_integer(&mut self, min: i64, max: i64) -> Option<i64> {
+        self.random.random_ratio(2, 3).then(|| self.random.random_range(min..=max))
+    }
+}
+
+fn push_recent<T>(items: &mut VecDeque<T>, item: T) {
+    items.truncate(RECENT_ITEM_COUNT - 1);
+    items.push_front(item);
+}
+
+fn choose_recent<T: Clone>(random: &mut SmallRng, items: &VecDeque<T>) -> Option<T> {
+    items.get(random.random_range(0..items.len().max(1))).cloned()
+}

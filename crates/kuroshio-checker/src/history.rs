@@ -1,0 +1,200 @@
+//! The record of the calls to one database, and the operations that complete it.
+
+use std::collections::BTreeMap;
+
+use kuroshio_proto::limits::{MAX_FEED_EVENT_COUNT, MAX_READ_ENTRY_COUNT};
+use kuroshio_proto::{
+    ChangesRequest, DatabaseSettings, Key, KeyRange, Operation, OperationResult, RangeRead, ReadRequest,
+    RequestError, RequestId, Response, UnknownReason,
+};
+
+/// One invocation and its completion. Times come from one monotonic clock that all clients share.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Call {
+    /// A `Commit`, `Cancel`, `Lookup`, `Read` or `Changes`.
+    pub operation: Operation,
+    /// A time at or before the first transmission.
+    pub start_us: u64,
+    /// A time at or after the arrival of `result`.
+    pub end_us: u64,
+    /// The answer. An abandoned call has an `Unknown` error, and may take effect after `end_us`.
+    pub result: OperationResult,
+}
+
+impl Call {
+    pub(crate) fn get_request_id(&self) -> Option<&RequestId> {
+        match &self.operation {
+            Operation::Commit { request_id, .. }
+            | Operation::Cancel(request_id)
+            | Operation::Lookup(request_id) => Some(request_id),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_unknown_reason(&self) -> Option<UnknownReason> {
+        match &self.result {
+            Err(RequestError::Unknown(unknown)) => Some(unknown.reason),
+            _ => None,
+        }
+    }
+
+    /// Returns the highest sequence number that the answer shows to be durable.
+    pub(crate) fn get_observed_sequence(&self) -> Option<u64> {
+        match self.result.as_ref().ok()? {
+            Response::Outcome(outcome) => Some(outcome.get_sequence()),
+            Response::Read(response) => Some(response.sequence),
+            Response::Changes(page) => match &self.operation {
+                Operation::Changes(ChangesRequest { after: None, .. }) => Some(page.next_after),
+                _ => page.events.last().map(|event| event.versionstamp.sequence),
+            },
+            Response::Database(_) | Response::Shard(_) => None,
+        }
+    }
+
+    fn can_take_sequence(&self) -> bool {
+        matches!(self.operation, Operation::Commit { .. } | Operation::Cancel(_))
+    }
+}
+
+/// What is known about the clocks of a quorum, relative to the clock of [`Call::start_us`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ClockBounds {
+    /// The Unix time at which `start_us` is 0.
+    pub origin_unix_ms: u64,
+    /// The most by which a commit time may be ahead.
+    pub max_lead_ms: u64,
+    /// The most by which a commit time may be behind, if the faults bound it.
+    pub max_lag_ms: Option<u64>,
+}
+
+impl ClockBounds {
+    pub(crate) fn get_max_time_ms(&self, time_us: u64) -> u64 {
+        (self.origin_unix_ms + time_us.div_ceil(1000)).saturating_add(self.max_lead_ms)
+    }
+
+    pub(crate) fn get_min_time_ms(&self, time_us: u64) -> u64 {
+        self.max_lag_ms.map_or(0, |lag_ms| (self.origin_unix_ms + time_us / 1000).saturating_sub(lag_ms))
+    }
+}
+
+/// The facts about a database that its calls do not show.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct HistoryOptions {
+    /// The sequence number at which the database was empty and the history began.
+    pub initial_sequence: u64,
+    /// The database's setting.
+    pub request_retention_ms: u64,
+    /// Whether the feed's retention or size cap can be reached. Every request id must then be resolved,
+    /// because the effects of an unresolved one could not be recovered from the feed.
+    pub allows_feed_trimming: bool,
+    /// `None` skips the checks that compare commit times with real time.
+    pub clock: Option<ClockBounds>,
+}
+
+impl Default for HistoryOptions {
+    fn default() -> Self {
+        let request_retention_ms = DatabaseSettings::default().request_retention_ms;
+        Self { initial_sequence: 0, request_retention_ms, allows_feed_trimming: false, clock: None }
+    }
+}
+
+/// All calls to one database, in any order.
+#[derive(Debug, Clone, Default)]
+pub struct History {
+    pub(crate) options: HistoryOptions,
+    pub(crate) calls: Vec<Call>,
+}
+
+impl History {
+    /// Starts the history of an empty database.
+    pub fn new(options: HistoryOptions) -> Self {
+        Self { options, calls: Vec::new() }
+    }
+
+    /// Adds a call that has ended or was abandoned.
+    pub fn record_call(&mut self, call: Call) {
+        self.calls.push(call);
+    }
+
+    /// Returns the recorded calls.
+    pub fn get_calls(&self) -> &[Call] {
+        &self.calls
+    }
+
+    /// Returns the operations that the history still lacks: first a cancellation of each unresolved request
+    /// id, then a strong read of the whole database, then the missing feed pages. Once all other calls are
+    /// recorded, run and record these, in any order, until the list is empty.
+    pub fn plan_closing_operations(&self) -> Vec<Operation> {
+        let cancellations = self.plan_cancellations();
+        if !cancellations.is_empty() {
+            return cancellations;
+        }
+        if !self.has_final_read() {
+            return vec![build_final_read()];
+        }
+        let build_request = |after| {
+            let limit = MAX_FEED_EVENT_COUNT;
+            Operation::Changes(ChangesRequest { after: Some(after), limit, wait_ms: 1000, prefix: None })
+        };
+        let feed_end = self.find_contiguous_feed_end();
+        (feed_end < self.find_last_sequence()).then(|| build_request(feed_end)).into_iter().collect()
+    }
+
+    fn plan_cancellations(&self) -> Vec<Operation> {
+        let mut settled_flags = BTreeMap::new();
+        for call in &self.calls {
+            let Some(request_id) = call.get_request_id() else { continue };
+            let is_settled =
+                call.result.is_ok() || call.get_unknown_reason() == Some(UnknownReason::RequestIdExpired);
+            if is_settled || call.can_take_sequence() {
+                *settled_flags.entry(request_id).or_insert(false) |= is_settled;
+            }
+        }
+        let unsettled = settled_flags.into_iter().filter(|(_, is_settled)| !is_settled);
+        unsettled.map(|(request_id, _)| Operation::Cancel(request_id.clone())).collect()
+    }
+
+    pub(crate) fn has_final_read(&self) -> bool {
+        let writes = self.calls.iter().filter(|call| call.can_take_sequence());
+        let last_end_us = writes.map(|call| call.end_us).max().unwrap_or(0);
+        let final_read = build_final_read();
+        let mut later_calls = self.calls.iter().filter(|call| call.start_us >= last_end_us);
+        later_calls.any(|call| call.result.is_ok() && call.operation == final_read)
+    }
+
+    pub(crate) fn find_last_sequence(&self) -> u64 {
+        self.calls
+            .iter()
+            .filter_map(Call::get_observed_sequence)
+            .fold(self.options.initial_sequence, u64::max)
+    }
+
+    /// Returns the highest sequence number that the feed has reported as trimmed.
+    pub(crate) fn find_trimmed_sequence(&self) -> u64 {
+        let oldest_sequences = self.calls.iter().filter_map(|call| match &call.result {
+            Err(RequestError::Unknown(unknown)) => unknown.oldest_sequence,
+            _ => None,
+        });
+        oldest_sequences.map(|oldest| oldest.saturating_sub(1)).fold(self.options.initial_sequence, u64::max)
+    }
+
+    /// Returns the sequence number up to which every event is recorded without a filter, or trimmed.
+    fn find_contiguous_feed_end(&self) -> u64 {
+        let get_interval = |call: &Call| match &call.operation {
+            Operation::Changes(ChangesRequest { after: Some(after), prefix: None, .. }) => {
+                Some((*after, call.get_observed_sequence()?))
+            }
+            _ => None,
+        };
+        let mut intervals: Vec<_> = self.calls.iter().filter_map(get_interval).collect();
+        intervals.sort_unstable();
+        let extend_end = |end: u64, (after, last): (u64, u64)| if after <= end { end.max(last) } else { end };
+        intervals.into_iter().fold(self.find_trimmed_sequence(), extend_end)
+    }
+}
+
+fn build_final_read() -> Operation {
+    let range = KeyRange::from_prefix(&Key::default());
+    let read = RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false };
+    Operation::Read(ReadRequest { ranges: vec![read], ..ReadRequest::default() })
+}

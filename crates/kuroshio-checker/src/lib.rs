@@ -1,0 +1,33 @@
+//! Checks what the clients of one database sent and received against Kuroshio's promises.
+//!
+//! Every answer names a sequence number, so the checker need not search for a serial order. It verifies the
+//! order that the server claims:
+//!
+//! 1. `timeline`: the time at which each sequence number first became visible to a client.
+//! 2. `requests`: all answers for one request id agree, and no two ids share a sequence number.
+//! 3. `feed`: pages are gapless, and all pages agree on each event.
+//! 4. `replay`: a serial model executes the bundles in sequence order. Each outcome, feed event and read must
+//!    equal the model's, and the order must agree with real time.
+//!
+//! The model is written from the specification, and shares no code with the server's evaluator. It does not
+//! model size quotas, `MAX_RANGE_KEY_COUNT`, `MAX_RESULT_BYTES` or `READ_PAGE_BYTES`: a workload must stay
+//! below them, as that of [`Generator`] does. Time is O(n log n) and memory O(n) in the number of calls, so a
+//! long run uses many short-lived databases. This crate performs no I/O and is deterministic.
+
+mod feed;
+mod generator;
+mod history;
+mod matching;
+mod model;
+mod reads;
+mod replay;
+mod report;
+mod requests;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+pub use generator::{Generator, GeneratorOptions};
+pub use history::{Call, ClockBounds, History, HistoryOptions};
+pub use replay::check_history;
+pub use report::{Summary, Violation, ViolationKind};

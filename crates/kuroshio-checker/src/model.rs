@@ -1,0 +1,264 @@
+//! The serial model of one database: an ordered map, and the specified meaning of each check and mutation.
+//!
+//! The map holds what a consumer of the feed would hold, so an expired key stays in it until the feed removes
+//! it. Checks, mutations and reads see only the keys that are live at the commit time.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use kuroshio_proto::{
+    Bounds, Bundle, Change, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck, Key, KeyPart,
+    KeyRange, Mutation, MutationResult, Outcome, RangeToken, Rejection, RejectionReason, Value, Versionstamp,
+};
+
+/// The final state of each key that a bundle wrote or removed.
+pub(crate) type Writes = BTreeMap<Key, Option<Entry>>;
+
+#[derive(Default)]
+pub(crate) struct Model {
+    entries: BTreeMap<Key, Entry>,
+    /// The content that each range token described when it was read. The server's digest is opaque.
+    token_contents: BTreeMap<(Key, Key, [u8; 16]), u64>,
+    /// The commit time of the current sequence number.
+    pub(crate) time_ms: u64,
+}
+
+impl Model {
+    fn is_live(&self, entry: &Entry) -> bool {
+        entry.expires_at_ms.is_none_or(|deadline_ms| deadline_ms > self.time_ms)
+    }
+
+    pub(crate) fn get_entry(&self, key: &Key) -> Option<&Entry> {
+        self.entries.get(key).filter(|entry| self.is_live(entry))
+    }
+
+    pub(crate) fn list_entries(&self, range: &KeyRange) -> Vec<&Entry> {
+        if range.is_empty() {
+            return Vec::new();
+        }
+        let entries = self.entries.range::<Key, _>(&range.start..&range.end).map(|(_, entry)| entry);
+        entries.filter(|entry| self.is_live(entry)).collect()
+    }
+
+    pub(crate) fn compute_content_hash(&self, range: &KeyRange) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        for entry in self.list_entries(range) {
+            (&entry.key, entry.versionstamp).hash(&mut hasher);
+        }
+        hasher.finish()
+    }
+
+    /// Binds `token` to the current content of its range. Returns false if it is bound to other content.
+    pub(crate) fn register_token(&mut self, token: &RangeToken) -> bool {
+        let content_hash = self.compute_content_hash(&token.range);
+        *self.token_contents.entry(build_token_key(token)).or_insert(content_hash) == content_hash
+    }
+
+    /// Returns the outcome and the writes of `bundle`, without applying them.
+    pub(crate) fn evaluate_bundle(&self, bundle: &Bundle, versionstamp: Versionstamp) -> (Outcome, Writes) {
+        let (sequence, time_ms) = (versionstamp.sequence, self.time_ms);
+        let reject_bundle = |reason, mutation_index, failed_checks| {
+            let rejection = Rejection { sequence, time_ms, reason, mutation_index, failed_checks };
+            (Outcome::NotCommitted(rejection), Writes::new())
+        };
+        let failed_checks: Vec<_> = (0..)
+            .zip(&bundle.checks)
+            .filter_map(|(index, check)| self.evaluate_check(index, check))
+            .collect();
+        if !failed_checks.is_empty() {
+            return reject_bundle(RejectionReason::CheckFailed, None, failed_checks);
+        }
+        let mut transaction = Transaction { model: self, versionstamp, writes: Writes::new() };
+        let mut results = Vec::new();
+        for (index, mutation) in (0..).zip(&bundle.mutations) {
+            match transaction.apply_mutation(index, mutation) {
+                Ok(result) => results.push(result),
+                Err(reason) => return reject_bundle(reason, Some(index), Vec::new()),
+            }
+        }
+        (Outcome::Committed(Commit { versionstamp, time_ms, results }), transaction.writes)
+    }
+
+    fn evaluate_check(&self, index: u32, check: &Check) -> Option<FailedCheck> {
+        let entry = match check {
+            Check::Versionstamp { key, .. } | Check::Equals { key, .. } | Check::Counter { key, .. } => {
+                self.get_entry(key)
+            }
+            Check::RangeUnchanged(_) | Check::CountAtMost { .. } => None,
+        };
+        let holds = match check {
+            Check::Versionstamp { expected, .. } => entry.map(|entry| entry.versionstamp) == *expected,
+            Check::Equals { expected, .. } => entry.is_some_and(|entry| entry.value == *expected),
+            Check::Counter { at_least, at_most, .. } => extract_counter(entry).is_ok_and(|counter| {
+                (at_least.unwrap_or(i64::MIN)..=at_most.unwrap_or(i64::MAX)).contains(&counter.unwrap_or(0))
+            }),
+            Check::RangeUnchanged(token) => {
+                self.token_contents.get(&build_token_key(token))
+                    == Some(&self.compute_content_hash(&token.range))
+            }
+            Check::CountAtMost { range, count } => self.list_entries(range).len() <= *count as usize,
+        };
+        (!holds).then(|| FailedCheck { index, entry: entry.cloned() })
+    }
+
+    /// Returns the first key for which the feed's `changes` misreport `writes`. The feed may add or omit the
+    /// removal of a key that is absent both before and after the bundle.
+    pub(crate) fn find_wrong_change<'a>(&self, writes: &'a Writes, changes: &'a [Change]) -> Option<&'a Key> {
+        if let Some(pair) = changes.windows(2).find(|pair| pair[0].key >= pair[1].key) {
+            return Some(&pair[1].key);
+        }
+        let is_absent_after = |key: &Key| match writes.get(key) {
+            Some(written) => written.as_ref().is_none_or(|entry| !self.is_live(entry)),
+            None => self.get_entry(key).is_none(),
+        };
+        let is_correct = |change: &Change| match &change.value {
+            None => change.expires_at_ms.is_none() && is_absent_after(&change.key),
+            Some(value) => (writes.get(&change.key).and_then(Option::as_ref))
+                .is_some_and(|entry| (&entry.value, entry.expires_at_ms) == (value, change.expires_at_ms)),
+        };
+        let is_omitted = |key: &&Key| {
+            changes.binary_search_by_key(key, |change| &change.key).is_err()
+                && !(is_absent_after(key) && self.get_entry(key).is_none())
+        };
+        let wrong_key = changes.iter().find(|change| !is_correct(change)).map(|change| &change.key);
+        wrong_key.or_else(|| writes.keys().find(is_omitted))
+    }
+
+    pub(crate) fn apply_changes(&mut self, changes: &[Change], versionstamp: Versionstamp) {
+        for Change { key, value, expires_at_ms } in changes.iter().cloned() {
+            match value {
+                Some(value) => {
+                    self.entries.insert(key.clone(), Entry { key, value, versionstamp, expires_at_ms })
+                }
+                None => self.entries.remove(&key),
+            };
+        }
+    }
+}
+
+/// Returns the feed's form of `writes`.
+pub(crate) fn convert_to_changes(writes: Writes) -> Vec<Change> {
+    let convert_write = |(key, entry): (Key, Option<Entry>)| Change {
+        key,
+        expires_at_ms: entry.as_ref().and_then(|entry| entry.expires_at_ms),
+        value: entry.map(|entry| entry.value),
+    };
+    writes.into_iter().map(convert_write).collect()
+}
+
+fn build_token_key(token: &RangeToken) -> (Key, Key, [u8; 16]) {
+    (token.range.start.clone(), token.range.end.clone(), token.digest)
+}
+
+/// The state as the earlier mutations of one bundle left it.
+struct Transaction<'a> {
+    model: &'a Model,
+    versionstamp: Versionstamp,
+    writes: Writes,
+}
+
+impl Transaction<'_> {
+    fn get_entry(&self, key: &Key) -> Option<&Entry> {
+        match self.writes.get(key) {
+            Some(written) => written.as_ref().filter(|entry| self.model.is_live(entry)),
+            None => self.model.get_entry(key),
+        }
+    }
+
+    fn list_entries(&self, range: &KeyRange) -> Vec<Entry> {
+        let mut keys: Vec<_> = self.model.list_entries(range).into_iter().map(|entry| &entry.key).collect();
+        keys.extend(self.writes.keys().filter(|key| range.contains_key(key)));
+        keys.sort();
+        keys.dedup();
+        keys.into_iter().filter_map(|key| self.get_entry(key)).cloned().collect()
+    }
+
+    fn compute_deadline_ms(&self, expiry: &Option<Expiry>) -> Option<u64> {
+        expiry.map(|expiry| match expiry {
+            Expiry::AfterMs(ttl_ms) => self.model.time_ms + ttl_ms,
+            Expiry::AtMs(deadline_ms) => deadline_ms,
+        })
+    }
+
+    fn write_entry(&mut self, key: &Key, value: &Value, expires_at_ms: Option<u64>) {
+        let entry =
+            Entry { key: key.clone(), value: value.clone(), versionstamp: self.versionstamp, expires_at_ms };
+        self.writes.insert(key.clone(), Some(entry));
+    }
+
+    fn remove_entries(&mut self, entries: &[Entry]) {
+        self.writes.extend(entries.iter().map(|entry| (entry.key.clone(), None)));
+    }
+
+    fn apply_mutation(&mut self, index: u32, mutation: &Mutation) -> Result<MutationResult, RejectionReason> {
+        match mutation {
+            Mutation::Set { key, value, expiry } => {
+                self.write_entry(key, value, self.compute_deadline_ms(expiry))
+            }
+            Mutation::Delete { key } => drop(self.writes.insert(key.clone(), None)),
+            Mutation::DeleteRange { range } => self.remove_entries(&self.list_entries(range)),
+            Mutation::Counter { key, operation, expiry } => {
+                let entry = self.get_entry(key);
+                let value = Value::Int(compute_counter(extract_counter(entry)?, *operation)?);
+                let deadline_ms = entry.map_or(self.compute_deadline_ms(expiry), |entry| entry.expires_at_ms);
+                self.write_entry(key, &value, deadline_ms);
+                return Ok(MutationResult::Value(value));
+            }
+            Mutation::Push { prefix, value, expiry }
+            | Mutation::SetVersionstamped { prefix, value, expiry } => {
+                let last_part = match mutation {
+                    Mutation::Push { .. } => format!("{}{index:04x}", self.versionstamp),
+                    _ => self.versionstamp.to_string(),
+                };
+                let key = prefix.append_bytes(&Key::from_parts(&[KeyPart::String(last_part)]));
+                self.write_entry(&key, value, self.compute_deadline_ms(expiry));
+                return Ok(MutationResult::Key(key));
+            }
+            Mutation::Pop { prefix, count, min_count, into } => {
+                let mut entries = self.list_entries(&KeyRange::from_prefix(prefix));
+                entries.truncate(*count as usize);
+                if entries.len() < *min_count as usize {
+                    return Err(RejectionReason::TooFewEntries);
+                }
+                self.remove_entries(&entries);
+                if let Some(into) = into {
+                    for entry in &entries {
+                        let key = into.append_bytes(&entry.key[prefix.len()..]);
+                        self.write_entry(&key, &entry.value, entry.expires_at_ms);
+                    }
+                }
+                return Ok(MutationResult::Entries(entries));
+            }
+        }
+        Ok(MutationResult::Empty)
+    }
+}
+
+fn extract_counter(entry: Option<&Entry>) -> Result<Option<i64>, RejectionReason> {
+    match entry.map(|entry| &entry.value) {
+        None => Ok(None),
+        Some(Value::Int(counter)) => Ok(Some(*counter)),
+        Some(_) => Err(RejectionReason::TypeMismatch),
+    }
+}
+
+fn compute_counter(old: Option<i64>, operation: CounterOperation) -> Result<i64, RejectionReason> {
+    let unsigned_old = old.map(i64::cast_unsigned);
+    Ok(match operation {
+        CounterOperation::Add(amount, Bounds { min, max, clamp }) => {
+            let sum = i128::from(old.unwrap_or(0)) + i128::from(amount);
+            let bounded_sum = sum.clamp(min.map_or(i128::MIN, i128::from), max.map_or(i128::MAX, i128::from));
+            let result = if clamp { bounded_sum } else { sum };
+            let counter = i64::try_from(result).map_err(|_| RejectionReason::Overflow)?;
+            if result != bounded_sum {
+                return Err(RejectionReason::OutOfBounds);
+            }
+            counter
+        }
+        CounterOperation::Min(operand) => old.unwrap_or(operand).min(operand),
+        CounterOperation::Max(operand) => old.unwrap_or(operand).max(operand),
+        CounterOperation::WrappingAdd(amount) => unsigned_old.unwrap_or(0).wrapping_add(amount).cast_signed(),
+        CounterOperation::UnsignedMin(operand) => unsigned_old.unwrap_or(operand).min(operand).cast_signed(),
+        CounterOperation::UnsignedMax(operand) => unsigned_old.unwrap_or(operand).max(operand).cast_signed(),
+    })
+}

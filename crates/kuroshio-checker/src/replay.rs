@@ -1,0 +1,303 @@
+//! Replays a history on the model, one sequence number at a time.
+//!
+//! A number that a known outcome names must reproduce that outcome and its feed event. Any other number must
+//! be a system bundle, which only removes expired keys, or the only effect of an unresolved request.
+
+use std::collections::BTreeMap;
+
+use kuroshio_proto::{
+    Change, Consistency, FeedEvent, Key, Operation, Outcome, ReadRequest, ReadResponse, Rejection,
+    RejectionReason, Response, Versionstamp,
+};
+
+use crate::feed::merge_feed_pages;
+use crate::matching::Matching;
+use crate::model::{Model, Writes, convert_to_changes};
+use crate::reads::compare_read;
+use crate::report::{build_violation, require};
+use crate::requests::{Request, RequestIndex};
+use crate::timeline::{Timeline, describe_call};
+use crate::{Call, ClockBounds, History, Summary, Violation};
+
+/// Checks every promise, and returns the first violation. `history` must hold a final read and the feed up to
+/// its last sequence number, which [`History::plan_closing_operations`] provides.
+pub fn check_history(history: &History) -> Result<Summary, Violation> {
+    let mut summary = Summary { call_count: history.calls.len() as u64, ..Summary::default() };
+    let timeline = Timeline::new(history);
+    let requests = RequestIndex::build_checked(history, &timeline, &mut summary)?;
+    let events = merge_feed_pages(history, &mut summary)?;
+    let mut reads = BTreeMap::<_, Vec<_>>::new();
+    for call in &history.calls {
+        summary.unknown_call_count += u64::from(call.get_unknown_reason().is_some());
+        if let (Operation::Read(request), Ok(Response::Read(response))) = (&call.operation, &call.result) {
+            check_read_freshness(call, request, response, &timeline, history)?;
+            reads.entry(response.sequence).or_default().push((call, request, response));
+        }
+    }
+    let mut replay = Replay {
+        model: Model::default(),
+        timeline,
+        clock: history.options.clock,
+        unresolved: &requests.unresolved,
+        matching: Matching::default(),
+        has_used_expiry: false,
+        term: None,
+        summary,
+    };
+    let trimmed_sequence = history.find_trimmed_sequence();
+    for sequence in history.options.initial_sequence..=history.find_last_sequence() {
+        let (event, request) = (events.get(&sequence).copied(), requests.resolved.get(&sequence));
+        let reads = reads.remove(&sequence).unwrap_or_default();
+        require!(
+            event.is_some() || sequence <= trimmed_sequence,
+            SequenceGap,
+            "no feed page has sequence {sequence}, although later answers show that it is durable"
+        );
+        let time_ms = (event.map(|event| event.time_ms))
+            .or(request.and_then(|request| request.outcome).map(Outcome::get_time_ms))
+            .or(reads.first().map(|(_, _, response)| response.time_ms));
+        let is_initial = sequence == history.options.initial_sequence;
+        if let Some(time_ms) = time_ms.filter(|_| !is_initial) {
+            replay.advance_time(sequence, time_ms)?;
+        }
+        match (request, event) {
+            (Some(request), _) => replay.replay_request(request, event)?,
+            (None, Some(event)) => replay.replay_unclaimed_event(event)?,
+            (None, None) => {}
+        }
+        for (call, request, response) in reads {
+            require!(
+                is_initial || response.time_ms == replay.model.time_ms,
+                WrongRead,
+                "{} has time_ms {}, expected {}",
+                describe_call(call),
+                response.time_ms,
+                replay.model.time_ms
+            );
+            compare_read(&mut replay.model, request, response)
+                .map_err(|cause| build_violation!(WrongRead, "{}: {cause}", describe_call(call)))?;
+            replay.summary.read_count += 1;
+        }
+    }
+    require!(history.has_final_read(), IncompleteHistory, "no read of all keys follows the last commit");
+    Ok(replay.summary)
+}
+
+fn check_read_freshness(
+    call: &Call,
+    request: &ReadRequest,
+    response: &ReadResponse,
+    timeline: &Timeline,
+    history: &History,
+) -> Result<(), Violation> {
+    let initial_sequence = history.options.initial_sequence;
+    require!(
+        response.sequence >= initial_sequence,
+        WrongRead,
+        "{} precedes initial_sequence {initial_sequence}",
+        describe_call(call)
+    );
+    if request.consistency == Consistency::Eventual {
+        return Ok(());
+    }
+    if let Some(observer) = timeline.find_earlier_observer(response.sequence + 1, call.start_us) {
+        let (read, observer) = (describe_call(call), describe_call(observer));
+        return Err(build_violation!(
+            RealTimeOrder,
+            "the strong read {read} is older than the earlier {observer}"
+        ));
+    }
+    let min_time_ms = history.options.clock.map_or(0, |clock| clock.get_min_time_ms(call.start_us));
+    for entry in
+        response.entries.iter().flatten().chain(response.ranges.iter().flat_map(|range| &range.entries))
+    {
+        require!(
+            entry.expires_at_ms.is_none_or(|deadline_ms| deadline_ms > min_time_ms),
+            CommitTime,
+            "the strong read {} returned {entry:?}, which was overdue at time_ms {min_time_ms}",
+            describe_call(call)
+        );
+    }
+    Ok(())
+}
+
+struct Replay<'a> {
+    model: Model,
+    timeline: Timeline<'a>,
+    clock: Option<ClockBounds>,
+    unresolved: &'a [Request<'a>],
+    matching: Matching,
+    /// Until a key has had a deadline, the server has no cause for a system bundle.
+    has_used_expiry: bool,
+    term: Option<u16>,
+    summary: Summary,
+}
+
+impl Replay<'_> {
+    fn advance_time(&mut self, sequence: u64, time_ms: u64) -> Result<(), Violation> {
+        let observer =
+            self.timeline.find_first_observer(sequence).expect("a call observed the last sequence");
+        let max_time_ms = self.clock.map_or(u64::MAX, |clock| clock.get_max_time_ms(observer.end_us));
+        require!(
+            (self.model.time_ms..=max_time_ms).contains(&time_ms),
+            CommitTime,
+            "sequence {sequence} has time_ms {time_ms}, expected {}..={max_time_ms}",
+            self.model.time_ms
+        );
+        self.model.time_ms = time_ms;
+        Ok(())
+    }
+
+    fn replay_request(&mut self, request: &Request, event: Option<&FeedEvent>) -> Result<(), Violation> {
+        let outcome = request.outcome.expect("the request is resolved");
+        let sequence = outcome.get_sequence();
+        let versionstamp = match (event, outcome) {
+            (Some(event), _) => event.versionstamp,
+            (None, Outcome::Committed(commit)) => commit.versionstamp,
+            // A rejection shows the term nowhere.
+            (None, Outcome::NotCommitted(_)) => Versionstamp { sequence, term: self.term.unwrap_or(0) },
+        };
+        let explanations = self.list_explanations(request, versionstamp);
+        // Each explanation fails with a violation; the request is correct if any one does not.
+        let mut result = Err(build_violation!(
+            UnstableOutcome,
+            "no single call of request {} can have caused {outcome:?}: {}",
+            request.id,
+            if explanations.is_empty() { request.describe_calls() } else { String::new() }
+        ));
+        for (call, expected, writes) in explanations {
+            result = self.check_explanation(call, outcome, &expected, &writes, event).map(|()| writes);
+            if result.is_ok() {
+                break;
+            }
+        }
+        let writes = result?;
+        match event {
+            Some(event) => self.apply_changes(&event.changes, versionstamp),
+            None => self.apply_changes(&convert_to_changes(writes), versionstamp),
+        }
+        match outcome {
+            Outcome::Committed(_) => self.summary.committed_count += 1,
+            Outcome::NotCommitted(rejection) => {
+                *self.summary.rejection_counts.entry(format!("{:?}", rejection.reason)).or_default() += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the calls of `request` that can have taken `versionstamp`, with what each would have produced.
+    fn list_explanations<'a>(
+        &self,
+        request: &Request<'a>,
+        versionstamp: Versionstamp,
+    ) -> Vec<(&'a Call, Outcome, Writes)> {
+        let mut explanations = Vec::new();
+        if !request.is_cancelled() {
+            for (bundle, call) in request.list_candidates() {
+                let (outcome, writes) = self.model.evaluate_bundle(bundle, versionstamp);
+                explanations.push((call, outcome, writes));
+            }
+        }
+        if let Some(call) = request.find_first_cancellation()
+            && (request.is_cancelled() || request.outcome.is_none())
+        {
+            let rejection = Rejection {
+                sequence: versionstamp.sequence,
+                time_ms: self.model.time_ms,
+                reason: RejectionReason::Cancelled,
+                mutation_index: None,
+                failed_checks: Vec::new(),
+            };
+            explanations.push((call, Outcome::NotCommitted(rejection), Writes::new()));
+        }
+        explanations
+    }
+
+    fn check_explanation(
+        &self,
+        call: &Call,
+        outcome: &Outcome,
+        expected: &Outcome,
+        writes: &Writes,
+        event: Option<&FeedEvent>,
+    ) -> Result<(), Violation> {
+        let sequence = expected.get_sequence();
+        if let Some(observer) = self.timeline.find_earlier_observer(sequence, call.start_us) {
+            let (call, observer) = (describe_call(call), describe_call(observer));
+            return Err(build_violation!(
+                RealTimeOrder,
+                "{call} took sequence {sequence} after the end of {observer}"
+            ));
+        }
+        require!(
+            outcome == expected,
+            WrongOutcome,
+            "{} has {outcome:?}, expected {expected:?}",
+            describe_call(call)
+        );
+        let min_time_ms = self.clock.map_or(0, |clock| clock.get_min_time_ms(call.start_us));
+        require!(
+            self.model.time_ms >= min_time_ms,
+            CommitTime,
+            "{} has time_ms {}, expected at least {min_time_ms}",
+            describe_call(call),
+            self.model.time_ms
+        );
+        let Some(event) = event else { return Ok(()) };
+        require!(
+            matches!(expected, Outcome::Committed(_)) || event.changes.is_empty(),
+            UnexplainedEffect,
+            "{} was not committed, but the feed has {event:?}",
+            describe_call(call)
+        );
+        match self.model.find_wrong_change(writes, &event.changes) {
+            None => Ok(()),
+            Some(key) => Err(build_violation!(
+                WrongFeed,
+                "{event:?} is wrong for key {}: {} wrote {:?} over {:?}",
+                format_key(key),
+                describe_call(call),
+                writes.get(key),
+                self.model.get_entry(key)
+            )),
+        }
+    }
+
+    fn replay_unclaimed_event(&mut self, event: &FeedEvent) -> Result<(), Violation> {
+        if self.has_used_expiry && self.model.find_wrong_change(&Writes::new(), &event.changes).is_none() {
+            self.summary.system_bundle_count += 1;
+        } else {
+            let can_explain = |request: &Request| {
+                self.list_explanations(request, event.versionstamp).iter().any(|(call, outcome, writes)| {
+                    self.check_explanation(call, outcome, outcome, writes, Some(event)).is_ok()
+                })
+            };
+            let candidates = (0..self.unresolved.len()).filter(|&index| can_explain(&self.unresolved[index]));
+            let is_matched = self.matching.add_event(candidates.collect());
+            require!(
+                is_matched || !event.changes.is_empty(),
+                SequenceGap,
+                "{event:?} belongs to no request and no key has had a deadline: a duplicate took a number"
+            );
+            require!(
+                is_matched,
+                UnexplainedEffect,
+                "{event:?} belongs to no request: a bundle applied twice, or a key was removed before its deadline"
+            );
+        }
+        self.apply_changes(&event.changes, event.versionstamp);
+        Ok(())
+    }
+
+    fn apply_changes(&mut self, changes: &[Change], versionstamp: Versionstamp) {
+        self.model.apply_changes(changes, versionstamp);
+        self.has_used_expiry |= changes.iter().any(|change| change.expires_at_ms.is_some());
+        let previous_term = self.term.replace(versionstamp.term);
+        self.summary.term_change_count +=
+            u64::from(previous_term.is_some_and(|term| term != versionstamp.term));
+    }
+}
+
+fn format_key(key: &Key) -> String {
+    key.decode_parts().map_or_else(|_| format!("{key:?}"), |parts| format!("{parts:?}"))
+}

@@ -1,0 +1,5 @@
+//! Tests of the checker: the model against literal examples, valid histories, and each kind of violation.
+
+mod semantics;
+mod server;
+mod violations;

@@ -1,0 +1,220 @@
+//! Valid histories pass, and each corruption of one is reported with the expected kind.
+
+use kuroshio_proto::*;
+
+use super::server::*;
+use crate::ViolationKind::{self, *};
+use crate::{Call, Generator, GeneratorOptions, History, check_history};
+
+#[track_caller]
+fn assert_violation(history: &History, expected: ViolationKind) {
+    let result = check_history(history);
+    assert_eq!(result.as_ref().err().map(|violation| violation.kind), Some(expected), "{result:?}");
+}
+
+fn get_commit(call: &mut Call) -> &mut Commit {
+    let Ok(Response::Outcome(Outcome::Committed(commit))) = &mut call.result else { panic!("not a commit") };
+    commit
+}
+
+fn get_read(call: &mut Call) -> &mut ReadResponse {
+    let Ok(Response::Read(response)) = &mut call.result else { panic!("not a read") };
+    response
+}
+
+fn get_feed(history: &mut History) -> &mut Vec<FeedEvent> {
+    let Ok(Response::Changes(page)) = &mut history.calls.last_mut().unwrap().result else {
+        panic!("not a page")
+    };
+    &mut page.events
+}
+
+fn commit_add(server: &mut SerialServer, request_id: &str, key: Key) {
+    server.commit_bundle(request_id, vec![], vec![build_add(key, 1)]);
+}
+
+fn lose_last_reply(server: &mut SerialServer) {
+    server.history.calls.last_mut().unwrap().result = build_unknown(UnknownReason::Timeout);
+}
+
+/// Returns a valid history with `corrupt` applied. Its calls are: 0 and 1 commit, 2 reads one of two keys,
+/// 3 commits, 4 retries call 0, 5 is the final read, and 6 is the feed.
+fn build_corrupt_history(corrupt: impl FnOnce(&mut History)) -> History {
+    let mut server = SerialServer::new();
+    commit_add(&mut server, "a", key!["k", 1]);
+    commit_add(&mut server, "b", key!["k", 2]);
+    server.run_operation(build_range_read(key!["k"], 1)).unwrap();
+    commit_add(&mut server, "c", key!["k", 1]);
+    commit_add(&mut server, "a", key!["k", 1]);
+    let mut history = server.close_history(true);
+    check_history(&history).unwrap();
+    corrupt(&mut history);
+    history
+}
+
+#[test]
+fn generated_histories_pass_and_reach_every_rejection_reason() {
+    for seed in 0..10 {
+        let (mut server, mut generator) =
+            (SerialServer::new(), Generator::new(seed, GeneratorOptions::default()));
+        for index in 0..10_000 {
+            let result =
+                server.run_operation(generator.generate_operation(ORIGIN_UNIX_MS + server.now_us / 1000));
+            if index % 50 == 0 {
+                lose_last_reply(&mut server);
+            } else {
+                generator.observe_result(&result);
+            }
+        }
+        let resolves_requests = seed % 2 == 0;
+        let summary = check_history(&server.close_history(resolves_requests)).unwrap();
+        let reasons: Vec<_> = summary.rejection_counts.keys().collect();
+        assert_eq!(
+            reasons,
+            ["Cancelled", "CheckFailed", "OutOfBounds", "Overflow", "TooFewEntries", "TypeMismatch"]
+        );
+        assert!(summary.committed_count > 3000 && summary.repeated_outcome_count > 500, "{summary:?}");
+        assert_eq!(summary.unresolved_count == 0, resolves_requests);
+    }
+}
+
+#[test]
+fn corrupt_answers_are_reported() {
+    type Corruption = fn(&mut History);
+    let cases: [(ViolationKind, Corruption); 24] = [
+        (RealTimeOrder, |history| history.calls[2].start_us = history.calls[3].end_us + 1),
+        (RealTimeOrder, |history| history.calls[1].start_us = history.calls[3].end_us + 1),
+        (RealTimeOrder, |history| history.calls[4].result = build_unknown(UnknownReason::NotSeen)),
+        (SequenceReuse, |history| get_commit(&mut history.calls[3]).versionstamp.sequence = 2),
+        (SequenceGap, |history| drop(history.calls.pop())),
+        (UnstableOutcome, |history| get_commit(&mut history.calls[4]).time_ms += 1),
+        (UnstableOutcome, |history| {
+            history.calls[4].result = build_unknown(UnknownReason::RequestIdConflict)
+        }),
+        (UnstableOutcome, |history| history.calls[4].result = build_unknown(UnknownReason::RequestIdExpired)),
+        (UnstableOutcome, |history| {
+            history.calls[4].operation = Operation::new_commit("a".parse().unwrap(), Bundle::default());
+        }),
+        (WrongOutcome, |history| {
+            get_commit(&mut history.calls[3]).results[0] = MutationResult::Value(1.into())
+        }),
+        (WrongOutcome, |history| get_commit(&mut history.calls[3]).versionstamp.term = 2),
+        (WrongRead, |history| get_read(&mut history.calls[2]).ranges[0].entries[0].value = 2.into()),
+        (WrongRead, |history| get_read(&mut history.calls[2]).ranges[0].remainder = None),
+        (WrongRead, |history| get_read(&mut history.calls[2]).ranges[0].token.range.start = key!["k", 1]),
+        (WrongRead, |history| get_read(&mut history.calls[2]).time_ms += 1),
+        (WrongRead, |history| drop(get_read(&mut history.calls[5]).ranges[0].entries.pop())),
+        (WrongFeed, |history| drop(get_feed(history).remove(1))),
+        (WrongFeed, |history| get_feed(history)[1].changes.clear()),
+        (WrongFeed, |history| {
+            history.calls.push(history.calls[6].clone());
+            get_feed(history)[0].time_ms += 1;
+        }),
+        (WrongFeed, |history| history.calls[6].result = build_unknown(UnknownReason::FeedTrimmed)),
+        (CommitTime, |history| get_feed(history)[2].time_ms = 1),
+        (CommitTime, |history| get_feed(history)[2].time_ms += 3_600_000),
+        (WrongResponse, |history| history.calls[4].result = Err(InvalidRequest::new("injected").into())),
+        (IncompleteHistory, |history| drop(history.calls.remove(5))),
+    ];
+    for (index, (expected, corrupt)) in cases.into_iter().enumerate() {
+        let result = check_history(&build_corrupt_history(corrupt));
+        assert_eq!(
+            result.as_ref().err().map(|violation| violation.kind),
+            Some(expected),
+            "case {index}: {result:?}"
+        );
+    }
+}
+
+#[test]
+fn eventual_read_may_be_stale() {
+    let history = build_corrupt_history(|history| {
+        history.calls[2].start_us = history.calls[3].end_us + 1;
+        let Operation::Read(request) = &mut history.calls[2].operation else { panic!("not a read") };
+        request.consistency = Consistency::Eventual;
+    });
+    check_history(&history).unwrap();
+}
+
+#[test]
+fn doubled_bundle_is_reported_whether_or_not_its_request_is_resolved() {
+    for resolves_requests in [true, false] {
+        let mut server = SerialServer::new();
+        for _ in 0..2 {
+            server.records.clear();
+            commit_add(&mut server, "a", key!["k"]);
+            lose_last_reply(&mut server);
+        }
+        assert_violation(&server.close_history(resolves_requests), UnexplainedEffect);
+    }
+}
+
+#[test]
+fn unknown_outcome_may_or_may_not_have_committed() {
+    let mut server = SerialServer::new();
+    for request_id in ["a", "b"] {
+        commit_add(&mut server, request_id, key!["k"]);
+        lose_last_reply(&mut server);
+    }
+    let mut undelivered_call = server.history.calls[0].clone();
+    undelivered_call.operation = Operation::new_commit("c".parse().unwrap(), Bundle::default());
+    server.history.record_call(undelivered_call);
+    assert_eq!(check_history(&server.close_history(false)).unwrap().unresolved_count, 3);
+}
+
+#[test]
+fn commit_after_not_committed_is_reported() {
+    let mut server = SerialServer::new();
+    server.run_operation(Operation::Cancel("a".parse().unwrap())).unwrap();
+    server.records.clear();
+    commit_add(&mut server, "a", key!["k"]);
+    lose_last_reply(&mut server);
+    assert_violation(&server.close_history(true), UnexplainedEffect);
+}
+
+#[test]
+fn lost_commit_is_reported() {
+    let mut server = SerialServer::new();
+    commit_add(&mut server, "a", key!["k"]);
+    let mut restarted_server = SerialServer::new();
+    restarted_server.now_us = server.now_us;
+    let mut history = restarted_server.close_history(true);
+    history.calls.append(&mut server.history.calls);
+    assert_violation(&history, RealTimeOrder);
+}
+
+#[test]
+fn system_bundle_may_remove_only_expired_keys() {
+    let check_removal = |ttl_ms, keys| {
+        let mut server = SerialServer::new();
+        server.commit_bundle("a", vec![], vec![build_set(key!["k"], 1, ttl_ms)]);
+        server.now_us += 5000;
+        server.remove_keys(keys);
+        let result = check_history(&server.close_history(true));
+        result.map(|summary| summary.system_bundle_count).map_err(|violation| violation.kind)
+    };
+    assert_eq!(check_removal(Some(5), vec![key!["k"]]), Ok(1));
+    assert_eq!(check_removal(Some(6), vec![key!["k"]]), Err(UnexplainedEffect));
+    assert_eq!(check_removal(None, vec![]), Err(SequenceGap));
+}
+
+#[test]
+fn strong_read_of_overdue_key_is_reported() {
+    let mut server = SerialServer::new();
+    server.commit_bundle("a", vec![], vec![build_set(key!["k"], 1, Some(5))]);
+    server.now_us += 60_000_000;
+    assert_violation(&server.close_history(true), CommitTime);
+}
+
+#[test]
+fn trimmed_events_are_replayed_from_their_outcomes() {
+    let mut history = build_corrupt_history(|history| {
+        let trimmed =
+            Unknown { oldest_sequence: Some(4), ..Unknown::new(UnknownReason::FeedTrimmed, "injected") };
+        history.calls[6].result = Err(trimmed.into());
+        history.options.allows_feed_trimming = true;
+    });
+    assert_eq!(check_history(&history).unwrap().committed_count, 3);
+    get_commit(&mut history.calls[3]).results.clear();
+    assert_violation(&history, WrongOutcome);
+}
