@@ -1,0 +1,140 @@
+//! Protocols, incomplete and oversized requests, overload and shutdown.
+
+use std::sync::Arc;
+
+use kuroshio_gateway::GatewayLimits;
+use reqwest::{Client, Method, Version};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::*;
+
+const COMMIT_PATH: &str = "/v1/databases/game/commit";
+
+/// Sends the head of an HTTP/1.1 commit with one more `header`, and then `body`.
+async fn start_raw_commit(gateway: &TestGateway, header: &str, body: &[u8]) -> TcpStream {
+    let mut stream = TcpStream::connect(gateway.address).await.unwrap();
+    let head =
+        format!("POST {COMMIT_PATH} HTTP/1.1\r\nauthorization: bearer {ADMIN_TOKEN}\r\n{header}\r\n\r\n");
+    stream.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+    stream
+}
+
+/// Reads a response up to the end of its JSON body.
+async fn read_raw_response(stream: &mut TcpStream) -> String {
+    let mut response = Vec::new();
+    while !response.ends_with(b"}\n") {
+        assert_ne!(stream.read_buf(&mut response).await.unwrap(), 0, "response {response:?} is incomplete");
+    }
+    String::from_utf8(response).unwrap()
+}
+
+#[tokio::test]
+async fn tls_serves_both_http_versions() {
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let key = certified.signing_key.serialize_der().try_into().unwrap();
+    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = config.with_single_cert(vec![certified.cert.der().clone()], key).unwrap();
+    let gateway = TestGateway::start_with(GatewayLimits::default(), Some(Arc::new(config))).await;
+    let root = reqwest::Certificate::from_der(certified.cert.der()).unwrap();
+    for (builder, version) in
+        [(Client::builder(), Version::HTTP_2), (Client::builder().http1_only(), Version::HTTP_11)]
+    {
+        let client = builder.no_proxy().add_root_certificate(root.clone()).build().unwrap();
+        let response = client.get(format!("https://{}/readyz", gateway.address)).send().await.unwrap();
+        assert_eq!((response.version(), response.status().as_u16()), (version, 503));
+        assert_eq!(response.headers()["retry-after"], "1");
+    }
+    assert!(gateway.build_request(Method::GET, "/healthz").send().await.is_err());
+}
+
+#[tokio::test]
+async fn http2_carries_bodies_larger_than_its_windows() {
+    let mut gateway = TestGateway::start().await;
+    gateway.client = Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let text = "x".repeat(60_000);
+    for index in 0..300 {
+        gateway.set_key(json!([index]), &text).await;
+    }
+    let keys: Vec<_> = (0..300).map(|index| json!([index])).collect();
+    let (_, reply) = gateway.post_json("/v1/databases/game/read", json!({"keys": keys})).await;
+    assert!((0..300).all(|index| reply["entries"][index]["value"]["string"] == text));
+}
+
+#[tokio::test]
+async fn truncated_upload_is_unknown_and_is_not_submitted() {
+    let gateway = TestGateway::start().await;
+    for (header, body) in [
+        ("content-length: 100", r#"{"request_id": "a", "mut"#),
+        ("content-length: 100", r#"{"request_id": "a"}"#),
+        ("transfer-encoding: chunked", "13\r\n{\"request_id\": \"a\"}\r\n"),
+    ] {
+        let mut stream = start_raw_commit(&gateway, header, body.as_bytes()).await;
+        stream.shutdown().await.unwrap();
+        let response = read_raw_response(&mut stream).await;
+        assert!(response.contains(r#"{"status":"unknown","retryable":true"#), "response {response}");
+    }
+    assert_eq!(gateway.count_commits(), 0);
+}
+
+#[tokio::test]
+async fn oversized_body_is_refused_to_a_client_that_sends_all_of_it_first() {
+    let gateway = TestGateway::start().await;
+    let body = vec![b' '; 20 << 20];
+    let chunked_body = [format!("{:x}\r\n", body.len()).as_bytes(), &body, b"\r\n0\r\n\r\n"].concat();
+    for (header, body) in [
+        (format!("content-length: {}", body.len()), &body[..]),
+        ("transfer-encoding: chunked".into(), &chunked_body),
+        ("content-length: 99999999999".into(), b""),
+    ] {
+        let response = read_raw_response(&mut start_raw_commit(&gateway, &header, body).await).await;
+        assert!(
+            response.starts_with("HTTP/1.1 413") && response.contains("not_committed"),
+            "response {response}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn bytes_in_flight_are_bounded_and_released() {
+    let limits = GatewayLimits { max_in_flight_bytes: 100_000, ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let send_commit = || {
+        let body = r#"{"request_id": "a"}"#.to_owned() + &" ".repeat(50_000);
+        fetch_json(gateway.build_request(Method::POST, COMMIT_PATH).body(body))
+    };
+    let mut stalled_upload = None;
+    wait_until("a commit is refused", async || {
+        // The upload itself is refused if it overlaps with the commit, so each attempt has its own.
+        stalled_upload = Some(start_raw_commit(&gateway, "content-length: 70000", &[b' '; 60_000]).await);
+        let (status, reply) = send_commit().await;
+        status == 429 && reply["reason"] == "overloaded" && reply["status"] == "unknown"
+    })
+    .await;
+    drop(stalled_upload);
+    wait_until("a commit is admitted", async || send_commit().await.0 == 200).await;
+}
+
+#[tokio::test]
+async fn shutdown_answers_requests_in_flight_and_ends_streams_cleanly() {
+    let limits = GatewayLimits { shutdown_timeout: 10 * WAIT_TIMEOUT, ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let mut streams = Vec::new();
+    for builder in [Client::builder(), Client::builder().http2_prior_knowledge()] {
+        let request = gateway.build_request(Method::GET, "/v1/databases/game/changes?after=now");
+        let request = request.header("accept", "text/event-stream").build().unwrap();
+        streams.push(builder.no_proxy().build().unwrap().execute(request).await.unwrap());
+    }
+    let mut upload = start_raw_commit(&gateway, "expect: 100-continue\r\ncontent-length: 19", b"").await;
+    upload.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+
+    gateway.shutdown.cancel();
+    for stream in streams {
+        assert!(stream.text().await.unwrap().starts_with(": after 0\n\n"));
+    }
+    upload.write_all(br#"{"request_id": "a"}"#).await.unwrap();
+    assert!(read_raw_response(&mut upload).await.contains(r#""status":"committed""#));
+    tokio::time::timeout(WAIT_TIMEOUT, gateway.server).await.unwrap().unwrap();
+}

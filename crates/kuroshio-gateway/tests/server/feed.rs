@@ -1,0 +1,152 @@
+//! Server-sent events and long polls.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kuroshio_proto::Operation;
+use reqwest::{Method, RequestBuilder, Response};
+use serde_json::{Value as Json, json};
+
+use crate::harness::*;
+
+struct EventStream {
+    response: Response,
+    text: String,
+}
+
+impl EventStream {
+    async fn open(request: RequestBuilder) -> Self {
+        let response = request.header("accept", "text/event-stream").send().await.unwrap();
+        assert_eq!(response.headers()["content-type"], "text/event-stream");
+        Self { response, text: String::new() }
+    }
+
+    /// Returns the first line and the data of the next message, or `None` at the end of the stream.
+    async fn read_message(&mut self) -> Option<(String, Json)> {
+        loop {
+            while let Some(length) = self.text.find("\n\n") {
+                let message: String = self.text.drain(..length + 2).collect();
+                if let Some((first_line, data)) = message.split_once("\ndata: ") {
+                    return Some((first_line.into(), serde_json::from_str(data).unwrap()));
+                }
+            }
+            self.text += str::from_utf8(&self.response.chunk().await.unwrap()?).unwrap();
+        }
+    }
+
+    async fn read_event(&mut self, expected_sequence: u64) -> Json {
+        let (first_line, event) = self.read_message().await.unwrap();
+        assert_eq!(
+            (first_line, &event["sequence"]),
+            (format!("id: {expected_sequence}"), &json!(expected_sequence))
+        );
+        event
+    }
+}
+
+fn request_changes(gateway: &TestGateway, query: &str) -> RequestBuilder {
+    gateway.build_request(Method::GET, &format!("/v1/databases/game/changes?{query}"))
+}
+
+fn count_polls(gateway: &TestGateway) -> usize {
+    gateway.cluster.count_operations(|operation| matches!(operation, Operation::Changes(_)))
+}
+
+#[tokio::test]
+async fn subscribers_that_have_caught_up_share_one_poll() {
+    const SUBSCRIBER_COUNT: usize = 100;
+    let gateway = TestGateway::start().await;
+    // A position beyond the end of the feed must not disturb the others.
+    let _premature = EventStream::open(request_changes(&gateway, "after=1000")).await;
+    wait_until("the first tail polls", async || count_polls(&gateway) >= 3).await;
+    let mut streams =
+        join_all((0..SUBSCRIBER_COUNT).map(|_| EventStream::open(request_changes(&gateway, "after=0"))))
+            .await;
+    for sequence in 1..=50 {
+        let long_poll =
+            fetch_json(request_changes(&gateway, &format!("after={}&wait_ms=60000", sequence - 1)));
+        let ((_, page), ()) = tokio::join!(long_poll, gateway.set_key(json!(["a"]), "x"));
+        assert_eq!(
+            (&page["next_after"], &page["events"][0]["sequence"]),
+            (&json!(sequence), &json!(sequence))
+        );
+        join_all(streams.iter_mut().map(|stream| stream.read_event(sequence))).await;
+    }
+    // Each subscriber polls about twice to catch up. Without sharing it would poll once per event.
+    let poll_count = count_polls(&gateway);
+    assert!(poll_count < 5 * SUBSCRIBER_COUNT, "poll_count is {poll_count}");
+}
+
+#[tokio::test]
+async fn slow_subscriber_misses_no_event() {
+    let gateway = TestGateway::start().await;
+    let mut fast = EventStream::open(request_changes(&gateway, "after=now")).await;
+    let mut slow = EventStream::open(request_changes(&gateway, "after=now")).await;
+    // This exceeds the socket buffers and the shared window.
+    for sequence in 1..=400 {
+        gateway.set_key(json!([sequence]), &"x".repeat(60_000)).await;
+        fast.read_event(sequence).await;
+    }
+    for sequence in 1..=400 {
+        assert_eq!(slow.read_event(sequence).await["changes"][0]["key"], json!([sequence]));
+    }
+}
+
+#[tokio::test]
+async fn stream_resumes_from_last_event_id_and_filters_by_prefix() {
+    let gateway = TestGateway::start().await;
+    for prefix in ["a", "b", "a"] {
+        gateway.set_key(json!([prefix, 1]), "x").await;
+    }
+    let request = request_changes(&gateway, "after=0").query(&[("prefix", r#"["a"]"#)]);
+    let mut stream = EventStream::open(request.header("last-event-id", "1")).await;
+    let expected_changes = json!([{"key": ["a", 1], "value": {"string": "x"}}]);
+    assert_eq!(stream.read_event(2).await["changes"], json!([]));
+    assert_eq!(stream.read_event(3).await["changes"], expected_changes);
+    for (sequence, prefix, expected) in [(4, "b", json!([])), (5, "a", expected_changes)] {
+        gateway.set_key(json!([prefix, 1]), "x").await;
+        assert_eq!(stream.read_event(sequence).await["changes"], expected);
+    }
+}
+
+#[tokio::test]
+async fn long_poll_after_now_waits_for_the_next_event() {
+    let gateway = TestGateway::start().await;
+    gateway.set_key(json!(["old"]), "x").await;
+    let (_, page) = fetch_json(request_changes(&gateway, "after=now&wait_ms=1000")).await;
+    assert_eq!(page, json!({"events": [], "next_after": 1}));
+    let write_repeatedly = async {
+        loop {
+            gateway.set_key(json!(["new"]), "x").await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        (_, page) = fetch_json(request_changes(&gateway, "after=now&wait_ms=60000")) => {
+            assert_eq!(page["events"][0]["changes"][0]["key"], json!(["new"]));
+        }
+        () = write_repeatedly => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn revocation_and_deletion_end_open_streams() {
+    let gateway = TestGateway::start().await;
+    let (_, issued) = gateway.post_json("/v1/tokens", json!({"databases": ["game"], "access": "read"})).await;
+    let request = gateway.client.get(format!("http://{}/v1/databases/game/changes?after=0", gateway.address));
+    let mut tenant_stream = EventStream::open(request.bearer_auth(issued["token"].as_str().unwrap())).await;
+    let mut admin_stream = EventStream::open(request_changes(&gateway, "after=0")).await;
+
+    let token_path = format!("/v1/tokens/{}", issued["id"].as_str().unwrap());
+    assert_eq!(fetch_json(gateway.build_request(Method::DELETE, &token_path)).await.0, 200);
+    gateway.set_key(json!(["secret"]), "x").await;
+    admin_stream.read_event(1).await;
+    assert_eq!(fetch_json(gateway.build_request(Method::DELETE, "/v1/databases/game")).await.0, 200);
+    for (stream, reason) in
+        [(&mut tenant_stream, "unauthenticated"), (&mut admin_stream, "database_not_found")]
+    {
+        let (first_line, error) = stream.read_message().await.unwrap();
+        assert_eq!((&*first_line, &error["reason"]), ("event: error", &json!(reason)));
+        assert_eq!(stream.read_message().await, None);
+    }
+}

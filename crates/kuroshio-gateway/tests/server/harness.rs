@@ -1,0 +1,115 @@
+//! Starts a gateway with the database `game`.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kuroshio_control::{
+    Catalog, ClusterSpec, DatabaseDefinition, MemoryControlStorage, NodeSpec, RegionSpec,
+};
+use kuroshio_gateway::{GatewayContext, GatewayLimits, NodeInspector, serve_clients};
+use kuroshio_proto::{DiskId, Operation};
+use reqwest::{Client, Method, RequestBuilder};
+use serde_json::{Value as Json, json};
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::local_cluster::{LocalCluster, NODE};
+
+pub const ADMIN_TOKEN: &str = "admin";
+/// Generous, because tests share the machine.
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct RecoveringNode;
+
+impl NodeInspector for RecoveringNode {
+    fn get_readiness(&self) -> Result<(), String> {
+        Err("recovering".into())
+    }
+
+    fn render_metrics(&self) -> String {
+        String::new()
+    }
+}
+
+pub struct TestGateway {
+    pub address: SocketAddr,
+    pub cluster: Arc<LocalCluster>,
+    pub client: Client,
+    pub shutdown: CancellationToken,
+    pub server: JoinHandle<()>,
+}
+
+impl TestGateway {
+    pub async fn start() -> Self {
+        Self::start_with(GatewayLimits::default(), None).await
+    }
+
+    pub async fn start_with(limits: GatewayLimits, tls: Option<Arc<rustls::ServerConfig>>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let node = NodeSpec {
+            id: NODE,
+            name: "home-1".into(),
+            zone: "a".into(),
+            peer_address: address.to_string(),
+            client_url: format!("http://{address}"),
+            disk: DiskId(1),
+            core_count: 1,
+        };
+        let region = RegionSpec { name: "home".into(), rtt_ms: vec![0.0] };
+        let spec = ClusterSpec::plan_cluster(vec![region], vec![node], 1, ADMIN_TOKEN).unwrap();
+        let cluster = LocalCluster::start();
+        let catalog = Catalog::new(spec.into(), cluster.clone(), Arc::new(MemoryControlStorage::default()));
+        tokio::spawn({
+            let catalog = catalog.clone();
+            async move { catalog.run_replication().await }
+        });
+        wait_until("the catalog is ready", async || catalog.is_ready()).await;
+        catalog.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
+
+        let (inspector, admin_routes) = (Arc::new(RecoveringNode), axum::Router::new());
+        let context =
+            GatewayContext { cluster: cluster.clone(), catalog, inspector, tls, admin_routes, limits };
+        let shutdown = CancellationToken::new();
+        let server = tokio::spawn(serve_clients(listener, context, shutdown.clone().cancelled_owned()));
+        let client = Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap();
+        Self { address, cluster, client, shutdown, server }
+    }
+
+    pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.client.request(method, format!("http://{}{path}", self.address)).bearer_auth(ADMIN_TOKEN)
+    }
+
+    pub async fn post_json(&self, path: &str, body: Json) -> (u16, Json) {
+        fetch_json(self.build_request(Method::POST, path).json(&body)).await
+    }
+
+    /// Sets a key of `game` to a string.
+    pub async fn set_key(&self, key: Json, text: &str) {
+        let mutation = json!({"op": "set", "key": key, "value": {"string": text}});
+        let bundle = json!({"request_id": rand::random::<u64>().to_string(), "mutations": [mutation]});
+        let (_, outcome) = self.post_json("/v1/databases/game/commit", bundle).await;
+        assert_eq!(outcome["status"], "committed", "outcome {outcome}");
+    }
+
+    pub fn count_commits(&self) -> usize {
+        self.cluster.count_operations(|operation| matches!(operation, Operation::Commit { .. }))
+    }
+}
+
+pub async fn fetch_json(request: RequestBuilder) -> (u16, Json) {
+    let response = request.send().await.unwrap();
+    (response.status().as_u16(), response.json().await.unwrap())
+}
+
+pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let poll_condition = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let result = tokio::time::timeout(WAIT_TIMEOUT, poll_condition).await;
+    result.unwrap_or_else(|_| panic!("timed out waiting until {description}"));
+}

@@ -1,0 +1,148 @@
+//! The rules that keep a KV Connect write at most once, at the level of frames and statuses.
+
+use denokv_proto::datapath::*;
+use kuroshio_proto::{UnknownReason, key};
+use prost::Message;
+use reqwest::{Client, Method};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::*;
+
+const WRITE_PATH: &str = "/kv/game/atomic_write";
+const DATA: u8 = 0x0;
+const HEADERS: u8 = 0x1;
+const SETTINGS: u8 = 0x4;
+const PING: u8 = 0x6;
+const END_STREAM_OR_ACK: u8 = 0x1;
+const END_HEADERS: u8 = 0x4;
+
+fn encode_sum(request_id: Option<&str>) -> Vec<u8> {
+    let sum = Mutation {
+        key: key!["gold"].to_vec(),
+        value: Some(KvValue { data: 100u64.to_le_bytes().into(), encoding: ValueEncoding::VeLe64.into() }),
+        mutation_type: MutationType::MSum.into(),
+        ..Mutation::default()
+    };
+    let check = request_id.map(|id| Check { key: key!["$request_id", id].to_vec(), versionstamp: vec![] });
+    AtomicWrite { checks: check.into_iter().collect(), mutations: vec![sum], enqueues: vec![] }
+        .encode_to_vec()
+}
+
+/// Returns the HTTP status, and the status in the body if that is 200.
+async fn send_sum(gateway: &TestGateway, request_id: Option<&str>) -> (u16, Option<AtomicWriteStatus>) {
+    let response =
+        gateway.build_request(Method::POST, WRITE_PATH).body(encode_sum(request_id)).send().await.unwrap();
+    let (status, body) = (response.status().as_u16(), response.bytes().await.unwrap());
+    (status, (status == 200).then(|| AtomicWriteOutput::decode(body).unwrap().status()))
+}
+
+async fn read_gold(gateway: &TestGateway) -> Option<u64> {
+    let (_, reply) = gateway.post_json("/v1/databases/game/read", json!({"keys": [["gold"]]})).await;
+    reply["entries"][0]["value"]["int"].as_u64()
+}
+
+/// An HTTP/2 client that acknowledges nothing on its own.
+struct FrameClient(TcpStream);
+
+impl FrameClient {
+    async fn connect(gateway: &TestGateway) -> Self {
+        let mut client = Self(TcpStream::connect(gateway.address).await.unwrap());
+        client.0.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+        client.send_frame(SETTINGS, 0, 0, &[]).await;
+        client
+    }
+
+    async fn send_frame(&mut self, frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) {
+        let length = (payload.len() as u32).to_be_bytes();
+        let frame = [&length[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat();
+        self.0.write_all(&frame).await.unwrap();
+    }
+
+    /// Starts a sum on `stream_id`, and waits for its response headers.
+    async fn start_sum(&mut self, stream_id: u32) {
+        let authorization = format!("Bearer {ADMIN_TOKEN}");
+        let fields = [
+            (":method", "POST"),
+            (":scheme", "http"),
+            (":path", WRITE_PATH),
+            ("authorization", &authorization),
+        ];
+        // Literal HPACK fields without indexing.
+        let block = fields.map(|(name, value)| {
+            [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
+        });
+        self.send_frame(HEADERS, END_HEADERS, stream_id, &block.concat()).await;
+        self.send_frame(DATA, END_STREAM_OR_ACK, stream_id, &encode_sum(None)).await;
+        self.expect_frame(HEADERS, stream_id).await;
+    }
+
+    /// Returns the payload of the next DATA, HEADERS or PING frame that has one, which must be the expected frame.
+    async fn expect_frame(&mut self, expected_type: u8, expected_stream_id: u32) -> Vec<u8> {
+        loop {
+            let mut header = [0; 9];
+            self.0.read_exact(&mut header).await.unwrap();
+            let [high, middle, low, frame_type, _, stream_id @ ..] = header;
+            let mut payload = vec![0; u32::from_be_bytes([0, high, middle, low]) as usize];
+            self.0.read_exact(&mut payload).await.unwrap();
+            if matches!(frame_type, DATA | HEADERS | PING) && !payload.is_empty() {
+                assert_eq!((frame_type, u32::from_be_bytes(stream_id)), (expected_type, expected_stream_id));
+                return payload;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn write_is_submitted_only_after_a_ping_that_followed_its_headers_is_acknowledged() {
+    let gateway = TestGateway::start().await;
+    let mut client = FrameClient::connect(&gateway).await;
+    client.start_sum(1).await;
+    let first_ping = client.expect_frame(PING, 0).await;
+    client.start_sum(3).await;
+    assert_eq!((read_gold(&gateway).await, gateway.count_commits()), (None, 0));
+
+    // The first PING preceded the headers of stream 3, so it releases only stream 1.
+    client.send_frame(PING, END_STREAM_OR_ACK, 0, &first_ping).await;
+    client.expect_frame(PING, 0).await;
+    let output = AtomicWriteOutput::decode(&client.expect_frame(DATA, 1).await[..]).unwrap();
+    assert_eq!(output.status(), AtomicWriteStatus::AwSuccess);
+
+    client.0.shutdown().await.unwrap();
+    client.0.read_to_end(&mut Vec::new()).await.unwrap();
+    assert_eq!((read_gold(&gateway).await, gateway.count_commits()), (Some(100), 1));
+}
+
+#[tokio::test]
+async fn submitted_write_never_gets_a_status_that_causes_a_re_send() {
+    for (builder, unknown_reply, rejection_reply) in [
+        (Client::builder(), (409, None), (400, None)),
+        (
+            Client::builder().http2_prior_knowledge(),
+            (200, Some(AtomicWriteStatus::AwUnspecified)),
+            (200, Some(AtomicWriteStatus::AwWriteDisabled)),
+        ),
+    ] {
+        let gateway =
+            TestGateway { client: builder.no_proxy().build().unwrap(), ..TestGateway::start().await };
+        gateway.cluster.state.lock().commit_failures =
+            vec![UnknownReason::Timeout, UnknownReason::Overloaded];
+        assert_eq!(send_sum(&gateway, None).await, (200, Some(AtomicWriteStatus::AwSuccess)));
+        assert_eq!((read_gold(&gateway).await, gateway.count_commits()), (Some(100), 3));
+
+        gateway.cluster.state.lock().commit_failures = vec![UnknownReason::RequestIdExpired];
+        assert_eq!(send_sum(&gateway, None).await, unknown_reply);
+        gateway.set_key(json!(["gold"]), "not a counter").await;
+        assert_eq!(send_sum(&gateway, None).await, rejection_reply);
+    }
+}
+
+#[tokio::test]
+async fn write_with_a_request_id_applies_once() {
+    let gateway = TestGateway::start().await;
+    for request_id in ["first", "first", "second"] {
+        assert_eq!(send_sum(&gateway, Some(request_id)).await, (200, Some(AtomicWriteStatus::AwSuccess)));
+    }
+    assert_eq!(read_gold(&gateway).await, Some(200));
+}

@@ -1,0 +1,122 @@
+//! A `ClusterClient` that runs one real pipeline per shard, and commits each entry at once.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use kuroshio_pipeline::{NodeBudget, Pipeline, PipelineConfig};
+use kuroshio_proto::*;
+use kuroshio_routing::{ClusterClient, ResultSink, Submission};
+use kuroshio_storage::MemoryStore;
+use parking_lot::Mutex;
+
+pub const NODE: NodeId = NodeId(0);
+
+#[derive(Default)]
+pub struct ClusterState {
+    /// Every operation that the gateway has sent to a tenant database.
+    pub operations: Vec<Operation>,
+    /// Each element replaces the reply to one commit to a tenant database, which takes effect all the same.
+    pub commit_failures: Vec<UnknownReason>,
+    pipelines: BTreeMap<ShardId, Pipeline>,
+    waiters: HashMap<u64, Waiter>,
+    next_token: u64,
+}
+
+struct Waiter {
+    tag: u64,
+    sink: Arc<dyn ResultSink>,
+    failure: Option<UnknownReason>,
+}
+
+pub struct LocalCluster {
+    pub state: Mutex<ClusterState>,
+    started_at: Instant,
+}
+
+impl LocalCluster {
+    pub fn start() -> Arc<Self> {
+        let cluster = Arc::new(Self { state: Mutex::default(), started_at: Instant::now() });
+        tokio::spawn(cluster.clone().run_pipelines());
+        cluster
+    }
+
+    pub fn count_operations(&self, predicate: impl Fn(&Operation) -> bool) -> usize {
+        self.state.lock().operations.iter().filter(|operation| predicate(operation)).count()
+    }
+
+    async fn run_pipelines(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            let now = self.read_clock();
+            let ClusterState { pipelines, waiters, .. } = &mut *self.state.lock();
+            for (address, reply) in
+                pipelines.values_mut().flat_map(|pipeline| advance_pipeline(pipeline, now))
+            {
+                let ShardReply::Done(result) = reply else { panic!("unexpected reply {reply:?}") };
+                let Waiter { tag, sink, failure } = waiters.remove(&address.token).unwrap();
+                let encode_failure =
+                    |reason| codec::encode(&OperationResult::Err(Unknown::new(reason, "injected").into()));
+                sink.deliver_results(vec![(tag, failure.map_or(result, encode_failure))]);
+            }
+        }
+    }
+}
+
+fn advance_pipeline(pipeline: &mut Pipeline, now: Now) -> Vec<(ReplyAddress, ShardReply)> {
+    pipeline.set_quorum_time(now.wall_ms);
+    pipeline.advance(now).unwrap();
+    while let Some(job) = pipeline.poll_job() {
+        pipeline.handle_job_result(now, job.run()).unwrap();
+    }
+    while pipeline.poll_entry().is_some() {
+        pipeline.handle_entry_committed(now);
+    }
+    if let Some(barrier) = pipeline.poll_read_barrier() {
+        pipeline.handle_read_barrier_confirmed(now, barrier);
+    }
+    pipeline.take_replies()
+}
+
+impl ClusterClient for LocalCluster {
+    fn submit_requests(&self, submissions: Vec<Submission>, _: Duration, sink: Arc<dyn ResultSink>) {
+        let (state, now) = (&mut *self.state.lock(), self.read_clock());
+        for Submission { tag, request } in submissions {
+            let Route { shard, database } = request.route;
+            let operation: Operation = codec::decode(&request.operation).unwrap();
+            let mut failure = None;
+            if !database.is_system() {
+                state.operations.push(operation.clone());
+                failure = state.commit_failures.pop_if(|_| matches!(operation, Operation::Commit { .. }));
+            }
+            state.next_token += 1;
+            state.waiters.insert(state.next_token, Waiter { tag, sink: sink.clone(), failure });
+            let pipeline = state.pipelines.entry(shard).or_insert_with(|| {
+                let (store, budget) = (Arc::new(MemoryStore::default()), NodeBudget::new(4 << 30));
+                Pipeline::new(shard, 1, store, budget, PipelineConfig::default(), now)
+            });
+            pipeline.set_quorum_time(now.wall_ms);
+            pipeline.handle_request(
+                now,
+                ReplyAddress { node: NODE, token: state.next_token },
+                database,
+                operation,
+            );
+        }
+    }
+
+    fn read_clock(&self) -> Now {
+        let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        Now { monotonic_us: self.started_at.elapsed().as_micros() as u64, wall_ms }
+    }
+
+    fn sleep_for(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn fill_random(&self, output: &mut [u8]) {
+        rand::fill(output);
+    }
+}

@@ -1,0 +1,7 @@
+//! The gateway on a real socket, in front of unreplicated in-memory shards whose requests the tests observe.
+
+mod connection;
+mod feed;
+mod harness;
+mod kv_connect;
+mod local_cluster;
