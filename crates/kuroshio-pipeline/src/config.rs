@@ -18,7 +18,7 @@ pub struct PipelineConfig {
     pub max_unapplied_bytes: usize,
     /// The jobs of one database that run at the same time, so that it cannot occupy every worker thread.
     pub max_database_job_count: usize,
-    /// The store reads in one job. Work of at most this size is first tried on the event loop.
+    /// The store reads in a typical job. Work of at most this size is first tried on the event loop.
     pub job_read_count: usize,
     /// The number of bundles from which a batch's dependency chains are resolved by concurrent jobs.
     pub parallel_bundle_count: usize,

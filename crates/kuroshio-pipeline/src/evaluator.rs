@@ -3,6 +3,7 @@
 //! Evaluation is a pure function. It collects the writes without applying them, so a rejection has no effect.
 //! If it needs a row that is not in memory it names what is [`Missing`], and is repeated after the fetch.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -69,8 +70,8 @@ pub(crate) struct Evaluation {
     pub outcome: Outcome,
     pub writes: BTreeMap<Key, Option<Row>>,
     pub size_change_bytes: i64,
-    /// The live keys that range operations visited.
-    pub range_key_count: usize,
+    /// The rows that range operations passed, live or not, as a measure of CPU time.
+    pub scanned_row_count: usize,
 }
 
 impl Evaluation {
@@ -141,6 +142,7 @@ impl Work {
             writes: BTreeMap::new(),
             size_change_bytes: 0,
             range_key_count: 0,
+            scanned_row_count: Cell::new(0),
             popped_bytes: 0,
             failed_checks: Vec::new(),
             mutation_index: None,
@@ -150,11 +152,12 @@ impl Work {
             Self::Cancellation => Err(RejectionReason::Cancelled.into()),
             Self::Expiry(keys) => transaction.remove_overdue_keys(keys).map(|()| Vec::new()),
         };
-        let Transaction { writes, size_change_bytes, range_key_count, mutation_index, .. } = transaction;
+        let scanned_row_count = transaction.scanned_row_count.get();
+        let Transaction { writes, size_change_bytes, mutation_index, .. } = transaction;
         match results {
             Ok(results) => {
                 let outcome = Outcome::Committed(Commit { versionstamp, time_ms, results });
-                Ok(Evaluation { outcome, writes, size_change_bytes, range_key_count })
+                Ok(Evaluation { outcome, writes, size_change_bytes, scanned_row_count })
             }
             Err(Abort::Rejected(reason)) => {
                 let sequence = versionstamp.sequence;
@@ -167,7 +170,7 @@ impl Work {
                     mutation_index,
                     failed_checks,
                 });
-                Ok(Evaluation { outcome, writes: BTreeMap::new(), size_change_bytes: 0, range_key_count })
+                Ok(Evaluation { outcome, writes: BTreeMap::new(), size_change_bytes: 0, scanned_row_count })
             }
             Err(Abort::Missing(missing)) => Err(missing),
         }
@@ -204,7 +207,9 @@ struct Transaction<'a, S> {
     time_ms: u64,
     writes: BTreeMap<Key, Option<Row>>,
     size_change_bytes: i64,
+    /// The live keys that count toward `MAX_RANGE_KEY_COUNT`.
     range_key_count: usize,
+    scanned_row_count: Cell<usize>,
     popped_bytes: usize,
     failed_checks: Vec<FailedCheck>,
     mutation_index: Option<u32>,
@@ -380,6 +385,7 @@ impl<S: RowSource> Transaction<'_, S> {
             self.writes.range::<Key, _>((Bound::Included(&range.start), Bound::Excluded(&known_end)));
         let rows: Vec<_> = source_rows
             .merge_join_by(written_rows, |stored, written| stored.0.cmp(written.0))
+            .inspect(|_| self.scanned_row_count.update(|count| count + 1))
             .filter_map(|merged| match merged {
                 EitherOrBoth::Left(stored) => Some(stored),
                 EitherOrBoth::Right((key, row)) | EitherOrBoth::Both(_, (key, row)) => {
@@ -391,7 +397,8 @@ impl<S: RowSource> Transaction<'_, S> {
             .collect();
         if rows.len() < limit && known_end < range.end {
             let range = KeyRange { start: known_end, end: range.end.clone() };
-            let row_count = limit - rows.len();
+            // Fetches grow geometrically, so that a long run of overdue rows takes few repetitions.
+            let row_count = (limit - rows.len()).max(self.scanned_row_count.get());
             return Err(Abort::Missing(Missing::Range(RangeAccess { range, row_count, needs_values })));
         }
         Ok(rows)

@@ -19,6 +19,8 @@ const SMALL_VALUE_BYTES: usize = 64;
 const MAX_KEPT_VALUE_BYTES: usize = 1 << 20;
 /// The rows that a range fetch reads at least, so that consecutive pops share one scan.
 const MIN_RANGE_ROW_COUNT: usize = 64;
+/// The factor by which the fetches of a batch with many keys exceed the configured size, to save hand-offs.
+const MAX_FETCH_GROWTH: usize = 4;
 /// The scanned rows that cost as much as one point read.
 pub(crate) const ROWS_PER_READ: usize = 8;
 
@@ -36,7 +38,7 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
-    /// Divides the reads into fetches of about `read_count` reads.
+    /// Divides the reads into fetches of `read_count` to `MAX_FETCH_GROWTH * read_count` reads.
     pub fn plan_fetches(
         keys: Vec<(Key, bool)>,
         ranges: impl IntoIterator<Item = RangeAccess>,
@@ -44,9 +46,11 @@ impl Fetch {
         read_count: usize,
     ) -> Vec<Self> {
         let mut fetches: Vec<Self> = Vec::new();
+        let key_count =
+            (keys.len() / MAX_FETCH_GROWTH).min(read_count * MAX_FETCH_GROWTH).max(read_count).max(1);
         let mut keys = keys.into_iter();
         while keys.len() > 0 {
-            let keys = keys.by_ref().take(read_count.max(1)).collect();
+            let keys = keys.by_ref().take(key_count).collect();
             fetches.push(Self { keys, is_required, ..Self::default() });
         }
         for mut access in ranges {

@@ -36,13 +36,12 @@ pub(crate) enum Task {
         batch_number: u64,
         group: ChainGroup,
     },
-    /// `reply` is the result unless `output` has overdue keys.
+
     Read {
         query: Query,
         request: Arc<ReadRequest>,
         read: CapturedRead,
-        output: Option<ReadOutput>,
-        reply: Bytes,
+        output: ReadOutput,
     },
     ReadFeed {
         query: Query,
@@ -68,15 +67,8 @@ impl Task {
             Self::FindRequests { ids, records, .. } => *records = find_records(view, ids)?,
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
             Self::EvaluateChains { group, .. } => group.evaluate_chains(),
-            Self::Read { request, read, output, reply, .. } => {
-                let ReadOutput { response, overdue_keys } = read.execute_read(request, view)?;
-                let result = Ok(Response::Read(response));
-                if overdue_keys.is_empty() {
-                    *reply = encode_result(&result);
-                }
-                if let Ok(Response::Read(response)) = result {
-                    *output = Some(ReadOutput { response, overdue_keys });
-                }
+            Self::Read { request, read, output, .. } => {
+                *output = read.execute_read(request, view)?;
             }
             Self::ReadFeed { read, reply, .. } => {
                 *reply = encode_result(&Ok(Response::Changes(read.read_page(view)?)))

@@ -34,6 +34,8 @@ mod read;
 mod recent_ids;
 mod requests;
 mod sequencer;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub use applier::Applier;

@@ -6,10 +6,11 @@
 
 use std::ops::ControlFlow;
 
+use bytes::Bytes;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
 use kuroshio_proto::{
-    DatabaseId, Key, KeyRange, RangeRead, RangeResult, RangeToken, ReadRequest, ReadResponse, Response,
-    ShardId, ShardReply, Versionstamp,
+    DatabaseId, Entry, Key, KeyRange, RangeRead, RangeResult, RangeToken, ReadRequest, ReadResponse,
+    Response, ShardId, ShardReply, Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::xxh3_128;
@@ -18,6 +19,7 @@ use crate::fetch::ROWS_PER_READ;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::format::row::Row;
+use crate::gate::encode_result;
 use crate::job::convert_blocking_error;
 use crate::overlay::Overlay;
 
@@ -36,7 +38,7 @@ pub fn serve_eventual_read(
     }
     let read = CapturedRead::capture_state(request, &mut Overlay::default(), &header, header.time_ms);
     let output = read.execute_read(request, view).map_err(convert_blocking_error)?;
-    Ok(Some(ShardReply::from_result(&Ok(Response::Read(output.response)))))
+    Ok(Some(ShardReply::Done(output.reply)))
 }
 
 /// A digest of a set of keys and their versionstamps. It does not depend on the direction of the scan.
@@ -76,9 +78,13 @@ pub(crate) struct CapturedRead {
 }
 
 /// The result of a read.
+#[derive(Default)]
 pub(crate) struct ReadOutput {
-    pub response: ReadResponse,
-    /// Keys that are live in `response` although their deadline has passed.
+    /// The encoded `OperationResult`.
+    pub reply: Bytes,
+    /// The entries of the point keys, for the row cache.
+    pub entries: Vec<Option<Entry>>,
+    /// Keys that are live in `reply` although their deadline has passed.
     pub overdue_keys: Vec<Key>,
 }
 
@@ -108,7 +114,8 @@ impl CapturedRead {
     pub fn count_reads(&self, request: &ReadRequest) -> usize {
         let range_read_count =
             request.ranges.iter().map(|read| (read.limit as usize).div_ceil(ROWS_PER_READ));
-        self.key_rows.len() + range_read_count.sum::<usize>()
+        let stored_key_count = self.key_rows.iter().filter(|row| row.is_none()).count();
+        stored_key_count + self.key_rows.len() / ROWS_PER_READ + range_read_count.sum::<usize>()
     }
 
     pub fn execute_read(&self, request: &ReadRequest, view: StoreView<'_>) -> Result<ReadOutput, ReadError> {
@@ -125,8 +132,10 @@ impl CapturedRead {
         let ranges = ranges
             .map(|(read, overlay)| execution.read_range(read, overlay, view))
             .collect::<Result<_, _>>()?;
-        let response = ReadResponse { sequence: self.sequence, time_ms: self.time_ms, entries, ranges };
-        Ok(ReadOutput { response, overdue_keys: execution.overdue_keys })
+        let response =
+            ReadResponse { sequence: self.sequence, time_ms: self.time_ms, entries: entries.clone(), ranges };
+        let reply = encode_result(&Ok(Response::Read(response)));
+        Ok(ReadOutput { reply, entries, overdue_keys: execution.overdue_keys })
     }
 }
 

@@ -223,7 +223,7 @@ impl Database {
                 // Concurrent evaluation assumed that this bundle's writes apply.
                 batch.evaluations.clear();
             }
-            *operation_count += 1 + evaluation.writes.len() + evaluation.range_key_count;
+            *operation_count += 1 + evaluation.writes.len() + evaluation.scanned_row_count;
             self.record_evaluation(bundle, evaluation, first_versionstamp.sequence, &mut floors, context);
             batch.next_index += 1;
             let is_full = context.writer.builder.get_size_bytes() >= context.config.max_entry_bytes;

@@ -28,6 +28,8 @@ use crate::sequencer::{Input, Sequencer};
 
 /// The memory of an idle database without rows.
 const DATABASE_OVERHEAD_BYTES: usize = 4096;
+/// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
+const TURN_INLINE_TASK_COUNT: usize = 2;
 /// Under memory pressure, the time after its last use at which a slice of recent ids is dropped.
 const PRESSURE_SLICE_IDLE_US: u64 = 500_000;
 
@@ -65,6 +67,8 @@ pub(crate) struct Database {
     /// The jobs beyond `max_database_job_count`.
     waiting_jobs: VecDeque<PipelineJob>,
     running_job_count: usize,
+    /// The store reads that the current turn performed on the event loop.
+    inline_read_count: usize,
     /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not
     /// applied at the start.
     maintenance_floors: Option<Floors>,
@@ -99,6 +103,7 @@ impl Database {
             long_polls: BTreeMap::new(),
             waiting_jobs: VecDeque::new(),
             running_job_count: 0,
+            inline_read_count: 0,
             maintenance_floors: None,
             in_flight_bytes: 0,
             accounted_cache_bytes: 0,
@@ -110,6 +115,7 @@ impl Database {
 
     /// Performs the work that is possible now. Returns `true` if it stopped early to let other databases run.
     pub fn advance_stages(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+        self.inline_read_count = 0;
         if self.load_state == LoadState::Unloaded {
             self.load_state = LoadState::Loading;
             self.dispatch_task(Task::LoadDescriptor(Descriptor::default()), Some(1), context)?;
@@ -182,7 +188,11 @@ impl Database {
         read_count: Option<usize>,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        if read_count.is_some_and(|read_count| read_count <= context.config.job_read_count) {
+        let max_read_count = context.config.job_read_count;
+        if let Some(read_count) = read_count.filter(|read_count| *read_count <= max_read_count)
+            && (read_count == 0 || self.inline_read_count < max_read_count * TURN_INLINE_TASK_COUNT)
+        {
+            self.inline_read_count += read_count;
             let key_space = context.get_key_space(self.id);
             let view =
                 StoreView { snapshot: &**context.get_snapshot(), key_space, mode: ReadMode::CachedOnly };
@@ -222,10 +232,7 @@ impl Database {
             }
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
             Task::EvaluateChains { batch_number, group } => self.complete_chains(batch_number, group),
-            Task::Read { query, output, reply, .. } => {
-                let output = output.expect("an executed read has an output");
-                self.complete_read(query, output, reply, is_inline, context);
-            }
+            Task::Read { query, output, .. } => self.complete_read(query, output, is_inline, context),
             Task::ReadFeed { query, reply, .. } | Task::Lookup { query, reply, .. } => {
                 self.answer_query(query, reply, context);
             }

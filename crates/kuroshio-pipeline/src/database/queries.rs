@@ -58,16 +58,15 @@ impl Database {
         &mut self,
         query: Query,
         output: ReadOutput,
-        reply: Bytes,
         is_inline: bool,
         context: &mut Context,
     ) {
         // The result of a job may be older than a version that was written and evicted meanwhile.
         if is_inline {
-            output.response.entries.iter().flatten().for_each(|entry| self.overlay.cache_entry(entry));
+            output.entries.iter().flatten().for_each(|entry| self.overlay.cache_entry(entry));
         }
         if output.overdue_keys.is_empty() {
-            self.answer_query(query, reply, context);
+            self.answer_query(query, output.reply, context);
         } else {
             self.sequencer.push_overdue_read(output.overdue_keys, query);
         }
@@ -89,7 +88,7 @@ impl Database {
                 let request = Arc::clone(request);
                 let read = CapturedRead::capture_state(&request, &mut self.overlay, header, current_time_ms);
                 let read_count = read.count_reads(&request);
-                let task = Task::Read { query, request, read, output: None, reply: Bytes::new() };
+                let task = Task::Read { query, request, read, output: ReadOutput::default() };
                 return self.dispatch_task(task, Some(read_count), context);
             }
             QueryKind::Changes { request, deadline_us } if header.is_active() => match request.after {

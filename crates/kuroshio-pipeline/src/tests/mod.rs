@@ -1,0 +1,8 @@
+//! Tests of the whole pipeline, driven by a host whose every step the test controls.
+
+mod decoders;
+mod generator;
+mod host;
+mod model;
+mod oracle;
+mod scenarios;
