@@ -120,7 +120,10 @@ impl GeneratorHandle {
             Arc::new(Generator { context, start, observations }).generate_load(share, limits).await;
             let _ = finish_sender.send(());
         };
-        thread.spawn(move || runtime.block_on(generate))?;
+        // As a task, the arrival loop waits behind the transactions that it has started. The future of
+        // `block_on` would be polled ahead of them, and would starve the connections on a saturated core.
+        let task = runtime.spawn(generate);
+        thread.spawn(move || runtime.block_on(task))?;
         connected_receiver.await??;
         Ok(handle)
     }
