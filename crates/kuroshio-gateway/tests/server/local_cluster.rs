@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kuroshio_pipeline::{NodeBudget, Pipeline, PipelineConfig};
@@ -23,12 +24,15 @@ pub struct ClusterState {
     pipelines: BTreeMap<ShardId, Pipeline>,
     waiters: HashMap<u64, Waiter>,
     next_token: u64,
+    /// While this is `Some`, it takes the results of tenant databases.
+    held_results: Option<Vec<(Waiter, Bytes)>>,
 }
 
 struct Waiter {
     tag: u64,
     sink: Arc<dyn ResultSink>,
     failure: Option<UnknownReason>,
+    is_tenant: bool,
 }
 
 pub struct LocalCluster {
@@ -47,19 +51,35 @@ impl LocalCluster {
         self.state.lock().operations.iter().filter(|operation| predicate(operation)).count()
     }
 
+    /// Delivers the held results, and holds later results of tenant databases if `is_paused`.
+    pub fn set_paused(&self, is_paused: bool) {
+        let held_results = std::mem::replace(&mut self.state.lock().held_results, is_paused.then(Vec::new));
+        for (waiter, result) in held_results.into_iter().flatten() {
+            waiter.sink.deliver_results(vec![(waiter.tag, result)]);
+        }
+    }
+
+    pub fn count_held_results(&self) -> usize {
+        self.state.lock().held_results.as_ref().map_or(0, Vec::len)
+    }
+
     async fn run_pipelines(self: Arc<Self>) {
         loop {
             tokio::time::sleep(Duration::from_millis(1)).await;
             let now = self.read_clock();
-            let ClusterState { pipelines, waiters, .. } = &mut *self.state.lock();
+            let ClusterState { pipelines, waiters, held_results, .. } = &mut *self.state.lock();
             for (address, reply) in
                 pipelines.values_mut().flat_map(|pipeline| advance_pipeline(pipeline, now))
             {
                 let ShardReply::Done(result) = reply else { panic!("unexpected reply {reply:?}") };
-                let Waiter { tag, sink, failure } = waiters.remove(&address.token).unwrap();
+                let waiter = waiters.remove(&address.token).unwrap();
                 let encode_failure =
                     |reason| codec::encode(&OperationResult::Err(Unknown::new(reason, "injected").into()));
-                sink.deliver_results(vec![(tag, failure.map_or(result, encode_failure))]);
+                let result = waiter.failure.map_or(result, encode_failure);
+                match held_results {
+                    Some(held_results) if waiter.is_tenant => held_results.push((waiter, result)),
+                    _ => waiter.sink.deliver_results(vec![(waiter.tag, result)]),
+                }
             }
         }
     }
@@ -92,7 +112,10 @@ impl ClusterClient for LocalCluster {
                 failure = state.commit_failures.pop_if(|_| matches!(operation, Operation::Commit { .. }));
             }
             state.next_token += 1;
-            state.waiters.insert(state.next_token, Waiter { tag, sink: sink.clone(), failure });
+            state.waiters.insert(
+                state.next_token,
+                Waiter { tag, sink: sink.clone(), failure, is_tenant: !database.is_system() },
+            );
             let pipeline = state.pipelines.entry(shard).or_insert_with(|| {
                 let (store, budget) = (Arc::new(MemoryStore::default()), NodeBudget::new(4 << 30));
                 Pipeline::new(shard, 1, store, budget, PipelineConfig::default(), now)

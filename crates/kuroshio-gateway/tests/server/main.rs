@@ -2,6 +2,7 @@
 
 mod connection;
 mod feed;
+mod grpc;
 mod harness;
 mod kv_connect;
 mod local_cluster;
