@@ -31,6 +31,7 @@ async fn read_raw_response(stream: &mut TcpStream) -> String {
 }
 
 #[tokio::test]
+#[allow(deprecated, reason = "ring has no post-quantum key exchange")]
 async fn tls_serves_both_http_versions() {
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = certified.signing_key.serialize_der().try_into().unwrap();

@@ -1,0 +1,361 @@
+//! The HTTP/JSON API of real node processes. Every exchange is validated against `docs/openapi.yaml`, and every
+//! operation of that file must succeed at least once.
+
+mod common;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use common::{TestCluster, wait_until};
+use serde_json::{Value as Json, json};
+
+const OPENAPI_TEXT: &str = include_str!("../../../docs/openapi.yaml");
+const REFERENCE_TEXT: &str = include_str!("../../../docs/api.md");
+const GAME: &str = "/v1/databases/game";
+
+/// Sends each request to the next node.
+struct ValidatingClient {
+    cluster: TestCluster,
+    specification: Json,
+    request_count: Cell<usize>,
+    succeeded_operations: RefCell<BTreeSet<String>>,
+}
+
+impl ValidatingClient {
+    fn list_operations(&self) -> impl Iterator<Item = (&str, &str, &Json)> {
+        self.specification["paths"].as_object().unwrap().iter().flat_map(|(template, item)| {
+            let operations = item.as_object().unwrap().iter().filter(|(method, _)| *method != "parameters");
+            operations.map(move |(method, operation)| (template.as_str(), method.as_str(), operation))
+        })
+    }
+
+    fn find_operation(&self, method: &str, path: &str) -> Option<&Json> {
+        let segments: Vec<_> = path.split('?').next().unwrap().split('/').collect();
+        let matches_path = |template: &str| {
+            template.split('/').count() == segments.len()
+                && template
+                    .split('/')
+                    .zip(&segments)
+                    .all(|(part, segment)| part.starts_with('{') || part == *segment)
+        };
+        let mut operations = self.list_operations();
+        operations
+            .find(|(template, name, _)| method.eq_ignore_ascii_case(name) && matches_path(template))
+            .map(|found| found.2)
+    }
+
+    /// Validates `document` against the content of a request body or response object.
+    fn validate_content(&self, description: &Json, media_type: &str, document: &Json) {
+        let reference = description["$ref"].as_str();
+        let description =
+            reference.map_or(description, |pointer| self.specification.pointer(&pointer[1..]).unwrap());
+        let schema = &description["content"][media_type]["schema"];
+        assert!(schema.is_object(), "openapi.yaml does not describe {media_type} content {document}");
+        let schema = json!({"allOf": [schema], "components": self.specification["components"]});
+        if let Err(error) = jsonschema::draft202012::validate(&schema, document) {
+            panic!("{document} violates openapi.yaml: {error}");
+        }
+    }
+
+    /// Sends a request, with no body if `body` is null, and returns the status code and the reply.
+    async fn send_with_token(&self, token: &str, method: &str, path: &str, body: Json) -> (u16, Json) {
+        let nodes = &self.cluster.file.nodes;
+        let node = &nodes[self.request_count.replace(self.request_count.get() + 1) % nodes.len()];
+        let request = self.cluster.http.request(method.parse().unwrap(), format!("{}{path}", node.url));
+        let request = if body.is_null() { request } else { request.json(&body) };
+        let response = request.bearer_auth(token).send().await.unwrap();
+        let status = response.status();
+        let media_type =
+            response.headers()["content-type"].to_str().unwrap().split(';').next().unwrap().to_owned();
+        let text = response.text().await.unwrap();
+        let reply =
+            if media_type == "application/json" { serde_json::from_str(&text).unwrap() } else { json!(text) };
+
+        let mut description = &self.specification["components"]["responses"]["Error"];
+        if status.is_success() {
+            let operation = self.find_operation(method, path).expect("openapi.yaml describes the operation");
+            self.succeeded_operations.borrow_mut().insert(operation["operationId"].to_string());
+            if !body.is_null() {
+                self.validate_content(&operation["requestBody"], "application/json", &body);
+            }
+            description = &operation["responses"][status.as_str()];
+        }
+        self.validate_content(description, &media_type, &reply);
+        if let Some(reason) = reply["reason"].as_str() {
+            assert!(REFERENCE_TEXT.contains(&format!("| `{reason}` |")), "api.md lacks the reason {reason}");
+        }
+        (status.as_u16(), reply)
+    }
+
+    async fn expect_reply(&self, method: &str, path: &str, body: Json, expected_status: u16) -> Json {
+        let (status, reply) = self.send_with_token(&self.cluster.file.admin_token, method, path, body).await;
+        assert_eq!(status, expected_status, "{method} {path} returned {reply}");
+        reply
+    }
+
+    async fn commit_bundle(&self, checks: Json, mutations: Json) -> Json {
+        let request_id = format!("request-{}", self.request_count.get());
+        let bundle = json!({"request_id": request_id, "checks": checks, "mutations": mutations});
+        self.expect_reply("POST", &format!("{GAME}/commit"), bundle, 200).await
+    }
+
+    async fn read_entries(&self, request: Json) -> Json {
+        self.expect_reply("POST", &format!("{GAME}/read"), request, 200).await
+    }
+}
+
+fn collect_field(elements: &Json, field: &str) -> Json {
+    elements.as_array().unwrap().iter().map(|element| element[field].clone()).collect()
+}
+
+#[tokio::test]
+async fn server_agrees_with_the_openapi_file() {
+    let client = ValidatingClient {
+        cluster: TestCluster::start(&["--regions=1"]).await,
+        specification: serde_norway::from_str(OPENAPI_TEXT).unwrap(),
+        request_count: Cell::default(),
+        succeeded_operations: RefCell::default(),
+    };
+    client.cluster.wait_until_ready().await;
+    for path in ["/healthz", "/readyz", "/metrics"] {
+        assert_eq!(client.send_with_token("", "GET", path, Json::Null).await.0, 200);
+    }
+    check_databases(&client).await;
+    check_request_ids(&client).await;
+    check_bundles(&client).await;
+    check_reads(&client).await;
+    check_feed(&client).await;
+    check_errors(&client).await;
+    check_tokens(&client).await;
+    let operations = client.list_operations().map(|(_, _, operation)| operation["operationId"].to_string());
+    assert_eq!(client.succeeded_operations.take(), operations.collect());
+}
+
+async fn check_databases(client: &ValidatingClient) {
+    client.expect_reply("PUT", GAME, json!({"home_region": "us-east", "max_commits_per_s": 9}), 201).await;
+    let update = json!({"home_region": "us-east", "max_commits_per_s": null, "max_size_bytes": 1_000_000});
+    client.expect_reply("PUT", GAME, update, 200).await;
+    let description = client.expect_reply("GET", GAME, Json::Null, 200).await;
+    assert_eq!(
+        (&description["max_size_bytes"], &description["max_commits_per_s"]),
+        (&json!(1_000_000), &Json::Null)
+    );
+    assert!(description["replicas"].as_array().unwrap().contains(&description["leader"]));
+
+    let definitions =
+        ["game", "a", "a-1", "a-2", "b", "c"].map(|name| json!({"name": name, "home_region": "us-east"}));
+    let reply = client.expect_reply("POST", "/v1/databases", json!({"databases": definitions}), 200).await;
+    assert_eq!(reply["created"], json!([false, true, true, true, true, true]));
+    client.expect_reply("DELETE", "/v1/databases/b", Json::Null, 200).await;
+    let page = client.expect_reply("GET", "/v1/databases?after=a-1&limit=2", Json::Null, 200).await;
+    assert_eq!(
+        (collect_field(&page["databases"], "name"), &page["next_after"]),
+        (json!(["a-2", "c"]), &json!("c"))
+    );
+}
+
+async fn check_request_ids(client: &ValidatingClient) {
+    let (commit_path, cancel_path) = (format!("{GAME}/commit"), format!("{GAME}/cancel"));
+    let build_bundle = |request_id: &str, amount: i64| json!({"request_id": request_id, "mutations": [{"op": "add", "key": ["gold", 42], "amount": amount}]});
+    let lookup_path = format!("{GAME}/requests/quest%2F17%20%C3%A9");
+    assert_eq!(client.expect_reply("GET", &lookup_path, Json::Null, 404).await["reason"], "not_seen");
+    let outcome = client.expect_reply("POST", &commit_path, build_bundle("quest/17 é", 150), 200).await;
+    assert_eq!((&outcome["sequence"], &outcome["results"]), (&json!(1), &json!([{"value": {"int": 150}}])));
+    assert_eq!(
+        client.expect_reply("POST", &commit_path, build_bundle("quest/17 é", 150), 200).await,
+        outcome
+    );
+    assert_eq!(client.expect_reply("GET", &lookup_path, Json::Null, 200).await, outcome);
+    assert_eq!(
+        client.expect_reply("POST", &cancel_path, json!({"request_id": "quest/17 é"}), 200).await,
+        outcome
+    );
+    let conflict = client.expect_reply("POST", &commit_path, build_bundle("quest/17 é", 1), 409).await;
+    assert_eq!(conflict["reason"], "request_id_conflict");
+
+    let cancellation = client.expect_reply("POST", &cancel_path, json!({"request_id": "late"}), 200).await;
+    assert_eq!(cancellation["reason"], "cancelled");
+    assert_eq!(client.expect_reply("POST", &commit_path, build_bundle("late", 1), 200).await, cancellation);
+    let old_id = "01000000-0000-7000-8000-000000000000";
+    assert_eq!(
+        client.expect_reply("POST", &commit_path, build_bundle(old_id, 1), 410).await["reason"],
+        "request_id_expired"
+    );
+}
+
+async fn check_bundles(client: &ValidatingClient) {
+    let checks = json!([{"key": ["gold", 42], "at_least": 100}, {"key": ["item", 42], "versionstamp": null}]);
+    let purchase = json!([
+        {"op": "add", "key": ["gold", 42], "amount": -100},
+        {"op": "set", "key": ["item", 42], "value": {"json": {"level": 1}}, "ttl_ms": 3_600_000},
+        {"op": "delete", "key": ["offer", {"bigint": "42"}, {"bytes": "AA=="}, true]},
+        {"op": "max", "key": ["score"], "amount": "9007199254740993"},
+        {"op": "push", "prefix": ["queue"], "value": {"string": "a"}},
+        {"op": "push", "prefix": ["queue"], "value": {"bytes": "AA=="}},
+        {"op": "pop", "prefix": ["queue"], "count": 4, "min_count": 1, "into": ["match"]},
+        {"op": "delete_range", "range": {"start": ["x"], "end": ["y"]}},
+    ]);
+    let results = &client.commit_bundle(checks.clone(), purchase.clone()).await["results"];
+    assert_eq!(
+        (&results[0]["value"]["int"], &results[3]["value"]["int"]),
+        (&json!(50), &json!("9007199254740993"))
+    );
+    assert_eq!(collect_field(&results[6]["entries"], "key"), json!([results[4]["key"], results[5]["key"]]));
+
+    let failed_checks = &client.commit_bundle(checks, purchase).await["failed_checks"];
+    let failed_values = collect_field(&collect_field(failed_checks, "entry"), "value");
+    assert_eq!(failed_values, json!([{"int": 50}, {"json": {"level": 1}}]));
+    let checks = json!([
+        {"key": ["item", 42], "equals": {"json": {"level": 1.0}}},
+        {"range": {"prefix": ["match"]}, "count_at_most": 2},
+    ]);
+    for (mutation, reason) in [
+        (json!({"op": "min", "key": ["item", 42], "amount": 1}), "type_mismatch"),
+        (json!({"op": "add", "key": ["gold", 42], "amount": i64::MAX}), "overflow"),
+        (json!({"op": "add", "key": ["gold", 42], "amount": -51, "min": 0}), "out_of_bounds"),
+        (json!({"op": "pop", "prefix": ["queue"], "count": 1}), "too_few_entries"),
+    ] {
+        let outcome = client.commit_bundle(checks.clone(), json!([mutation])).await;
+        assert_eq!((&outcome["reason"], &outcome["mutation_index"]), (&json!(reason), &json!(0)));
+    }
+}
+
+async fn check_reads(client: &ValidatingClient) {
+    let build_set = |index| json!({"op": "set", "key": ["list", index], "value": {"int": index}});
+    client.commit_bundle(json!([]), (0..5).map(build_set).collect()).await;
+    for (reverse, expected) in [(false, [0, 1, 2, 3, 4]), (true, [4, 3, 2, 1, 0])] {
+        let mut cursor = Json::Null;
+        for indexes in expected.chunks(2) {
+            let range = json!({"prefix": ["list"], "limit": 2, "reverse": reverse, "cursor": cursor});
+            let page = &client.read_entries(json!({"ranges": [range]})).await["ranges"][0];
+            assert_eq!(collect_field(&collect_field(&page["entries"], "value"), "int"), json!(indexes));
+            cursor = page["cursor"].clone();
+        }
+        assert_eq!(cursor, Json::Null);
+    }
+    let ranges = json!([{"prefix": ["list"]}, {"prefix": ["list"], "count": true}, {"prefix": [], "count": true, "limit": 2}]);
+    let reply = client.read_entries(json!({"keys": [["absent"]], "ranges": ranges})).await;
+    assert_eq!(
+        (&reply["entries"], &reply["ranges"][1]),
+        (&json!([null]), &json!({"count": 5, "exact": true}))
+    );
+    assert_eq!(reply["ranges"][2]["exact"], false);
+    for expected_status in ["committed", "not_committed"] {
+        let checks = json!([{"range_token": reply["ranges"][0]["range_token"]}]);
+        let outcome = client.commit_bundle(checks, json!([{"op": "delete", "key": ["list", 0]}])).await;
+        assert_eq!(outcome["status"], expected_status);
+    }
+    wait_until("an eventual read sees the commit", async || {
+        let reply = client.read_entries(json!({"keys": [["list", 1]], "consistency": "eventual"})).await;
+        (reply["entries"][0]["value"]["int"] == 1).then_some(())
+    })
+    .await;
+}
+
+async fn check_feed(client: &ValidatingClient) {
+    let get_page = async |query: &str| {
+        client.expect_reply("GET", &format!("{GAME}/changes?{query}"), Json::Null, 200).await
+    };
+    let sequence = get_page("after=now").await["next_after"].as_u64().unwrap();
+    assert_eq!(
+        collect_field(&get_page("after=0").await["events"], "sequence"),
+        (1..=sequence).collect::<Json>()
+    );
+    let changes =
+        collect_field(&get_page("after=0&limit=3&prefix=%5B%22gold%22%5D").await["events"], "changes");
+    let describe_gold = |amount: i64| json!([{"key": ["gold", 42], "value": {"int": amount}}]);
+    assert_eq!(changes, json!([describe_gold(150), [], describe_gold(50)]));
+
+    client
+        .expect_reply(
+            "PUT",
+            "/v1/databases/imported",
+            json!({"home_region": "us-east", "initial_sequence": 9}),
+            201,
+        )
+        .await;
+    let trimmed = client.expect_reply("GET", "/v1/databases/imported/changes?after=0", Json::Null, 410).await;
+    assert_eq!((&trimmed["reason"], &trimmed["oldest_sequence"]), (&json!("feed_trimmed"), &json!(10)));
+}
+
+async fn check_errors(client: &ValidatingClient) {
+    let oversized_set = json!({"op": "set", "key": ["a"], "value": {"string": "x".repeat(65_537)}});
+    for (request_line, body, status_code, status, expected_text) in [
+        ("POST game/commit", json!({}), 400, "not_committed", "`request_id`"),
+        ("POST game/commit", json!({"request_id": "a", "check": []}), 400, "not_committed", "`check`"),
+        (
+            "POST game/commit",
+            json!({"request_id": "a", "mutations": [oversized_set]}),
+            413,
+            "not_committed",
+            "65537",
+        ),
+        ("POST game/cancel", json!({"request_id": "a", "force": true}), 400, "unknown", "`force`"),
+        ("POST b/commit", json!({"request_id": "a"}), 404, "unknown", "database_not_found"),
+        ("GET game/changes", Json::Null, 400, "not_committed", "after is missing"),
+        ("GET game/changes?after=0&wait=1", Json::Null, 400, "not_committed", "`wait`"),
+        ("GET game/requests/%FF", Json::Null, 400, "unknown", "UTF-8"),
+        ("PUT new", json!({"home_region": "atlantis"}), 400, "not_committed", "atlantis"),
+        ("PUT game", json!({"home_region": "us-east", "survive": "region"}), 409, "unknown", "conflict"),
+        ("GET game/commit", Json::Null, 405, "unknown", "method_not_allowed"),
+        ("GET game/absent", Json::Null, 404, "unknown", "route_not_found"),
+    ] {
+        let (method, path) = request_line.split_once(' ').unwrap();
+        let reply = client.expect_reply(method, &format!("/v1/databases/{path}"), body, status_code).await;
+        assert!(
+            reply["status"] == status && reply.to_string().contains(expected_text),
+            "{request_line} returned {reply}"
+        );
+    }
+}
+
+async fn check_tokens(client: &ValidatingClient) {
+    let definition = json!({"databases": ["a*", "game"], "access": "read", "description": "dashboard"});
+    let issued = client.expect_reply("POST", "/v1/tokens", definition, 201).await;
+    let token = issued["token"].as_str().unwrap();
+    for (method, path, body, expected_status) in [
+        ("POST", "/v1/databases/a-1/read", json!({}), 200),
+        ("POST", "/v1/databases/a-1/commit", json!({"request_id": "a"}), 403),
+        ("POST", "/v1/databases/a-1/cancel", json!({"request_id": "a"}), 403),
+        ("PUT", "/v1/databases/a-3", json!({"home_region": "us-east"}), 403),
+        ("DELETE", "/v1/databases/a-1", Json::Null, 403),
+        ("POST", "/v1/databases/c/read", json!({}), 403),
+        ("GET", "/v1/databases/c/changes?after=0", Json::Null, 403),
+        ("GET", "/v1/databases/c/requests/a", Json::Null, 403),
+        ("GET", "/v1/databases/absent-but-in-scope", Json::Null, 404),
+        ("GET", "/v1/databases/out-of-scope", Json::Null, 403),
+        ("GET", "/v1/tokens", Json::Null, 403),
+    ] {
+        assert_eq!(
+            client.send_with_token(token, method, path, body).await.0,
+            expected_status,
+            "{method} {path}"
+        );
+    }
+    for (query, names, next_after) in [
+        ("limit=2", json!(["a", "a-1"]), json!("a-1")),
+        ("limit=2&after=a-1", json!(["a-2", "game"]), Json::Null),
+    ] {
+        let (_, page) =
+            client.send_with_token(token, "GET", &format!("/v1/databases?{query}"), Json::Null).await;
+        assert_eq!((collect_field(&page["databases"], "name"), &page["next_after"]), (names, &next_after));
+    }
+    let listed = client.expect_reply("GET", "/v1/tokens", Json::Null, 200).await;
+    assert_eq!(collect_field(&listed["tokens"], "id"), json!([issued["id"]]));
+
+    let token_path = format!("/v1/tokens/{}", issued["id"].as_str().unwrap());
+    let get_status = async |token| client.send_with_token(token, "GET", GAME, Json::Null).await.0;
+    let rotated = client.expect_reply("POST", &format!("{token_path}/rotate"), Json::Null, 200).await;
+    let rotated_token = rotated["token"].as_str().unwrap();
+    assert_eq!(get_status(rotated_token).await, 200);
+    wait_until("the old token is refused", async || (get_status(token).await == 401).then_some(())).await;
+    client.expect_reply("DELETE", &token_path, Json::Null, 200).await;
+    wait_until("the revoked token is refused", async || {
+        (get_status(rotated_token).await == 401).then_some(())
+    })
+    .await;
+    assert_eq!(
+        client.expect_reply("DELETE", &token_path, Json::Null, 404).await["reason"],
+        "token_not_found"
+    );
+}

@@ -1,0 +1,15 @@
+// Opens the database at KV_URL with the stock client of the current runtime: Deno's own, or npm's @deno/kv.
+import { createRequire } from "node:module";
+import process from "node:process";
+
+export const isDeno = "Deno" in globalThis;
+const library = isDeno ? Deno : createRequire(`${process.env.TEST_TOOLS_DIRECTORY}/`)("@deno/kv");
+
+export const openKv = (url = process.env.KV_URL) =>
+  isDeno ? library.openKv(url) : library.openKv(url, { accessToken: process.env.DENO_KV_ACCESS_TOKEN });
+
+export async function listEntries(kv, selector, options) {
+  const entries = [];
+  for await (const entry of kv.list(selector, options)) entries.push(entry);
+  return entries;
+}
