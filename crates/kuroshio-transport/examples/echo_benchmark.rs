@@ -89,7 +89,8 @@ impl MessageHandler for EchoNode {
     }
 
     fn handle_disconnect(&self, peer: NodeId) {
-        eprintln!("disconnected from {peer}");
+        let error = self.transport.wait().get_link_status(peer).and_then(|link| link.last_error);
+        eprintln!("disconnected from {peer} after {} us of measurement: {error:?}", self.get_time_us());
     }
 }
 

@@ -33,7 +33,7 @@ pub enum RedundancyMode {
     /// Starts at `copy_count`, then follows the loss that the receiver measures.
     Adaptive,
     /// Always uses `copy_count`. This gives constant bandwidth and full protection against the first
-    /// outage after a period without loss. It is not the default because it sends about 45% more bytes
+    /// outage after a period without loss. It is not the default because it sends about 40% more bytes
     /// under independent loss. See `journal/transport-redundancy.md`.
     Fixed,
 }
@@ -130,7 +130,7 @@ impl Emulation {
     /// Returns an error that names the first field outside its range.
     pub fn validate_ranges(&self) -> Result<(), TransportError> {
         for &rtt_ms in &self.rtt_ms {
-            validate_value("rtt_ms", rtt_ms, |ms| (0.0..=2000.0).contains(ms), "0..=2000")?;
+            validate_value("rtt_ms", rtt_ms, |ms| (0.0..=1000.0).contains(ms), "0..=1000")?;
         }
         validate_value("loss_percent", self.loss_percent, |loss| (0.0..=100.0).contains(loss), "0..=100")?;
         validate_value(

@@ -32,7 +32,7 @@ use crate::tls::{build_server_name, verify_node};
 
 /// Shorter than the kernel's first SYN retransmission, so that a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long sent data or a keep-alive probe may remain unacknowledged.
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);

@@ -25,7 +25,7 @@ const SILENCE_TIMEOUT_MS: u32 = 8000;
 /// Acknowledgments do not affect message latency, so they are infrequent.
 pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(50);
 const PACKETS_PER_ACK: u32 = 32;
-const INITIAL_RTT: Duration = Duration::from_millis(150);
+const INITIAL_RTT: Duration = Duration::from_millis(100);
 const DATAGRAM_SEND_BUFFER_BYTES: usize = 1 << 20;
 const DATAGRAM_RECEIVE_BUFFER_BYTES: usize = 8 << 20;
 

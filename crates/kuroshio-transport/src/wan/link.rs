@@ -20,8 +20,10 @@ use crate::tls::verify_node;
 /// The application error codes of a connection close.
 const CLOSE_CODE_ORDERLY: VarInt = VarInt::from_u32(0);
 const CLOSE_CODE_FAILURE: VarInt = VarInt::from_u32(1);
-/// A new attempt starts sooner than the exponential backoff of the handshake would retransmit.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Without any response, a new attempt starts sooner than exponential backoff would retransmit.
+const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Long, because restarting a slow handshake adds work for a peer that is already overloaded.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The longest time between two polls of a link that has no timer.
 pub(super) const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -63,7 +65,8 @@ pub(super) struct Link {
     /// Whether a packet has arrived since the last poll.
     pub has_input: bool,
     phase: Phase,
-    handshake_deadline: Instant,
+    created_at: Instant,
+    has_received_packet: bool,
 }
 
 impl Link {
@@ -74,6 +77,7 @@ impl Link {
         signal: ConnectionSignal,
         request: Option<ConnectRequest>,
     ) -> Self {
+        let has_received_packet = request.is_none();
         let phase = Phase::Handshaking(request);
         Self {
             node,
@@ -82,7 +86,8 @@ impl Link {
             deadline: now,
             has_input: false,
             phase,
-            handshake_deadline: now + HANDSHAKE_TIMEOUT,
+            created_at: now,
+            has_received_packet,
         }
     }
 
@@ -92,6 +97,7 @@ impl Link {
 
     /// Runs timers, delivers received messages, and produces the packets to send.
     pub fn poll_link(&mut self, now: Instant, environment: &mut LinkEnvironment) {
+        self.has_received_packet |= self.has_input;
         if self.connection.poll_timeout().is_some_and(|timeout| timeout <= now) {
             self.connection.handle_timeout(now);
         }
@@ -104,7 +110,7 @@ impl Link {
             environment.collect_packets(now, &mut self.connection);
         }
         let deadline = match &self.phase {
-            Phase::Handshaking(_) => self.handshake_deadline,
+            Phase::Handshaking(_) => self.get_handshake_deadline(),
             Phase::Established(session) => session.get_deadline(),
             Phase::Closed => now + MAX_POLL_INTERVAL,
         };
@@ -121,7 +127,6 @@ impl Link {
         let mut has_stream_event = false;
         while let Some(event) = self.connection.poll() {
             match event {
-                Event::Connected => self.establish_session(now, environment)?,
                 Event::Stream(_) => has_stream_event = true,
                 Event::ConnectionLost { reason: QuicError::ApplicationClosed(close) }
                     if close.error_code == CLOSE_CODE_ORDERLY =>
@@ -129,12 +134,21 @@ impl Link {
                     return Ok(false);
                 }
                 Event::ConnectionLost { reason } => return Err(convert_quic_error(reason)),
-                Event::HandshakeDataReady | Event::DatagramReceived | Event::DatagramsUnblocked => {}
+                Event::HandshakeDataReady
+                | Event::Connected
+                | Event::DatagramReceived
+                | Event::DatagramsUnblocked => {}
             }
         }
+        if matches!(self.phase, Phase::Handshaking(_)) && self.is_handshake_confirmed() {
+            self.establish_session(now, environment)?;
+            // Stream data may have arrived before the confirmation.
+            has_stream_event = true;
+        }
+        let handshake_deadline = self.get_handshake_deadline();
         let session = match &mut self.phase {
             Phase::Established(session) => session,
-            Phase::Handshaking(_) if now >= self.handshake_deadline => return Err(QuicError::TimedOut.into()),
+            Phase::Handshaking(_) if now >= handshake_deadline => return Err(QuicError::TimedOut.into()),
             Phase::Handshaking(_) | Phase::Closed => return Ok(true),
         };
         if self.has_input {
@@ -142,6 +156,19 @@ impl Link {
         }
         session.send_messages(now, &mut self.connection, environment)?;
         Ok(session.update_status(now, &self.connection, &environment.context))
+    }
+
+    fn get_handshake_deadline(&self) -> Instant {
+        self.created_at + if self.has_received_packet { HANDSHAKE_TIMEOUT } else { FIRST_RESPONSE_TIMEOUT }
+    }
+
+    /// Returns whether both sides have finished the handshake. The initiator finishes first, and the
+    /// datagrams that it sent before the acceptor has finished would be discarded.
+    fn is_handshake_confirmed(&self) -> bool {
+        let frames = self.connection.stats().frame_rx;
+        let is_acceptor_ready =
+            self.connection.side().is_server() || frames.handshake_done > 0 || frames.datagram > 0;
+        is_acceptor_ready && !self.connection.is_handshaking() && !self.connection.is_closed()
     }
 
     fn establish_session(

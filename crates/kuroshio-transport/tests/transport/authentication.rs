@@ -12,7 +12,7 @@ async fn wait_for_refusal(local: &TestNode, peer: NodeId) -> Arc<str> {
     let mut error = None;
     wait_until("the refusal", || {
         local.send_text(peer, "message");
-        error = local.get_status(peer).last_error.filter(|error| !error.contains("response timeout"));
+        error = local.get_status(peer).last_error;
         error.is_some()
     })
     .await;

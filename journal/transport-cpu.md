@@ -1,0 +1,55 @@
+# CPU cost of links between regions
+
+## Problem
+
+A node has up to 24 active links with only 100 to 1,000 messages/s each. Few messages share a packet, so the cost is
+packets, system calls and wake-ups, not bytes.
+
+## Choice
+
+One task per node drives `quinn-proto` directly, with one `timerfd`, `recvmmsg`, `sendmmsg`, GSO and GRO. The `quinn`
+crate's task and millisecond timer per connection were not built or measured. Acknowledgments are requested every 32
+packets or 50 ms. Above one event per coalescing window, the task removes its socket from epoll and runs once per window.
+
+## Measurements
+
+27 nodes in one process, 150 ms, 1% loss, two copies (the runs are too short to adapt), 4 s. CPU is per request and
+reply, on both nodes, and includes a load generator that wakes each node every millisecond. The 32-core AMD EPYC VM was
+shared. A starved thread batches more, so the runs with the worst latency have the *lowest* CPU.
+
+50,000 requests/s, one run each, load average 27 to 31:
+
+| Variant | p50/p99 excess in ms | Packets | CPU in µs |
+|---|---|---|---|
+| Window 0 | 2.7/15.2 | 2.28 | 94 |
+| **Window 500 µs** | 2.0/17.5 | 2.35 | 102 |
+| Window 1,000 µs | 3.0/13.2 | 2.26 | 87 |
+| Window 2,000 µs | 5.5/14.2 | 2.18 | 78 |
+| Window 500 µs, no piggybacking | 1.7/5.4 | 5.09 | 160 |
+| Window 500 µs, no copies | 1.6/none | 1.84 | 100 |
+
+125,000 requests/s, three alternating runs, load average 39 to 70:
+
+| Variant | p50 excess in ms | CPU in µs |
+|---|---|---|
+| Window 0 | 5.2, 6.4, 17.2 | 52, 44, 33 |
+| **Window 500 µs** | 2.0, 2.0, 6.1 | 64, 58, 40 |
+| Window 1,000 µs | 3.1, 3.5, 3.8 | 52, 47, 46 |
+| Window 2,000 µs | 6.3, 9.1, 9.4 | 45, 37, 36 |
+| Window 500 µs, no piggybacking | 5.6, 8.6, 14.8 | 58, 44, 33 |
+
+- **Piggybacking is the clear gain:** at 50,000/s it halves the packets, saves 36% of CPU, and makes two copies cost
+  about as much as none. It adds up to 7 ms after a loss. The runs without it at 125,000/s were starved and show nothing.
+- **The window gains less than expected.** 500 µs saved no measurable CPU over 0; its median was lower in these runs, which
+  may be noise. 1,000 µs saves about 15% and adds 1 to 1.5 ms. The default is 500 µs because the 8 ms disk leaves only about
+  3 ms of the median's budget. Use 1,000 µs when CPU is the constraint. This should be repeated on an idle machine.
+- The cost is mostly per wake-up: 2.5 times the rate costs only about 1.5 times the CPU. In a profile at 50,000/s, the kernel
+  had 46%, with 17% in the task switch and the unlock next to it. No user-space function had more than 2.4%.
+- One link at 30,000 requests/s each way, with full packets, costs 7 to 10 µs per request. Fewer, busier links are the
+  remaining way to lower the cost. TCP among 3 nodes at 50,000/s costs 5 to 11 µs.
+
+## Idle links
+
+The first version used 0.80% of a core per node with 24 warm links. Two nodes that keep each other warm open two
+connections, and both had keep-alives every 2 s. Closing the duplicate and using 3 s gave 0.26 to 0.35% (four runs; the two
+changes were not measured separately). TCP uses kernel keep-alives, which cause no wake-ups.
