@@ -24,6 +24,7 @@ mod consensus;
 mod election;
 mod entry_log;
 mod follower;
+mod inspection;
 mod job;
 mod leader;
 mod membership;
@@ -42,6 +43,7 @@ mod transfer;
 mod write_queue;
 
 pub use config::{ReplicaConfig, Timing};
+pub use inspection::{EntryContent, decode_log_entry};
 pub use job::{Job, JobKind, JobResult};
 pub use message::{is_bulk_message, should_open_replica};
 pub use outbox::ReplicaOutput;

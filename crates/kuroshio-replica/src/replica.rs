@@ -77,6 +77,7 @@ impl Replica {
                 return;
             }
         };
+        tracing::trace!(shard = %self.config.shard, %from, header.term, ?body, "received a message");
         self.admission.remember_peer(from);
         let sender = Address { node: from, id: header.sender };
         let is_addressed = header.recipient == self.raft.id && sender.id != self.raft.id;
