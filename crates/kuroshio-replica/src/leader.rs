@@ -107,9 +107,10 @@ impl Replica {
         tracing::info!(shard = %self.config.shard, term = leadership.term, "stepped down");
         self.election.leader_contact_us = self.clock.time_us;
         self.reset_election_timer();
-        // A term without a candidate or a transfer comes from a recovery, after which this log is the newest.
+        // During a peer's recovery the voters raise their terms one after another, and this log is the newest. At
+        // other times a higher term has a candidate, and two leaders that campaign at once depose each other forever.
         let is_contested = self.raft.vote != raft::INVALID_ID || self.raft.leader_id != raft::INVALID_ID;
-        if !is_contested && leadership.transfer.is_none() {
+        if self.is_peer_recovering() && !is_contested && leadership.transfer.is_none() {
             self.campaign_within(0);
         }
         if let Some(mut pipeline) = leadership.pipeline {

@@ -50,6 +50,8 @@ pub(crate) struct Recovery {
     /// The nodes whose answer the operator has waived.
     waived_nodes: BTreeSet<NodeId>,
     answered_nonces: VecDeque<u64>,
+    /// The time of the last new nonce.
+    answered_us: Option<u64>,
 }
 
 impl Replica {
@@ -83,6 +85,11 @@ impl Replica {
                 >= self.config.timing.readmission_timeout_us
     }
 
+    pub(crate) fn is_peer_recovering(&self) -> bool {
+        let age_us = self.recovery.answered_us.map(|answered_us| self.clock.time_us - answered_us);
+        age_us.is_some_and(|age_us| age_us < self.config.timing.election_timeout_us)
+    }
+
     pub(crate) fn handle_recover(&mut self, sender: Address, nonce: u64, first_version: u64) {
         if (Identity { id: sender.id, first_version: Some(first_version) })
             .is_retired(&self.history.committed)
@@ -93,7 +100,10 @@ impl Replica {
             self.recovery.answered_nonces.truncate(REMEMBERED_NONCE_COUNT);
             self.recovery.answered_nonces.push_front(nonce);
             self.suspect_leader(sender.node);
-            if self.raft.state == StateRole::Candidate {
+            self.recovery.answered_us = Some(self.clock.time_us);
+            // Another voter's raised term may have deposed this replica just before.
+            let was_leader = self.election.last_leader.is_some_and(|leader| leader.id == self.raft.id);
+            if was_leader || self.raft.state == StateRole::Candidate {
                 self.campaign_within(0);
             }
             self.become_follower(self.raft.term + 1);

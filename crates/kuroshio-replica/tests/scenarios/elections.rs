@@ -60,6 +60,23 @@ fn restart_of_a_follower_costs_a_few_fsyncs() {
 }
 
 #[test]
+fn deposed_leader_leaves_the_election_to_the_candidate() {
+    let mut cluster = Cluster::start_with(1, 3, 60 * MS, |_| {});
+    cluster.run_for(SECOND);
+    let term = cluster.get_status(0).term;
+    // The leader is deposed by the candidate's answer to its append, before the vote request arrives.
+    cluster.nodes[1].fsync_us = 100 * MS;
+    for index in 1..3 {
+        cluster.blocked_links.insert((0, index));
+    }
+    cluster.wait_until(|cluster| cluster.get_status(1).term > term);
+    cluster.blocked_links.clear();
+    cluster.send_commit(0);
+    cluster.run_for(3 * SECOND);
+    assert_eq!((cluster.find_leader(), cluster.get_status(1).term), (Some(1), term + 1));
+}
+
+#[test]
 fn pause_of_a_follower_or_of_all_nodes_causes_no_campaign() {
     let mut cluster = Cluster::start(3, |_| {});
     let count_campaigns =

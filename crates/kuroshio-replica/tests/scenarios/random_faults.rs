@@ -42,7 +42,7 @@ fn inject_fault(cluster: &mut Cluster, revision: &mut u64) {
     let [index, other] = [(); 2].map(|_| cluster.random.random_range(0..cluster.nodes.len()));
     let index = cluster.find_leader().filter(|_| cluster.random.random_bool(0.3)).unwrap_or(index);
     let duration_us = cluster.random.random_range(0..1_500 * MS);
-    match cluster.random.random_range(0..14) {
+    match cluster.random.random_range(0..15) {
         0 => cluster.power_off(index),
         1 | 2 => cluster.restart_node(index),
         3 => cluster.isolate_node(index),
@@ -55,6 +55,10 @@ fn inject_fault(cluster: &mut Cluster, revision: &mut u64) {
             *revision += 1;
             let nodes = draw_target(cluster).into_iter().map(get_node_id).collect();
             send_to_leaders(cluster, ShardOperation::SetMembers { revision: *revision, nodes });
+        }
+        11 => {
+            (0..cluster.nodes.len()).for_each(|index| cluster.power_off(index));
+            end_faults(cluster);
         }
         _ => end_faults(cluster),
     }
@@ -79,8 +83,15 @@ fn end_faults(cluster: &mut Cluster) {
 
 fn run_schedule(seed: u64) -> Cluster {
     println!("seed {seed}");
-    let mut cluster = Cluster::start_with(seed, if seed.is_multiple_of(3) { 5 } else { 3 }, 200, |config| {
+    let founder_count = if seed.is_multiple_of(3) { 5 } else { 3 };
+    let round_trip_us = if seed % 5 == 4 { 60 * MS } else { 200 };
+    let mut cluster = Cluster::start_with(seed, founder_count, round_trip_us, |config| {
         shorten_log(config);
+        if config.seed.is_multiple_of(2) {
+            (config.max_apply_lag_bytes, config.max_inflight_bytes, config.apply_threshold_bytes) =
+                (2_000, 1_000, 500);
+            config.max_log_bytes = 20_000;
+        }
         config.timing.readmission_timeout_us = 500 * MS;
     });
     let (mut revision, mut old_disks) = (0, Vec::new());
