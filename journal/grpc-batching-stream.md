@@ -33,7 +33,11 @@ had a load average of 60 to 90, so these figures are pessimistic and rates were 
 | 256 requests, 256 results | one add | 1.87 to 1.96 µs | 3.34 to 3.63 µs |
 | | check, add, set of 100 bytes | 2.73 to 2.84 µs | 4.32 to 4.50 µs |
 
-The guess that smaller batches would gain by staying in the CPU cache was wrong. A lone commit took 50 to 80 µs at p50.
+The guess that smaller batches would gain by staying in the CPU cache was wrong. A lone commit took 50 to 230 µs at p50.
+
+At top scheduling priority, with a load average of about 40, one stream carried 222,000 to 428,000 adds/s with one SDK thread,
+which was the bottleneck. Three SDK threads on one client gave 280,000 to 414,000 adds/s at 4.3 to 6.1 µs each, so a load
+generator should use one client per thread. 500,000/s on a single stream was not reached.
 
 The gateway misses the 1 µs goal. Its profile is flat: allocation, protobuf decoding, two `postcard` encodings of the bundle
 (for the hash and for the request), and the decoding and encoding of the reply. The remaining option is to transcode between
