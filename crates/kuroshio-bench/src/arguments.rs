@@ -31,7 +31,7 @@ pub struct BenchArguments {
     /// Writes the JSON report to this file
     #[arg(long, value_name = "FILE")]
     pub(crate) report: Option<PathBuf>,
-    /// The number of generator threads [default: one per 65,000 transactions/s, at most one per core]
+    /// The number of generator threads [default: one per 25,000 transactions/s, at most one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub(crate) threads: Option<u16>,
     /// The time after which a request without a final answer counts as unknown

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::plan::{DatabaseIndex, Plan, TransactionId};
 
 /// The rate for which a worker starts one generator by default.
-const RATE_PER_GENERATOR: f64 = 65_000.0;
+const RATE_PER_GENERATOR: f64 = 25_000.0;
 
 /// What a worker announces to the others.
 #[derive(Debug, Clone, Serialize, Deserialize)]

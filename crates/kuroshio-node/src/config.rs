@@ -182,7 +182,13 @@ impl ClientTlsConfig {
             )?;
         let key = PrivateKeyDer::from_pem_file(&self.key_file)
             .with_context(|| format!("cannot read client_tls.key_file {}", self.key_file.display()))?;
-        let config = rustls::ServerConfig::builder()
+        #[allow(
+            deprecated,
+            reason = "ring has no post-quantum key exchange; the other algorithms are current"
+        )]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let config = rustls::ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, key)
             .context("client_tls.certificate_file and client_tls.key_file do not form a valid pair")?;

@@ -66,7 +66,11 @@ impl TestCluster {
             file: ClusterFile { admin_token: String::new(), regions: vec![], rtt_ms: vec![], nodes: vec![] },
             http: reqwest::Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap(),
             directory: TempDir::new().unwrap(),
-            arguments: flags.iter().map(ToString::to_string).chain([format!("--base-port={base_port}")]).collect(),
+            arguments: flags
+                .iter()
+                .map(ToString::to_string)
+                .chain([format!("--base-port={base_port}")])
+                .collect(),
             dev: None,
             restarted_nodes: Vec::new(),
             _port_reservation: port_reservation,
@@ -81,7 +85,12 @@ impl TestCluster {
         let cluster_path = self.get_cluster_path();
         let _ = std::fs::remove_file(&cluster_path);
         let mut command = Command::new(PROGRAM);
-        command.arg("dev").arg("--data-dir").arg(self.directory.path()).args(&self.arguments).stdout(Stdio::null());
+        command
+            .arg("dev")
+            .arg("--data-dir")
+            .arg(self.directory.path())
+            .args(&self.arguments)
+            .stdout(Stdio::null());
         let dev = self.dev.insert(command.spawn().unwrap());
         self.file = wait_until("cluster.json exists", async || {
             assert_eq!(dev.try_wait().unwrap(), None, "`kuroshio dev` ended");
@@ -114,11 +123,20 @@ impl TestCluster {
     /// Waits until the shard of `database` has a leader, and returns the name of its node.
     pub async fn find_leader(&self, database: &str) -> String {
         let client = self.connect_client(&self.file.regions[0]).await;
-        wait_until("the database has a leader", async || client.describe_database(database).await.ok()?.leader).await
+        wait_until("the database has a leader", async || {
+            client.describe_database(database).await.ok()?.leader
+        })
+        .await
     }
 
     /// Sends an HTTP request with the admin token, and returns the status code and the JSON body.
-    pub async fn send_request(&self, node_name: &str, method: &str, path: &str, body: Option<Json>) -> (u16, Json) {
+    pub async fn send_request(
+        &self,
+        node_name: &str,
+        method: &str,
+        path: &str,
+        body: Option<Json>,
+    ) -> (u16, Json) {
         let url = format!("{}{path}", self.get_node(node_name).url);
         let request = self.http.request(method.parse().unwrap(), url).bearer_auth(&self.file.admin_token);
         let response = body.iter().fold(request, |request, body| request.json(body)).send().await.unwrap();
@@ -141,7 +159,8 @@ impl TestCluster {
 
     pub async fn wait_until_ready(&self) {
         for ClusterNode { name, .. } in &self.file.nodes {
-            wait_until(&format!("{name} is ready"), async || self.is_node_ready(name).await.then_some(())).await;
+            wait_until(&format!("{name} is ready"), async || self.is_node_ready(name).await.then_some(()))
+                .await;
         }
     }
 

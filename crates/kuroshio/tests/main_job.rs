@@ -1,0 +1,161 @@
+//! The main job on real processes: remote commits, failover under load, reopening, and founding with `init`.
+
+mod common;
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Output, Stdio};
+
+use common::{PROGRAM, TestCluster, reserve_base_port, wait_until};
+use kuroshio_client::{
+    BundleBuilder, Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition, key,
+};
+use serde_json::{Value as Json, json};
+
+fn run_program(arguments: &[&str]) -> Output {
+    Command::new(PROGRAM).args(arguments).output().unwrap()
+}
+
+fn assert_failure(output: &Output, expected_text: &str) {
+    let error_text = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error_text.contains(expected_text), "{error_text}");
+}
+
+#[tokio::test]
+async fn remote_purchase_is_durable_and_takes_effect_once() {
+    let mut cluster = TestCluster::start(&["--regions=3", "--rtt-ms=40", "--loss-percent=1"]).await;
+    assert_eq!(cluster.get_cluster_path().metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    let creation = cluster.send_request(
+        "us-west-1",
+        "PUT",
+        "/v1/databases/shop",
+        Some(json!({"home_region": "us-east"})),
+    );
+    assert_eq!(creation.await.0, 201);
+    let commit = async |cluster: &TestCluster, node: &str, request_id: &str, amount: i64| {
+        let bundle = json!({
+            "request_id": request_id,
+            "checks": [{"key": ["gold", 42], "at_least": -amount}],
+            "mutations": [{"op": "add", "key": ["gold", 42], "amount": amount}],
+        });
+        cluster.send_request(node, "POST", "/v1/databases/shop/commit", Some(bundle)).await.1
+    };
+    assert_eq!(commit(&cluster, "brazil-2", "deposit", 150).await["sequence"], 1);
+    let purchase = commit(&cluster, "brazil-1", "sword", -100).await;
+    assert_eq!(purchase["results"], json!([{"value": {"int": 50}}]));
+    let overdraft = commit(&cluster, "us-west-3", "shield", -100).await;
+    assert_eq!((&overdraft["reason"], &overdraft["sequence"]), (&json!("check_failed"), &json!(3)));
+    assert_eq!(commit(&cluster, "us-east-2", "sword", -1).await["reason"], "request_id_conflict");
+
+    let admin_token = cluster.file.admin_token.clone();
+    cluster.reopen_cluster().await;
+    assert_eq!(cluster.file.admin_token, admin_token);
+    assert_eq!(commit(&cluster, "us-east-3", "refund", 500).await["sequence"], 4);
+    assert_eq!(commit(&cluster, "us-west-2", "sword", -100).await, purchase);
+    assert_eq!(commit(&cluster, "brazil-3", "shield", -100).await, overdraft);
+}
+
+#[tokio::test]
+async fn killed_leader_loses_and_doubles_nothing_and_rejoins() {
+    let mut cluster = TestCluster::start(&["--regions=2", "--rtt-ms=40", "--fsync-delay-ms=8"]).await;
+    let report_path = cluster.directory.path().join("report.json");
+    let mut bench = tokio::process::Command::new(PROGRAM)
+        .args(["bench", "--rate=3000", "--warmup-s=0", "--duration-s=8"])
+        .arg(concat!("--workload=", env!("CARGO_MANIFEST_DIR"), "/../../workloads/hot-counter.toml"))
+        .args([
+            format!("--cluster={}", cluster.get_cluster_path().display()),
+            format!("--report={}", report_path.display()),
+        ])
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let client = cluster.connect_client("us-east").await;
+    let leader = wait_until("the load is running", async || {
+        let (_, list) = cluster.send_request("us-east-1", "GET", "/v1/databases", None).await;
+        let description = client.describe_database(list["databases"][0]["name"].as_str()?).await.ok()?;
+        description.leader.filter(|_| description.sequence > Some(3000))
+    })
+    .await;
+    cluster.kill_node(&leader).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    cluster.restart_node(&leader);
+
+    assert!(bench.wait().await.unwrap().success());
+    let report: Json = kuroshio_node::files::read_json_file(&report_path).unwrap();
+    assert_eq!((&report["violation_count"], &report["unknown_count"]), (&json!(0), &json!(0)));
+    assert!(report["verified_count"].as_u64().unwrap() > 20_000);
+    cluster.wait_until_ready().await;
+}
+
+#[tokio::test]
+async fn init_founds_a_cluster_that_commits() {
+    let directory = tempfile::tempdir().unwrap();
+    let (base_port, _reservation) = reserve_base_port();
+    let describe_node = |index: u16| {
+        let (client_port, peer_port) = (base_port + index, base_port + 1000 + index);
+        format!(
+            "[[node]]\nname = 'n{index}'\nregion = 'lab'\nzone = 'z{index}'\nhost = '127.0.0.1'\n\
+             client_port = {client_port}\npeer_port = {peer_port}\ncore_count = 1\nmemory_mib = 256\n"
+        )
+    };
+    let nodes: String = (0..3).map(describe_node).collect();
+    let (plan_path, output_directory) =
+        (directory.path().join("plan.toml"), directory.path().join("cluster"));
+    let run_init = |plan: String| {
+        std::fs::write(&plan_path, plan).unwrap();
+        run_program(&[
+            "init",
+            "--plan",
+            plan_path.to_str().unwrap(),
+            "--output-directory",
+            output_directory.to_str().unwrap(),
+        ])
+    };
+    let plan = format!("regions = ['lab']\nrtt_ms = [[0]]\n{nodes}");
+    assert_failure(&run_init(plan.clone()), "allow_plaintext_clients");
+    let plan = plan + "[config]\nallow_plaintext_clients = true\n";
+    assert_failure(&run_init(plan.replace("zone = 'z1'", "zoen = 'z1'")), "zoen");
+    assert!(run_init(plan.clone()).status.success());
+    assert_failure(&run_init(plan), "already holds a cluster");
+
+    let spawn_node = |index| {
+        let config_path = output_directory.join(format!("nodes/n{index}/node.toml"));
+        let mut command = tokio::process::Command::new(PROGRAM);
+        command
+            .arg("node")
+            .arg("--config")
+            .arg(config_path)
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap()
+    };
+    let _nodes: Vec<_> = (0..3).map(spawn_node).collect();
+    let cluster = ClusterFile::load(output_directory.join("cluster.json")).unwrap();
+    let config = ClientConfig::new(cluster.get_gateway_urls("lab"), &cluster.admin_token);
+    let client = wait_until("a database is created", async || {
+        let client = Client::connect(config.clone()).await.ok()?;
+        client.create_databases(vec![DatabaseDefinition::new("shop", "lab")]).await.ok().map(|_| client)
+    })
+    .await;
+    let outcome =
+        client.get_database("shop").commit(BundleBuilder::new().add_to_counter(key!["gold"], 1)).await;
+    assert!(matches!(outcome, CommitOutcome::Committed(commit) if commit.versionstamp.sequence == 1));
+}
+
+#[tokio::test]
+async fn conflicting_starts_are_refused() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    let directory = cluster.directory.path().to_str().unwrap();
+    assert_failure(&run_program(&["dev", "--data-dir", directory]), "another `kuroshio dev` uses");
+    let command = cluster.get_node("us-east-1").command.clone().unwrap();
+    assert_failure(&run_program(&["node", "--config", &command[3]]), "another process uses data_directory");
+
+    cluster.kill_node("us-east-1").await;
+    let [own_identity, other_identity] =
+        ["us-east-1", "us-east-2"].map(|name| cluster.get_data_directory(name).join("identity.json"));
+    std::fs::copy(other_identity, own_identity).unwrap();
+    assert_failure(&run_program(&["node", "--config", &command[3]]), "belongs to node \"us-east-2\"");
+
+    let status_url = format!("{}/v1/node/status", cluster.get_node("us-east-2").url);
+    assert_eq!(cluster.http.get(status_url).send().await.unwrap().status(), 401);
+}

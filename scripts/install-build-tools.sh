@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Installs what the build needs beyond Rust: a C++ compiler and libclang, both for RocksDB.
+set -euo pipefail
+
+if ! command -v cargo >/dev/null; then
+  echo "cargo is missing; install Rust 1.95 or later from https://rustup.rs" >&2
+  exit 1
+fi
+
+has_libclang() {
+  compgen -G '/usr/lib/llvm-*/lib/libclang*.so*' >/dev/null &&
+    compgen -G '/usr/lib/llvm-*/lib/clang/*/include/stddef.h' >/dev/null
+}
+
+if ! command -v apt-get >/dev/null; then
+  echo "This system has no apt-get. The build needs g++ and libclang with its headers." >&2
+elif ! command -v g++ >/dev/null || ! has_libclang; then
+  as_root=()
+  [ "$(id -u)" = 0 ] || as_root=(sudo)
+  "${as_root[@]}" apt-get update -qq
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq g++ libclang-dev
+fi

@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+# Installs the tools, then runs the formatter, the linter and every test.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-build-tools.sh
+cargo fmt --all --check
+cargo clippy --workspace --all-targets --locked -- -D warnings
+# A test of the `kuroshio` package starts a whole cluster, so few run at a time.
+cargo test --workspace --locked -- --test-threads "$((($(nproc) + 3) / 4))"
