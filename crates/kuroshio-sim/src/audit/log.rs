@@ -1,0 +1,74 @@
+//! Follows the log of one replica through its records, and reports each entry that it commits.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kuroshio_proto::NodeId;
+use kuroshio_storage::{LogRecord, RecoveredShard};
+
+use super::ShardAudit;
+use crate::node::ProcessId;
+use crate::{Coverage, RarePath};
+
+pub(crate) struct LogAudit {
+    /// The entries after the last checked commit index.
+    unchecked_entries: BTreeMap<u64, Bytes>,
+    commit_index: u64,
+}
+
+impl LogAudit {
+    /// Starts from the entries that `node` recovered, which are durable.
+    pub fn new(node: NodeId, recovered: Option<&RecoveredShard>, audit: &mut ShardAudit) -> Self {
+        let entries = recovered.iter().flat_map(|recovered| recovered.entries.iter().cloned());
+        let unchecked_entries: BTreeMap<_, _> = entries.collect();
+        for (&index, payload) in &unchecked_entries {
+            audit.record_durable_entry(node, index, payload.clone());
+        }
+        Self { unchecked_entries, commit_index: 0 }
+    }
+
+    pub fn record_writes(
+        &mut self,
+        records: &[LogRecord],
+        process: ProcessId,
+        audit: &mut ShardAudit,
+        coverage: &mut Coverage,
+    ) {
+        for record in records {
+            match record {
+                LogRecord::Entry { index, payload, .. } => {
+                    assert!(
+                        *index > self.commit_index,
+                        "committed prefix: the replica overwrites index {index} after it committed {}",
+                        self.commit_index
+                    );
+                    if !self.unchecked_entries.split_off(index).is_empty() {
+                        coverage.record_path(RarePath::UncommittedEntryReplaced);
+                    }
+                    self.unchecked_entries.insert(*index, payload.clone());
+                    audit.record_appended_entry(process, *index, payload.clone());
+                }
+                LogRecord::Reset { .. } | LogRecord::Remove { .. } => {
+                    self.unchecked_entries.clear();
+                    self.commit_index = 0;
+                }
+                LogRecord::State { .. } | LogRecord::Compact { .. } => {}
+            }
+        }
+    }
+
+    pub fn check_commits(&mut self, commit_index: u64, audit: &mut ShardAudit) {
+        self.commit_index = commit_index;
+        while let Some(entry) =
+            self.unchecked_entries.first_entry().filter(|entry| *entry.key() <= commit_index)
+        {
+            let (index, payload) = entry.remove_entry();
+            audit.record_commit(index, payload);
+        }
+        assert!(
+            commit_index <= audit.get_commit_index(),
+            "committed prefix: commit_index is {commit_index}, but no replica has committed an entry after {}",
+            audit.get_commit_index()
+        );
+    }
+}

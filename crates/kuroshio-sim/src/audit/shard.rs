@@ -1,0 +1,221 @@
+//! The true history of one shard: its committed entries, its memberships, and its state after each entry.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use kuroshio_pipeline::{Applier, serve_eventual_read};
+use kuroshio_proto::{
+    Consistency, DatabaseId, NodeId, OperationResult, ReadRequest, Response, ShardId, ShardReply,
+};
+use kuroshio_replica::{EntryContent, decode_log_entry};
+use kuroshio_routing::decode_result;
+use kuroshio_storage::{Direction, MemoryStore, ReadMode, StateStore, StoreSnapshot, Table, WriteBatch};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::node::ProcessId;
+
+struct CommittedEntry {
+    payload: Bytes,
+    state: Arc<dyn StoreSnapshot>,
+    /// The checksum of `state`, once a comparison has needed it.
+    checksum: Option<u64>,
+}
+
+/// A membership entry that may still commit.
+struct Proposal {
+    term: u64,
+    index: u64,
+    voters: Vec<NodeId>,
+}
+
+pub(crate) struct ShardAudit {
+    shard: ShardId,
+    /// The voters and the target of the last committed membership.
+    pub voters: Vec<NodeId>,
+    pub target: Vec<NodeId>,
+    /// The nodes that have ever been the only voter.
+    pub sole_voters: Vec<NodeId>,
+    proposals: Vec<Proposal>,
+    /// By index. Index 0 holds the empty state.
+    committed_entries: Vec<CommittedEntry>,
+    /// By term and index: the payload, and the nodes that have synced it.
+    durable_entries: HashMap<(u64, u64), (Bytes, Vec<NodeId>)>,
+    /// The process that sequenced in each term, and the highest index that it has proposed.
+    sequencers: HashMap<u64, (ProcessId, u64)>,
+    reference_store: MemoryStore,
+    applier: Applier,
+    /// A lower bound of the committed sequence number of each database.
+    known_sequences: HashMap<DatabaseId, u64>,
+}
+
+fn decode_entry(index: u64, payload: Bytes) -> (u64, EntryContent) {
+    decode_log_entry(payload).unwrap_or_else(|| panic!("the log entry at index {index} is malformed"))
+}
+
+fn compute_checksum(shard: ShardId, state: &dyn StoreSnapshot) -> u64 {
+    let (start, end) = (shard.0.to_be_bytes(), (shard.0 + 1).to_be_bytes());
+    let mut checksum = 0;
+    for table in Table::ALL.into_iter().filter(|&table| table != Table::Replica) {
+        let mut add_item = |key: &[u8], value: &[u8]| {
+            checksum = xxh3_64_with_seed(value, xxh3_64_with_seed(key, checksum ^ table as u64));
+            ControlFlow::Continue(())
+        };
+        state
+            .scan_range(table, &start, &end, Direction::Forward, ReadMode::Blocking, &mut add_item)
+            .expect("the audit reads no store with an injected read error");
+    }
+    checksum
+}
+
+impl ShardAudit {
+    pub fn new(shard: ShardId, founders: Vec<NodeId>) -> Self {
+        let reference_store = MemoryStore::new();
+        let origin =
+            CommittedEntry { payload: Bytes::new(), state: reference_store.take_snapshot(), checksum: None };
+        Self {
+            shard,
+            sole_voters: if founders.len() == 1 { founders.clone() } else { Vec::new() },
+            voters: founders.clone(),
+            target: founders,
+            proposals: Vec::new(),
+            committed_entries: vec![origin],
+            durable_entries: HashMap::default(),
+            sequencers: HashMap::default(),
+            reference_store,
+            applier: Applier::new(shard),
+            known_sequences: HashMap::default(),
+        }
+    }
+
+    pub fn get_commit_index(&self) -> u64 {
+        self.committed_entries.len() as u64 - 1
+    }
+
+    /// Iterates over the voters of the committed membership and of each proposal that may still commit.
+    pub fn iter_voter_sets(&self) -> impl Iterator<Item = &[NodeId]> {
+        self.proposals.iter().map(|proposal| &proposal.voters[..]).chain([&self.voters[..]])
+    }
+
+    /// Records an entry that `process` has queued for its log. The first to do so is its author.
+    pub fn record_appended_entry(&mut self, process: ProcessId, index: u64, payload: Bytes) {
+        match decode_entry(index, payload) {
+            (term, EntryContent::Data(_)) => {
+                let (sequencer, last_index) = self.sequencers.entry(term).or_insert((process, index));
+                assert!(
+                    index <= *last_index || *sequencer == process,
+                    "unique stamps: {sequencer:?} and {process:?} both sequence in term {term} of shard {}",
+                    self.shard
+                );
+                *last_index = index.max(*last_index);
+            }
+            (term, EntryContent::Membership { voters, .. }) if index > self.get_commit_index() => {
+                if voters.len() == 1 {
+                    self.sole_voters.push(voters[0]);
+                }
+                self.proposals.push(Proposal { term, index, voters });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn record_durable_entry(&mut self, node: NodeId, index: u64, payload: Bytes) {
+        let (term, _) = decode_entry(index, payload.clone());
+        let (first_payload, nodes) =
+            self.durable_entries.entry((term, index)).or_insert((payload.clone(), Vec::new()));
+        assert!(
+            *first_payload == payload,
+            "unique stamps: shard {} has two durable entries with term {term} and index {index}",
+            self.shard
+        );
+        nodes.push(node);
+    }
+
+    /// Records that a replica regards `payload` as committed at `index`.
+    pub fn record_commit(&mut self, index: u64, payload: Bytes) {
+        let (shard, (term, content)) = (self.shard, decode_entry(index, payload.clone()));
+        if let Some(committed) = self.committed_entries.get(index as usize) {
+            assert!(
+                committed.payload == payload,
+                "committed prefix: shard {shard} commits an entry of term {term} at index {index}, expected term {}",
+                decode_entry(index, committed.payload.clone()).0
+            );
+            return;
+        }
+        assert_eq!(index, self.get_commit_index() + 1, "committed prefix: shard {shard} skips an index");
+
+        let holders = self.durable_entries.get(&(term, index)).map_or(&[][..], |(_, nodes)| nodes);
+        let has_quorum = |voters: &[NodeId]| {
+            2 * voters.iter().filter(|voter| holders.contains(voter)).count() > voters.len()
+        };
+        assert!(
+            self.iter_voter_sets().any(has_quorum),
+            "quorum durability: shard {shard} commits index {index}, which {holders:?} of {:?} have synced",
+            self.voters
+        );
+        self.proposals.retain(|proposal| proposal.index > index && proposal.term >= term);
+
+        match content {
+            EntryContent::Empty => {}
+            EntryContent::Membership { voters, target } => (self.voters, self.target) = (voters, target),
+            EntryContent::Data(data) => {
+                let (mut batch, state) = (WriteBatch::default(), self.reference_store.take_snapshot());
+                self.applier
+                    .build_write_batch(&*state, &[(term, data)], &mut batch)
+                    .and_then(|()| self.reference_store.write_batch(&batch))
+                    .unwrap_or_else(|error| panic!("unique stamps: index {index} does not apply: {error}"));
+            }
+        }
+        self.committed_entries.push(CommittedEntry {
+            payload,
+            state: self.reference_store.take_snapshot(),
+            checksum: None,
+        });
+    }
+
+    /// Checks that the reply of a replica about `database` depends on committed sequence numbers only.
+    pub fn check_visibility(&mut self, database: DatabaseId, result: &OperationResult) {
+        let sequence = match result {
+            Ok(Response::Outcome(outcome)) => outcome.get_sequence(),
+            Ok(Response::Read(read)) => read.sequence,
+            Ok(Response::Changes(page)) => page.events.last().map_or(0, |event| event.versionstamp.sequence),
+            Ok(Response::Database(status)) => status.sequence,
+            _ => 0,
+        };
+        if sequence > self.known_sequences.get(&database).copied().unwrap_or(0)
+            && let Some(committed_sequence) = self.read_committed_sequence(database)
+        {
+            assert!(
+                sequence <= committed_sequence,
+                "visibility: database {} has committed sequence {committed_sequence}, but a reply is {result:?}",
+                database.0
+            );
+            self.known_sequences.insert(database, committed_sequence);
+        }
+    }
+
+    /// Checks the `state` of the replica on `node`, which reflects the entries up to `applied_index`.
+    pub fn check_state(&mut self, node: NodeId, applied_index: u64, state: &dyn StoreSnapshot) {
+        let shard = self.shard;
+        let entry = &mut self.committed_entries[applied_index as usize];
+        let expected_checksum = *entry.checksum.get_or_insert_with(|| compute_checksum(shard, &*entry.state));
+        assert_eq!(
+            compute_checksum(shard, state),
+            expected_checksum,
+            "equal state: shard {shard} on node {node} differs from the reference at index {applied_index}"
+        );
+    }
+
+    /// Returns `None` unless `database` is active in the committed state.
+    fn read_committed_sequence(&self, database: DatabaseId) -> Option<u64> {
+        let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
+        let reply =
+            serve_eventual_read(self.shard, &*self.reference_store.take_snapshot(), database, &request);
+        let ShardReply::Done(result) = reply.expect("the reference store has no fault")? else { return None };
+        match decode_result(&result) {
+            Ok(Response::Read(read)) => Some(read.sequence),
+            _ => None,
+        }
+    }
+}

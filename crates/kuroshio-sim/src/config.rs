@@ -1,0 +1,213 @@
+//! The parameters of a run. Each seed draws its own, mostly far smaller than in production, so that snapshots,
+//! evictions, trimming and refusals occur within seconds.
+
+use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, Survive, TokenHash};
+use kuroshio_pipeline::PipelineConfig;
+use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
+use kuroshio_replica::ReplicaConfig;
+use kuroshio_routing::RouterConfig;
+use kuroshio_storage::LogOptions;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::NetworkConditions;
+use crate::random::{Draw, Random};
+
+/// The cluster, its tuning, and the speed of its simulated hardware.
+#[derive(Clone)]
+pub struct SimulationConfig {
+    /// The regions, nodes and founding shards.
+    pub spec: ClusterSpec,
+    /// Whether every node runs the production `Catalog`, which needs `ShardId::CATALOG` in `spec`.
+    pub runs_catalog: bool,
+    /// The limits of every replica. The host replaces the identity, the seed and the round-trip timeouts.
+    pub replica: ReplicaConfig,
+    /// The settings of every router.
+    pub router: RouterConfig,
+    /// The sizes of every log.
+    pub log: LogOptions,
+    /// The memory of a node's requests in flight.
+    pub max_in_flight_bytes: usize,
+    /// The memory of a node's pipeline caches.
+    pub max_cache_bytes: usize,
+    /// The probability that a read of the store on the event loop needs a job.
+    pub not_cached_probability: f64,
+    /// The conditions of the network while no fault changes them.
+    pub network: NetworkConditions,
+    /// The longest duration of an fsync.
+    pub max_sync_us: u64,
+    /// The longest delay before a job runs, and again before its result arrives.
+    pub max_job_delay_us: u64,
+    /// The longest time for which a replica's inputs accumulate before it runs.
+    pub max_turn_delay_us: u64,
+    /// The longest delay before a process that stopped on a storage error starts again.
+    pub max_restart_delay_us: u64,
+}
+
+impl SimulationConfig {
+    /// Returns the production tuning on a reliable network, for `node_counts[r]` nodes in region `r`. The regions
+    /// are `rtt_ms` apart, and there is no shard.
+    pub fn new(node_counts: &[u16], rtt_ms: f64) -> Self {
+        let region_count = node_counts.len();
+        let regions = (0..region_count).map(|region| RegionSpec {
+            name: format!("region-{region}"),
+            rtt_ms: (0..region_count).map(|other| if other == region { 0.0 } else { rtt_ms }).collect(),
+        });
+        let ids = (0..).zip(node_counts).flat_map(|(region, &node_count)| {
+            (0..node_count).map(move |index| NodeId::new(RegionId(region), index))
+        });
+        let nodes = ids.map(|id| NodeSpec {
+            id,
+            name: format!("node-{id}"),
+            zone: format!("zone-{}", id.get_index() % 3),
+            peer_address: format!("node-{id}:1"),
+            client_url: format!("http://node-{id}"),
+            disk: DiskId(id.0.into()),
+            core_count: 1,
+        });
+        Self {
+            spec: ClusterSpec {
+                regions: regions.collect(),
+                nodes: nodes.collect(),
+                shards: Vec::new(),
+                admin_token_hash: TokenHash::from_token("simulation"),
+            },
+            runs_catalog: false,
+            replica: ReplicaConfig::new(ShardId::CATALOG, NodeId(0), DiskId(0), 0),
+            router: RouterConfig::default(),
+            log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
+            max_in_flight_bytes: 256 << 20,
+            max_cache_bytes: 64 << 20,
+            not_cached_probability: 0.1,
+            network: NetworkConditions { jitter_us: 100, ..NetworkConditions::default() },
+            max_sync_us: 8_000,
+            max_job_delay_us: 500,
+            max_turn_delay_us: 50,
+            max_restart_delay_us: 100_000,
+        }
+    }
+
+    /// Adds a shard whose home is the region of its first founder, and returns its id.
+    pub fn add_shard(&mut self, founders: Vec<NodeId>) -> ShardId {
+        let id = ShardId::new(founders[0].get_region(), self.spec.shards.len() as u16 + 1);
+        self.spec.shards.push(build_shard_spec(id, founders));
+        id
+    }
+
+    /// Adds the catalog's shard, whose first founder must be in region 0, and runs the catalog on every node.
+    pub fn add_catalog(&mut self, founders: Vec<NodeId>) {
+        self.runs_catalog = true;
+        self.spec.shards.push(build_shard_spec(ShardId::CATALOG, founders));
+    }
+
+    /// Draws every parameter.
+    pub fn draw_config(random: &mut Random) -> Self {
+        let layouts: [&[u16]; 9] = [&[1], &[3], &[4], &[5], &[6], &[3, 1], &[4, 2], &[3, 1, 1], &[2, 2, 2]];
+        let mut config =
+            Self::new(random.choose_value(&layouts), random.choose_value(&[10.0, 60.0, 150.0, 300.0]));
+        for _ in 0..random.choose_value(&[1, 1, 1, 2, 3]) {
+            let home = random.choose_value(&config.spec.nodes).id.get_region();
+            let (home, survive) = match random.random_range(0..3) {
+                0 => (home, Survive::Region),
+                _ => (RegionId(0), Survive::Zone),
+            };
+            config.add_shard(draw_members(&config.spec, home, survive, random));
+        }
+        if random.random_ratio(1, 8) {
+            config.add_catalog(draw_members(&config.spec, RegionId(0), Survive::Region, random));
+        }
+        config.replica = draw_replica_config(config.replica, random);
+        Self {
+            router: RouterConfig {
+                ingress_count: random.random_range(1..=3),
+                prefers_leader: random.random(),
+                max_pending_bytes: random.choose_value(&[8 << 10, 256 << 20, 256 << 20]),
+            },
+            log: LogOptions {
+                segment_bytes: random.choose_value(&[1 << 10, 4 << 10, 16 << 10]),
+                max_spare_segment_count: random.random_range(0..=2),
+                target_size_bytes: random.choose_value(&[4 << 10, 32 << 10, 256 << 20]),
+            },
+            max_in_flight_bytes: random.choose_value(&[24 << 10, 256 << 20, 256 << 20]),
+            max_cache_bytes: random.choose_value(&[0, 6 << 10, 16 << 10, 64 << 20]),
+            not_cached_probability: random.choose_value(&[0.0, 0.05, 0.5, 1.0]),
+            network: NetworkConditions {
+                loss_probability: random.choose_value(&[0.0, 0.0, 0.002, 0.01]),
+                duplication_probability: random.choose_value(&[0.0, 0.0, 0.02]),
+                late_probability: random.choose_value(&[0.0, 0.0, 0.002]),
+                jitter_us: random.choose_value(&[0, 200, 3_000]),
+            },
+            max_sync_us: random.choose_value(&[200, 2_000, 8_000, 40_000]),
+            max_job_delay_us: random.choose_value(&[20, 1_000, 20_000]),
+            max_turn_delay_us: random.choose_value(&[0, 100, 3_000]),
+            max_restart_delay_us: random.choose_value(&[10_000, 2_000_000]),
+            ..config
+        }
+    }
+}
+
+fn build_shard_spec(id: ShardId, founders: Vec<NodeId>) -> ShardSpec {
+    let is_regional = founders.iter().all(|founder| founder.get_region() == id.get_region());
+    ShardSpec { id, survive: if is_regional { Survive::Zone } else { Survive::Region }, founders }
+}
+
+/// Draws 1, 3 or 5 nodes, or as many as there are. The first is in `home`; the others are there too, or are
+/// spread over the regions.
+pub(crate) fn draw_members(
+    spec: &ClusterSpec,
+    home: RegionId,
+    survive: Survive,
+    random: &mut Random,
+) -> Vec<NodeId> {
+    let ids = spec.nodes.iter().map(|node| node.id);
+    let mut candidates: Vec<_> =
+        ids.filter(|id| survive == Survive::Region || id.get_region() == home).collect();
+    candidates.shuffle(random);
+    let mut members: Vec<NodeId> = Vec::new();
+    for _ in 0..random.choose_value(&[1, 3, 3, 3, 3, 3, 5, 5]) {
+        let count_neighbors =
+            |node: NodeId| members.iter().filter(|other| other.get_region() == node.get_region()).count();
+        let unused = candidates.iter().copied().filter(|node| !members.contains(node));
+        members.extend(unused.min_by_key(|&node| (count_neighbors(node), node.get_region() != home)));
+    }
+    members
+}
+
+fn draw_replica_config(defaults: ReplicaConfig, random: &mut Random) -> ReplicaConfig {
+    let mut timing = defaults.timing;
+    timing.stall_timeout_us = random.choose_value(&[300_000, timing.stall_timeout_us]);
+    timing.dead_member_timeout_us = random.choose_value(&[1_500_000, 600_000_000, 600_000_000]);
+    ReplicaConfig {
+        timing,
+        pipeline: draw_pipeline_config(random),
+        apply_interval_us: random.choose_value(&[0, 10_000, 100_000, 800_000]),
+        apply_threshold_bytes: random.choose_value(&[256, 4 << 10, 4 << 20]),
+        max_apply_lag_bytes: random.choose_value(&[4 << 10, 16 << 20, 16 << 20]),
+        flush_interval_us: random.choose_value(&[100_000, 1_000_000, 30_000_000]),
+        flush_threshold_bytes: random.choose_value(&[2 << 10, 64 << 20]),
+        entry_cache_bytes: random.choose_value(&[0, 2 << 10, 16 << 20]),
+        log_retention_bytes: random.choose_value(&[0, 0, 4 << 10, 256 << 20]),
+        max_log_bytes: random.choose_value(&[32 << 10, 8 << 30]),
+        max_inflight_bytes: random.choose_value(&[2 << 10, 16 << 20]),
+        snapshot_chunk_bytes: random.choose_value(&[512, 4 << 10, 256 << 10]),
+        snapshot_bytes_per_s: random.choose_value(&[1 << 20, 64 << 20]),
+        ..defaults
+    }
+}
+
+#[allow(clippy::needless_update, reason = "a new parameter keeps its default until it is drawn here")]
+fn draw_pipeline_config(random: &mut Random) -> PipelineConfig {
+    PipelineConfig {
+        speculation: random.random_ratio(7, 8),
+        max_database_bundle_count: random.choose_value(&[16, 500_000, 500_000]),
+        max_batch_bundle_count: random.choose_value(&[1, 3, 1024, 1024]),
+        max_entry_bytes: random.choose_value(&[256, 4 << 10, 1 << 20]),
+        max_unresolved_batch_count: random.choose_value(&[1, 3, 32]),
+        max_unapplied_bytes: random.choose_value(&[8 << 10, 128 << 20, 128 << 20]),
+        max_database_job_count: random.choose_value(&[1, 8]),
+        job_read_count: random.choose_value(&[1, 4, 32]),
+        parallel_bundle_count: random.choose_value(&[2, usize::MAX]),
+        parallel_job_count: random.random_range(2..=4),
+        ..PipelineConfig::default()
+    }
+}

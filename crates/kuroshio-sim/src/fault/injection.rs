@@ -1,0 +1,260 @@
+//! The operations that inject and end faults. Scenarios call them directly, and the schedule at random.
+
+use std::time::Duration;
+
+use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_replica::JobKind;
+use kuroshio_storage::{FileOperation, StorageError, StoreOperation};
+
+use crate::node::{NOMINAL_RATE, Node, Process, ProcessInput};
+use crate::{DiskImage, JobFault, LinkFault, NetworkConditions, RollbackScope, Simulation};
+
+/// A failure that a disk reports. It stops the process, which a supervisor starts again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum IoFault {
+    /// The next operation of this kind on the log fails.
+    Log(FileOperation),
+    /// The next write of the store fails.
+    StoreWrite,
+    /// The next flush of the store fails.
+    StoreFlush,
+    /// The log cannot grow until [`Simulation::clear_io_faults`].
+    NoSpace,
+    /// The power fails after this many modifications of the log's files, possibly during a start.
+    PowerLossAfter(u64),
+}
+
+impl Simulation {
+    /// Starts `node` unless it is running.
+    pub fn start_node(&mut self, node: NodeId) {
+        let (node, environment) = self.get_node(node);
+        node.start_process(environment);
+    }
+
+    /// Kills the process of `node`. Its unsynced log writes stay in the page cache.
+    pub fn kill_node(&mut self, node: NodeId) {
+        let (node, environment) = self.get_node(node);
+        tracing::info!("killing the process");
+        node.kill_process(environment);
+    }
+
+    /// Stops `node` without notice to its peers, and loses or tears its unsynced writes.
+    pub fn cut_power(&mut self, node: NodeId) {
+        let (node, environment) = self.get_node(node);
+        tracing::info!("cutting the power");
+        node.cut_power(environment);
+    }
+
+    /// Suspends the process of `node`. With `stops_clock` its clocks stop too, as in a suspended virtual machine.
+    pub fn pause_node(&mut self, node: NodeId, stops_clock: bool) {
+        let (node, environment) = self.get_node(node);
+        tracing::info!(stops_clock, "pausing the process");
+        node.pause_process(stops_clock, environment);
+    }
+
+    /// Ends a pause of `node`.
+    pub fn resume_node(&mut self, node: NodeId) {
+        let (node, environment) = self.get_node(node);
+        if node.is_paused() {
+            tracing::info!("resuming the process");
+            node.resume_process(environment);
+        }
+    }
+
+    /// Applies `fault` to the messages from each of `senders` to each of `receivers`.
+    pub fn disrupt_links(&mut self, senders: &[NodeId], receivers: &[NodeId], fault: LinkFault) {
+        tracing::info!(?senders, ?receivers, ?fault, "disrupting links");
+        for &from in senders {
+            receivers.iter().for_each(|&to| self.environment.network.disrupt_link(from, to, fault));
+        }
+    }
+
+    /// Ends the disruption of the links from each of `senders` to each of `receivers`.
+    pub fn restore_links(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
+        tracing::info!(?senders, ?receivers, "restoring links");
+        for &from in senders {
+            receivers.iter().for_each(|&to| self.environment.restore_link(from, to));
+        }
+    }
+
+    /// Applies `fault` to all messages between `side` and the other nodes.
+    pub fn partition_nodes(&mut self, side: &[NodeId], fault: LinkFault) {
+        let others = self.list_other_nodes(side);
+        self.disrupt_links(side, &others, fault);
+        self.disrupt_links(&others, side, fault);
+    }
+
+    /// Restores every link.
+    pub fn heal_network(&mut self) {
+        tracing::info!("restoring all links");
+        for (from, to) in self.environment.network.list_disrupted_links() {
+            self.environment.restore_link(from, to);
+        }
+    }
+
+    /// Replaces the conditions of all links.
+    pub fn set_network_conditions(&mut self, conditions: NetworkConditions) {
+        tracing::info!(?conditions, "changing the network");
+        self.environment.network.conditions = conditions;
+    }
+
+    /// Tells `node` that its connection to `peer` was reset.
+    pub fn report_disconnect(&mut self, node: NodeId, peer: NodeId) {
+        if node != peer {
+            self.send_input(node, ProcessInput::Disconnect(peer));
+        }
+    }
+
+    /// Sets the wall clock of `node` to the correct time plus `offset_ms`.
+    pub fn set_clock_offset(&mut self, node: NodeId, offset_ms: i64) {
+        let (node, environment) = self.get_node(node);
+        tracing::info!(offset_ms, "setting the wall clock");
+        node.clock.lock().set_wall_offset(environment.time_us, offset_ms);
+    }
+
+    /// Makes the clocks of `node` advance at `rate_per_mille` thousandths of the correct rate.
+    pub fn set_clock_rate(&mut self, node: NodeId, rate_per_mille: u64) {
+        let (node, environment) = self.get_node(node);
+        tracing::info!(rate_per_mille, "setting the clock rate");
+        node.clock.lock().set_rate(environment.time_us, rate_per_mille);
+    }
+
+    /// Lets no fsync of the log of `node` complete for `duration`.
+    pub fn stall_log(&mut self, node: NodeId, duration: Duration) {
+        let end_us = self.get_time_us() + duration.as_micros() as u64;
+        self.update_process(node, |process| process.log.stalled_until_us = end_us);
+        tracing::info!(?duration, "stalling the log");
+    }
+
+    /// Suspends the event loop of one replica, which runs its sequencers, for `duration`.
+    pub fn stall_replica(&mut self, shard: ShardId, node: NodeId, duration: Duration) {
+        let end_us = self.get_time_us() + duration.as_micros() as u64;
+        self.update_process(node, |process| {
+            process.replicas.entry(shard).and_modify(|host| host.stalled_until_us = end_us);
+        });
+        tracing::info!(%shard, ?duration, "stalling the replica");
+    }
+
+    /// Applies `fault` to the jobs of `kind` on `node`.
+    pub fn inject_job_fault(&mut self, node: NodeId, kind: JobKind, fault: JobFault) {
+        self.update_process(node, |process| process.job_faults.extend([(kind, fault)]));
+        tracing::info!(?kind, ?fault, "injecting a job fault");
+    }
+
+    /// Reports the failure of a pipeline stage to the replica of `shard` on `node`.
+    pub fn fail_pipeline(&mut self, shard: ShardId, node: NodeId) {
+        self.call_replica(shard, node, |replica, now| replica.abort_epoch(now));
+        tracing::info!(%shard, "failing the pipeline");
+    }
+
+    /// Tells `node` whether its disk is at the free-space reserve.
+    pub fn set_disk_full(&mut self, node: NodeId, is_full: bool) {
+        self.update_process(node, |process| process.budget.set_disk_full(is_full));
+        tracing::info!(is_full, "setting the free-space state");
+    }
+
+    /// Makes the disk of `node` fail.
+    pub fn inject_io_fault(&mut self, node: NodeId, fault: IoFault) {
+        let (node, _) = self.get_node(node);
+        tracing::info!(?fault, "injecting an I/O fault");
+        node.has_io_fault = true;
+        let error = || StorageError::Io(format!("injected {fault:?}"));
+        match fault {
+            IoFault::Log(operation) => node.disk.file_system.inject_error(operation),
+            IoFault::StoreWrite => node.disk.store.inject_error(StoreOperation::Write, error()),
+            IoFault::StoreFlush => node.disk.store.inject_error(StoreOperation::Flush, error()),
+            IoFault::NoSpace => node.disk.file_system.set_capacity_bytes(Some(0)),
+            IoFault::PowerLossAfter(operation_count) => {
+                node.loses_power_on_error = true;
+                node.disk.file_system.fail_after_operations(operation_count);
+            }
+        }
+    }
+
+    /// Cancels the faults of the log's file system on `node` that have not occurred.
+    pub fn clear_io_faults(&mut self, node: NodeId) {
+        let (node, _) = self.get_node(node);
+        node.loses_power_on_error = false;
+        node.disk.file_system.clear_injected_errors();
+        node.disk.file_system.set_capacity_bytes(None);
+    }
+
+    /// Returns whether the fault model permits `node` to lose synced data now.
+    pub fn permits_damage(&mut self, node: NodeId) -> bool {
+        let (node, environment) = self.get_node(node);
+        node.list_opened_shards().into_iter().all(|shard| {
+            environment.fault_model.permits_damage(shard, node.id, environment.auditor.get_shard(shard))
+        })
+    }
+
+    /// Returns a copy of the durable content of the disk of `node`.
+    pub fn take_disk_image(&self, node: NodeId) -> DiskImage {
+        self.nodes[&node].disk.take_image()
+    }
+
+    /// Stops `node`, and replaces `scope` of its data directory with that of `image`.
+    pub fn roll_back_disk(&mut self, node: NodeId, image: DiskImage, scope: RollbackScope) {
+        self.cut_power(node);
+        tracing::info!(?scope, "rolling the disk back");
+        self.record_damage(node);
+        let (node, environment) = self.get_node(node);
+        node.disk.restore_image(image, scope, &mut environment.random);
+    }
+
+    /// Stops `node`, and gives it an empty data directory.
+    pub fn erase_disk(&mut self, node: NodeId) {
+        self.cut_power(node);
+        tracing::info!("erasing the disk");
+        self.record_damage(node);
+        let (node, environment) = self.get_node(node);
+        node.replace_disk(environment);
+    }
+
+    /// Inverts one bit of the log's files on `node`, and returns the name of the file.
+    pub fn flip_log_bit(&mut self, node: NodeId) -> Option<String> {
+        let node = self.record_damage(node);
+        node.has_corruption_fault = true;
+        let file_name = node.disk.file_system.flip_random_bit();
+        tracing::info!(?file_name, "flipped a bit");
+        file_name
+    }
+
+    /// Makes the next write of the store on `node` find a block that fails its checksum.
+    pub fn corrupt_store(&mut self, node: NodeId) {
+        let node = self.record_damage(node);
+        tracing::info!("corrupting the store");
+        node.has_corruption_fault = true;
+        node.disk.store.inject_error(StoreOperation::Write, StorageError::Corruption("injected".into()));
+    }
+
+    /// Ends every fault, except that clocks keep their offsets, and starts every node.
+    pub fn end_faults(&mut self) {
+        self.stop_fault_schedule();
+        self.heal_network();
+        self.set_network_conditions(self.environment.config.network);
+        for node in self.list_nodes() {
+            self.resume_node(node);
+            self.clear_io_faults(node);
+            self.set_clock_rate(node, NOMINAL_RATE);
+            self.set_disk_full(node, false);
+            self.update_process(node, |process| process.job_faults.clear());
+            self.start_node(node);
+        }
+    }
+
+    pub(crate) fn list_other_nodes(&self, excluded: &[NodeId]) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|node| !excluded.contains(node)).collect()
+    }
+
+    fn update_process(&mut self, node: NodeId, update: impl FnOnce(&mut Process)) {
+        self.get_node(node).0.process.as_mut().map(update);
+    }
+
+    fn record_damage(&mut self, node: NodeId) -> &mut Node {
+        let (node, environment) = self.get_node(node);
+        for shard in node.list_opened_shards() {
+            environment.fault_model.record_damage(shard, node.id, node.start_count);
+        }
+        node
+    }
+}

@@ -1,0 +1,91 @@
+//! What an operator or a placement controller does to a running cluster.
+
+use std::time::Duration;
+
+use kuroshio_proto::{DatabaseId, NodeId, Now, Operation, Route, ShardId, ShardOperation};
+use kuroshio_replica::Replica;
+
+use crate::node::{ProcessInput, ReplicaInput};
+use crate::random::Draw;
+use crate::{Simulation, TaskResult};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Simulation {
+    /// Sets the target members of `shard`, repeats the request until it is acknowledged, and then tells every
+    /// node. A shard has one such request at a time.
+    pub fn set_members(&mut self, shard: ShardId, nodes: Vec<NodeId>) {
+        tracing::info!(%shard, ?nodes, "setting the members");
+        let previous = self.environment.fault_model.requested_targets.insert(shard, nodes.clone());
+        assert_eq!(previous, None, "shard {shard} has an unacknowledged SetMembers");
+        let operation =
+            Operation::Shard(ShardOperation::SetMembers { revision: self.get_time_us() + 1, nodes });
+        let (handle, gateways) = (self.get_handle(), self.list_nodes());
+        let task = self.spawn_task(None, async move {
+            let (route, mut random) = (Route { shard, database: DatabaseId(0) }, handle.fork_random());
+            while handle
+                .call_operation(random.choose_value(&gateways), route, &operation, ATTEMPT_TIMEOUT)
+                .await
+                .is_err()
+            {
+                handle.sleep_for(POLL_INTERVAL).await;
+            }
+        });
+        self.announce_members(shard, task);
+    }
+
+    /// Returns whether every [`Self::set_members`] has been acknowledged.
+    pub fn are_members_acknowledged(&self) -> bool {
+        self.environment.fault_model.requested_targets.is_empty()
+    }
+
+    /// Asks the leader of `shard`, once and through `successor`, to transfer the leadership to `successor`.
+    pub fn transfer_leadership(&mut self, shard: ShardId, successor: NodeId) {
+        tracing::info!(%shard, %successor, "requesting a leadership transfer");
+        let (handle, route) = (self.get_handle(), Route { shard, database: DatabaseId(0) });
+        let operation = Operation::Shard(ShardOperation::TransferLeadership(successor));
+        self.spawn_task(None, async move {
+            handle.call_operation(successor, route, &operation, ATTEMPT_TIMEOUT).await
+        });
+    }
+
+    /// Begins a graceful shutdown of `node`. The caller then kills it.
+    pub fn begin_handover(&mut self, node: NodeId) {
+        for shard in self.nodes[&node].list_opened_shards() {
+            self.call_replica(shard, node, Replica::begin_handover);
+        }
+        tracing::info!("beginning a handover");
+    }
+
+    /// Overrides the restart rule for the replica of `shard` on `node`, which no longer waits for `absent`.
+    pub fn force_recovery(&mut self, shard: ShardId, node: NodeId, absent: Vec<NodeId>) {
+        self.call_replica(shard, node, move |replica, now| replica.force_recovery(now, &absent));
+    }
+
+    pub(super) fn call_replica(
+        &mut self,
+        shard: ShardId,
+        node: NodeId,
+        call: impl FnOnce(&mut Replica, Now) + 'static,
+    ) {
+        let (node, environment) = self.get_node(node);
+        if let Some(host) = node.process.as_mut().and_then(|process| process.replicas.get_mut(&shard)) {
+            host.push_input(ReplicaInput::Call(Box::new(call)), environment);
+        }
+    }
+
+    fn announce_members(&mut self, shard: ShardId, request: TaskResult<()>) {
+        if request.take_result().is_none() {
+            return self.schedule_action(POLL_INTERVAL, move |simulation| {
+                simulation.announce_members(shard, request)
+            });
+        }
+        let nodes =
+            self.environment.fault_model.requested_targets.remove(&shard).expect("the request is recorded");
+        self.environment.announced_members.push((shard, nodes));
+        for node in self.list_nodes() {
+            self.send_input(node, ProcessInput::ApplyTopology);
+        }
+    }
+}

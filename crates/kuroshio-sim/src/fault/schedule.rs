@@ -1,0 +1,386 @@
+//! Injects faults at random times. Each run enables its own subset of the kinds, so that some runs repeat one kind
+//! many times and others mix all. Half of the faults hit a leader, and some closely follow a replica's transition.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_replica::JobKind;
+use kuroshio_storage::FileOperation;
+use rand::Rng;
+use strum::{EnumIter, IntoEnumIterator};
+
+use crate::config::draw_members;
+use crate::environment::Environment;
+use crate::node::NOMINAL_RATE;
+use crate::random::{Draw, Random};
+use crate::{DiskImage, IoFault, JobFault, LinkFault, NetworkConditions, RollbackScope, Simulation};
+
+/// The range of the duration of a fault, from below a heartbeat interval to above the readmission timeout.
+const FAULT_DURATION_US: std::ops::RangeInclusive<u64> = 20_000..=6_000_000;
+const MAX_TRANSITION_DELAY_US: u64 = 60_000;
+const HOUR_MS: i64 = 3_600_000;
+
+/// A kind of fault.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
+#[expect(missing_docs, reason = "docs/simulator.md describes each kind")]
+pub enum FaultKind {
+    Crash,
+    PowerLoss,
+    PowerLossDuringWrite,
+    ClusterPowerLoss,
+    GracefulRestart,
+    Pause,
+    Partition,
+    OneWayPartition,
+    LinkFailure,
+    ConnectionReset,
+    LossyNetwork,
+    SyncStall,
+    LogError,
+    StoreError,
+    DiskAtReserve,
+    DiskOutOfSpace,
+    BitFlip,
+    StoreCorruption,
+    EmptyDisk,
+    RolledBackDisk,
+    ClockJump,
+    ClockDrift,
+    MembershipChange,
+    LeadershipTransfer,
+    ForcedRecovery,
+    SequencerPause,
+    StageFailure,
+    EvaluatorPause,
+    EvaluatorFailure,
+    ApplyPause,
+    BackgroundJobPause,
+}
+
+pub(crate) struct FaultSchedule {
+    kinds: Vec<FaultKind>,
+    max_gap_us: u64,
+    max_duration_us: u64,
+    images: BTreeMap<NodeId, Vec<DiskImage>>,
+}
+
+/// The parameters that every kind of fault may use.
+#[derive(Clone, Copy)]
+struct Target {
+    shard: ShardId,
+    node: NodeId,
+    duration: Duration,
+}
+
+impl Environment {
+    /// May schedule a fault on `node` or on the leader, because the replica of `shard` has just changed its state.
+    pub fn draw_transition_fault(&mut self, shard: ShardId, node: NodeId) {
+        if self.random.random_bool(self.transition_fault_probability) {
+            let delay_us = self.random.draw_logarithmic(100..=MAX_TRANSITION_DELAY_US);
+            let node = self.random.random_ratio(3, 4).then_some(node);
+            self.schedule_action(delay_us, move |simulation| simulation.inject_random_fault(shard, node));
+        }
+    }
+}
+
+impl Simulation {
+    /// Injects random faults, within the fault model, until [`Self::end_faults`].
+    pub fn start_fault_schedule(&mut self) {
+        let random = &mut self.environment.random;
+        let enabled_probability = random.choose_value(&[0.1, 0.3, 0.3, 1.0]);
+        let mut kinds: Vec<_> =
+            FaultKind::iter().filter(|_| random.random_bool(enabled_probability)).collect();
+        kinds.push(random.choose_value(&[
+            FaultKind::Crash,
+            FaultKind::PowerLoss,
+            FaultKind::Partition,
+            FaultKind::Pause,
+        ]));
+        let max_gap_us = random.choose_value(&[400_000, 1_200_000, 3_000_000]);
+        let max_duration_us = random.choose_value(&[400_000, 2_000_000, *FAULT_DURATION_US.end()]);
+        self.environment.transition_fault_probability = random.choose_value(&[0.0, 0.03, 0.1]);
+        tracing::info!(?kinds, max_gap_us, max_duration_us, "starting the faults");
+        self.fault_schedule =
+            Some(FaultSchedule { kinds, max_gap_us, max_duration_us, images: BTreeMap::new() });
+        self.schedule_next_fault();
+    }
+
+    pub(super) fn stop_fault_schedule(&mut self) {
+        self.fault_schedule = None;
+        self.environment.transition_fault_probability = 0.0;
+    }
+
+    fn get_random(&mut self) -> &mut Random {
+        &mut self.environment.random
+    }
+
+    fn schedule_next_fault(&mut self) {
+        let Some(schedule) = &self.fault_schedule else { return };
+        let gap_us = self.environment.random.random_range(0..=schedule.max_gap_us);
+        self.save_disk_images();
+        self.environment.schedule_action(gap_us, |simulation| {
+            let (nodes, spec) = (simulation.list_nodes(), simulation.environment.spec.clone());
+            let random = simulation.get_random();
+            let shard = spec.shards[random.random_range(0..spec.shards.len())].id;
+            let node = random.random::<bool>().then(|| random.choose_value(&nodes));
+            simulation.inject_random_fault(shard, node);
+            simulation.schedule_next_fault();
+        });
+    }
+
+    /// Saves images for rollbacks. One of a sole voter would bring back a majority of an old membership.
+    fn save_disk_images(&mut self) {
+        let Some(schedule) = &mut self.fault_schedule else { return };
+        for node in self.nodes.values().filter(|_| schedule.kinds.contains(&FaultKind::RolledBackDisk)) {
+            let mut audits = self.environment.auditor.iter_shards();
+            let is_intact = !node.has_corruption_fault && !node.disk.is_marked_corrupt;
+            if is_intact && audits.all(|(_, audit)| !audit.sole_voters.contains(&node.id)) {
+                schedule.images.entry(node.id).or_default().push(node.disk.take_image());
+            }
+        }
+    }
+
+    /// Injects a fault on `node`, or else on the leader of `shard`, or else on any node.
+    fn inject_random_fault(&mut self, shard: ShardId, node: Option<NodeId>) {
+        let (node, nodes) = (node.or_else(|| self.find_leader(shard)), self.list_nodes());
+        let (Some(schedule), random) = (&self.fault_schedule, &mut self.environment.random) else { return };
+        let kind = random.choose_value(&schedule.kinds);
+        let duration_us = random.draw_logarithmic(*FAULT_DURATION_US.start()..=schedule.max_duration_us);
+        let node = node.unwrap_or_else(|| random.choose_value(&nodes));
+        if self
+            .inject_fault(kind, Target { shard, node, duration: Duration::from_micros(duration_us) })
+            .is_some()
+        {
+            self.environment.coverage.record_fault(kind);
+        }
+    }
+
+    /// Returns `None` if the fault model or the state of the cluster excludes the fault.
+    fn inject_fault(&mut self, kind: FaultKind, target: Target) -> Option<()> {
+        use FaultKind::*;
+        match kind {
+            Crash | PowerLoss | PowerLossDuringWrite | ClusterPowerLoss | GracefulRestart | Pause => {
+                self.inject_process_fault(kind, target);
+            }
+            Partition | OneWayPartition | LinkFailure | ConnectionReset | LossyNetwork => {
+                self.inject_network_fault(kind, target);
+            }
+            SyncStall | LogError | StoreError | DiskAtReserve | DiskOutOfSpace => {
+                self.inject_disk_fault(kind, target)
+            }
+            BitFlip | StoreCorruption | EmptyDisk | RolledBackDisk => {
+                self.inject_destructive_fault(kind, target)?
+            }
+            ClockJump | ClockDrift => self.inject_clock_fault(kind, target),
+            MembershipChange | LeadershipTransfer | ForcedRecovery => {
+                self.inject_operator_action(kind, target)?
+            }
+            SequencerPause | StageFailure | EvaluatorPause | EvaluatorFailure | ApplyPause
+            | BackgroundJobPause => {
+                self.inject_stage_fault(kind, target);
+            }
+        }
+        Some(())
+    }
+
+    fn schedule_start(&mut self, node: NodeId, delay: Duration) {
+        self.schedule_action(delay, move |simulation| simulation.start_node(node));
+    }
+
+    /// Kills the current process of `node` after `delay`, unless it has stopped, and starts another.
+    fn schedule_restart(&mut self, node: NodeId, delay: Duration) {
+        let start_count = self.nodes[&node].start_count;
+        self.schedule_action(delay, move |simulation| {
+            if simulation.nodes[&node].start_count == start_count {
+                simulation.kill_node(node);
+                simulation.schedule_start(node, delay / 2);
+            }
+        });
+    }
+
+    fn inject_process_fault(&mut self, kind: FaultKind, Target { node, duration, .. }: Target) {
+        match kind {
+            FaultKind::Crash => {
+                self.kill_node(node);
+                self.schedule_start(node, duration);
+            }
+            FaultKind::PowerLoss => {
+                self.cut_power(node);
+                self.schedule_start(node, duration);
+            }
+            FaultKind::PowerLossDuringWrite => {
+                let operation_count = self.get_random().random_range(0..24);
+                self.inject_io_fault(node, IoFault::PowerLossAfter(operation_count));
+            }
+            FaultKind::ClusterPowerLoss => {
+                for node in self.list_nodes() {
+                    self.cut_power(node);
+                    let delay = duration.mul_f64(self.get_random().random());
+                    self.schedule_start(node, delay);
+                }
+            }
+            FaultKind::GracefulRestart => {
+                self.begin_handover(node);
+                self.schedule_restart(node, duration);
+            }
+            _ => {
+                let stops_clock = self.get_random().random();
+                self.pause_node(node, stops_clock);
+                self.schedule_action(duration, move |simulation| simulation.resume_node(node));
+            }
+        }
+    }
+
+    fn inject_network_fault(&mut self, kind: FaultKind, Target { node, duration, .. }: Target) {
+        let (nodes, normal_conditions) = (self.list_nodes(), self.environment.config.network);
+        let random = self.get_random();
+        let (peer, fault) =
+            (random.choose_value(&nodes), random.choose_value(&[LinkFault::Drop, LinkFault::Hold]));
+        let side: Vec<_> = match random.random_range(0..4) {
+            0 => nodes.iter().copied().filter(|other| other.get_region() == node.get_region()).collect(),
+            1 => nodes.iter().copied().filter(|&other| other == node || random.random_ratio(1, 3)).collect(),
+            _ => vec![node],
+        };
+        let others: Vec<_> = nodes.into_iter().filter(|other| !side.contains(other)).collect();
+        let links = match kind {
+            FaultKind::Partition => vec![(side.clone(), others.clone()), (others, side)],
+            FaultKind::OneWayPartition if random.random() => vec![(side, others)],
+            FaultKind::OneWayPartition => vec![(others, side)],
+            FaultKind::LinkFailure => vec![(vec![node], vec![peer]), (vec![peer], vec![node])],
+            FaultKind::ConnectionReset => {
+                self.report_disconnect(node, peer);
+                return self.report_disconnect(peer, node);
+            }
+            _ => {
+                let conditions = NetworkConditions {
+                    loss_probability: random.choose_value(&[0.0, 0.03, 0.3]),
+                    duplication_probability: random.choose_value(&[0.0, 0.1, 0.3]),
+                    late_probability: random.choose_value(&[0.0, 0.02, 0.2]),
+                    jitter_us: random.choose_value(&[1_000, 20_000, 150_000]),
+                };
+                self.set_network_conditions(conditions);
+                return self.schedule_action(2 * duration, move |simulation| {
+                    simulation.set_network_conditions(normal_conditions)
+                });
+            }
+        };
+        for (senders, receivers) in links {
+            self.disrupt_links(&senders, &receivers, fault);
+            self.schedule_action(duration, move |simulation| simulation.restore_links(&senders, &receivers));
+        }
+    }
+
+    fn inject_disk_fault(&mut self, kind: FaultKind, Target { node, duration, .. }: Target) {
+        use FileOperation::*;
+        match kind {
+            FaultKind::SyncStall => self.stall_log(node, duration),
+            FaultKind::LogError => {
+                let operation = self.get_random().choose_value(&[Sync, Sync, Write, Read, Directory]);
+                self.inject_io_fault(node, IoFault::Log(operation));
+            }
+            FaultKind::StoreError => {
+                let fault = self.get_random().choose_value(&[IoFault::StoreWrite, IoFault::StoreFlush]);
+                self.inject_io_fault(node, fault);
+            }
+            FaultKind::DiskAtReserve => {
+                self.set_disk_full(node, true);
+                self.schedule_action(duration, move |simulation| simulation.set_disk_full(node, false));
+            }
+            _ => {
+                self.inject_io_fault(node, IoFault::NoSpace);
+                self.schedule_action(duration, move |simulation| simulation.clear_io_faults(node));
+            }
+        }
+    }
+
+    fn inject_destructive_fault(
+        &mut self,
+        kind: FaultKind,
+        Target { node, duration, .. }: Target,
+    ) -> Option<()> {
+        self.permits_damage(node).then_some(())?;
+        match kind {
+            // A running process may never read the damage, so a restart bounds the time for which it is latent.
+            FaultKind::BitFlip => {
+                self.flip_log_bit(node);
+                self.schedule_restart(node, duration);
+            }
+            FaultKind::StoreCorruption => {
+                self.corrupt_store(node);
+                self.schedule_restart(node, duration);
+            }
+            FaultKind::EmptyDisk => {
+                self.erase_disk(node);
+                self.schedule_start(node, duration);
+            }
+            _ => {
+                let random = &mut self.environment.random;
+                let image = random.choose_value(self.fault_schedule.as_ref()?.images.get(&node)?);
+                let is_partial = image.id == self.nodes[&node].disk.id && random.random_ratio(1, 3);
+                let partial_scope = random.choose_value(&[RollbackScope::Log, RollbackScope::Store]);
+                self.roll_back_disk(
+                    node,
+                    image,
+                    if is_partial { partial_scope } else { RollbackScope::Directory },
+                );
+                self.schedule_start(node, duration);
+            }
+        }
+        Some(())
+    }
+
+    fn inject_clock_fault(&mut self, kind: FaultKind, Target { node, duration, .. }: Target) {
+        if kind == FaultKind::ClockJump {
+            let offset_ms = self.get_random().choose_value(&[-HOUR_MS, -2_000, -100, 100, 2_000, HOUR_MS]);
+            self.set_clock_offset(node, offset_ms);
+            self.schedule_action(2 * duration, move |simulation| simulation.set_clock_offset(node, 0));
+        } else {
+            let rate_per_mille = self.get_random().choose_value(&[100, 500, 2_000, 5_000]);
+            self.set_clock_rate(node, rate_per_mille);
+            self.schedule_action(duration, move |simulation| simulation.set_clock_rate(node, NOMINAL_RATE));
+        }
+    }
+
+    fn inject_operator_action(&mut self, kind: FaultKind, Target { shard, node, .. }: Target) -> Option<()> {
+        let Environment { spec, random, fault_model, auditor, .. } = &mut self.environment;
+        match kind {
+            FaultKind::MembershipChange => {
+                let survive = spec.shards.iter().find(|founded| founded.id == shard)?.survive;
+                let nodes = draw_members(spec, shard.get_region(), survive, random);
+                let is_pending = fault_model.requested_targets.contains_key(&shard);
+                (!is_pending && fault_model.is_minority(shard, None, &nodes))
+                    .then(|| self.set_members(shard, nodes))
+            }
+            FaultKind::LeadershipTransfer => {
+                let successor = random.choose_value(&auditor.get_shard(shard).voters);
+                self.transfer_leadership(shard, successor);
+                Some(())
+            }
+            // The override is safe if the disk is current, which the operator must know.
+            _ if fault_model.is_damaged(node) => None,
+            _ => {
+                let absent = self.get_status(shard, node)?.waiting_for.clone();
+                (!absent.is_empty()).then(|| self.force_recovery(shard, node, absent))
+            }
+        }
+    }
+
+    fn inject_stage_fault(&mut self, kind: FaultKind, Target { shard, node, duration }: Target) {
+        let end_us = self.get_time_us() + duration.as_micros() as u64;
+        let stall =
+            self.get_random().choose_value(&[JobFault::StallAll(end_us), JobFault::StallNext(end_us)]);
+        match kind {
+            FaultKind::SequencerPause => self.stall_replica(shard, node, duration),
+            FaultKind::StageFailure => self.fail_pipeline(shard, node),
+            FaultKind::EvaluatorPause => self.inject_job_fault(node, JobKind::Evaluate, stall),
+            FaultKind::EvaluatorFailure => self.inject_job_fault(node, JobKind::Evaluate, JobFault::DropNext),
+            FaultKind::ApplyPause => self.inject_job_fault(node, JobKind::Apply, stall),
+            _ => {
+                let job_kinds = [JobKind::Read, JobKind::ReadLog, JobKind::Flush, JobKind::Snapshot];
+                let job_kind = self.get_random().choose_value(&job_kinds);
+                self.inject_job_fault(node, job_kind, stall);
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The virtual network. A message takes half the round trip between its regions, plus a random delay, and may be
+//! lost, duplicated or held.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kuroshio_control::RegionSpec;
+use kuroshio_proto::NodeId;
+use rand::Rng;
+
+use crate::environment::Environment;
+use crate::event::Event;
+use crate::random::Draw;
+
+const MIN_DELAY_US: u64 = 50;
+/// The range of the delay of a late message. It exceeds every timeout of the replicas and the routers.
+const LATE_DELAY_US: std::ops::RangeInclusive<u64> = 10_000..=8_000_000;
+
+/// The quality of every link.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct NetworkConditions {
+    /// The probability that a message is lost.
+    pub loss_probability: f64,
+    /// The probability that a message is sent twice.
+    pub duplication_probability: f64,
+    /// The probability that a message is late by up to several seconds.
+    pub late_probability: f64,
+    /// The bound of the random delay of every message, which reorders those that are closer together.
+    pub jitter_us: u64,
+}
+
+/// What a disrupted link does with the messages in one direction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LinkFault {
+    /// It loses them.
+    Drop,
+    /// It delivers them when it is restored, as a TCP connection does after a short outage.
+    Hold,
+}
+
+pub(crate) struct Network {
+    pub conditions: NetworkConditions,
+    one_way_us: Vec<Vec<u64>>,
+    /// By sender and receiver, with the held messages.
+    disrupted_links: BTreeMap<(NodeId, NodeId), (LinkFault, Vec<Bytes>)>,
+}
+
+impl Network {
+    pub fn new(regions: &[RegionSpec], conditions: NetworkConditions) -> Self {
+        let convert_rtts = |region: &RegionSpec| region.rtt_ms.iter().map(|ms| (ms * 500.0) as u64).collect();
+        Self {
+            conditions,
+            one_way_us: regions.iter().map(convert_rtts).collect(),
+            disrupted_links: BTreeMap::new(),
+        }
+    }
+
+    pub fn disrupt_link(&mut self, from: NodeId, to: NodeId, fault: LinkFault) {
+        self.disrupted_links.entry((from, to)).or_insert((fault, Vec::new())).0 = fault;
+    }
+
+    pub fn list_disrupted_links(&self) -> Vec<(NodeId, NodeId)> {
+        self.disrupted_links.keys().copied().collect()
+    }
+
+    pub fn get_one_way_us(&self, from: NodeId, to: NodeId) -> u64 {
+        self.one_way_us[usize::from(from.get_region().0)][usize::from(to.get_region().0)] + MIN_DELAY_US
+    }
+}
+
+impl Environment {
+    pub fn send_message(&mut self, from: NodeId, to: NodeId, message: Bytes) {
+        match self.network.disrupted_links.get_mut(&(from, to)) {
+            Some((LinkFault::Drop, _)) => return,
+            Some((LinkFault::Hold, held_messages)) => return held_messages.push(message),
+            None => {}
+        }
+        if self.random.random_bool(self.network.conditions.duplication_probability) {
+            self.transmit_copy(from, to, message.clone());
+        }
+        self.transmit_copy(from, to, message);
+    }
+
+    pub fn restore_link(&mut self, from: NodeId, to: NodeId) {
+        let (_, held_messages) = self.network.disrupted_links.remove(&(from, to)).unzip();
+        for message in held_messages.unwrap_or_default() {
+            self.send_message(from, to, message);
+        }
+    }
+
+    fn transmit_copy(&mut self, from: NodeId, to: NodeId, message: Bytes) {
+        let conditions = self.network.conditions;
+        if self.random.random_bool(conditions.loss_probability) {
+            return;
+        }
+        let mut delay_us =
+            self.network.get_one_way_us(from, to) + self.random.random_range(0..=conditions.jitter_us);
+        if self.random.random_bool(conditions.late_probability) {
+            delay_us += self.random.draw_logarithmic(LATE_DELAY_US);
+        }
+        self.schedule_event(delay_us, Event::Message { from, to, message });
+    }
+}

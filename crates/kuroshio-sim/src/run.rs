@@ -1,0 +1,115 @@
+//! One random run: load under faults, then recovery without faults, then the checks of the histories.
+
+use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
+
+use kuroshio_checker::{GeneratorOptions, Summary};
+use kuroshio_proto::{DatabaseId, DatabaseSettings, Route, ShardId};
+use rand::{Rng, SeedableRng};
+
+use crate::random::{Draw, Random};
+use crate::workload::CatalogWorkload;
+use crate::{Coverage, DatabaseClient, Load, LoadOptions, Simulation, SimulationConfig, trace};
+
+/// The first id of a database that the catalog does not know. The catalog's ids stay far below it.
+const FIRST_DATABASE_ID: u64 = 1 << 40;
+/// A retention that no clock jump reaches.
+const LONG_RETENTION_MS: u64 = 24 * 3_600_000;
+
+/// What a run without a violation did.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RunReport {
+    /// The virtual duration.
+    pub duration_us: u64,
+    /// The number of events.
+    pub event_count: u64,
+    /// A hash of the times of all events and of all messages.
+    pub digest: u64,
+    /// The faults and the rare paths.
+    pub coverage: Coverage,
+    /// What the history checker verified.
+    pub history: Summary,
+}
+
+/// Runs `seed`, and returns the message of the first violation or panic, with its virtual time and node.
+pub fn run_seed(seed: u64) -> Result<RunReport, String> {
+    panic::catch_unwind(AssertUnwindSafe(|| simulate_seed(seed))).map_err(|payload| {
+        let message =
+            payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+        format!("{}: {}", trace::format_position(), message.unwrap_or("a panic without a message"))
+    })
+}
+
+fn simulate_seed(seed: u64) -> RunReport {
+    let mut random = Random::seed_from_u64(seed);
+    let config = SimulationConfig::draw_config(&mut random);
+    tracing::info!(shards = ?config.spec.shards, config.spec.regions = config.spec.regions.len(), ?config.network);
+    tracing::info!(?config.replica.pipeline, ?config.replica.timing);
+    let shards: Vec<_> =
+        config.spec.shards.iter().map(|shard| shard.id).filter(|&id| id != ShardId::CATALOG).collect();
+    let runs_catalog = config.runs_catalog;
+    let mut simulation = Simulation::new(config, random.random());
+
+    let duration_s = random.choose_value(&[4, 10, 20]);
+    let database_count = random.random_range(shards.len()..=shards.len() + 1);
+    let operations_per_s = random.choose_value(&[100, 400, 1_000]) / (duration_s * database_count as u64);
+    let (mut creations, mut loads) = (Vec::new(), Vec::new());
+    for (id, &shard) in (FIRST_DATABASE_ID..).zip(shards.iter().cycle()).take(database_count) {
+        let route = Route { shard, database: DatabaseId(id) };
+        let client = DatabaseClient::new(&simulation, route, draw_settings(&mut random));
+        creations.push(simulation.spawn_task(None, client.clone().create_database()));
+        loads.push(Load::start(&mut simulation, client, draw_load_options(operations_per_s, &mut random)));
+    }
+    let catalog_workload = runs_catalog.then(|| CatalogWorkload::start(&mut simulation));
+
+    // Some runs found the cluster under faults.
+    simulation.run_for(Duration::from_millis(random.choose_value(&[0, 500, 500])));
+    simulation.start_fault_schedule();
+    simulation.run_for(Duration::from_secs(duration_s));
+    simulation.end_faults();
+    loads.iter().for_each(Load::stop_operations);
+    catalog_workload.iter().for_each(CatalogWorkload::stop_operations);
+
+    creations.into_iter().for_each(|creation| simulation.wait_for_task(creation));
+    simulation.wait_until("every SetMembers is acknowledged", Simulation::are_members_acknowledged);
+    let mut history = Summary::default();
+    for load in loads {
+        history.merge_counts(&load.check_history(&mut simulation));
+    }
+    if let Some(workload) = catalog_workload {
+        workload.check_convergence(&mut simulation);
+    }
+    simulation.wait_until_settled();
+
+    let (duration_us, (event_count, digest)) = (simulation.get_time_us(), simulation.get_digest());
+    RunReport { duration_us, event_count, digest, coverage: simulation.finish_run(), history }
+}
+
+/// The checker recovers an expired request's effect from the feed, so at most one of the two is trimmed.
+fn draw_settings(random: &mut Random) -> DatabaseSettings {
+    let mut settings = DatabaseSettings {
+        max_commits_per_s: random.random_ratio(1, 10).then_some(40),
+        request_retention_ms: LONG_RETENTION_MS,
+        feed_retention_ms: LONG_RETENTION_MS,
+        ..DatabaseSettings::default()
+    };
+    match random.random_range(0..6) {
+        0 | 1 => settings.request_retention_ms = random.choose_value(&[500, 2_000]),
+        2 => settings.feed_retention_ms = random.choose_value(&[100, 1_000]),
+        3 => settings.max_feed_bytes = 2 << 10,
+        _ => {}
+    }
+    settings
+}
+
+fn draw_load_options(operations_per_s: u64, random: &mut Random) -> LoadOptions {
+    LoadOptions {
+        generator: GeneratorOptions {
+            key_count: random.choose_value(&[1, 4, 16]),
+            max_ttl_ms: random.choose_value(&[None, Some(500), Some(5_000)]),
+        },
+        operations_per_s,
+        max_burst_count: random.choose_value(&[1, 8, 32]),
+        first_timeout: Duration::from_millis(random.choose_value(&[10, 200, 1_000])),
+    }
+}

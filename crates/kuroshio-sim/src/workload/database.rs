@@ -1,0 +1,162 @@
+//! The clients of one database, which record every call for the independent history checker.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, check_history};
+use kuroshio_proto::{
+    DatabaseSettings, NodeId, Operation, OperationResult, RequestError, Route, ShardId, UnknownReason,
+};
+
+use crate::node::{NOMINAL_RATE, START_WALL_MS};
+use crate::random::{Draw, Random};
+use crate::{ClusterHandle, Simulation};
+
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_RETRY_DELAY_US: u64 = 400_000;
+/// A leader with a fast clock overestimates the age of a follower's clock reading by at most this much.
+const MAX_READING_AGE_MS: u64 = 2_000;
+
+struct Recorder {
+    route: Route,
+    settings: DatabaseSettings,
+    handle: ClusterHandle,
+    gateways: Vec<NodeId>,
+    random: RefCell<Random>,
+    is_created: Cell<bool>,
+    calls: RefCell<Vec<Call>>,
+}
+
+/// Sends operations to one database. Clones share one history.
+#[derive(Clone)]
+pub struct DatabaseClient(Rc<Recorder>);
+
+/// Returns the reason of an `unknown` result.
+pub(super) fn get_unknown_reason<T>(result: &Result<T, RequestError>) -> Option<UnknownReason> {
+    match result {
+        Err(RequestError::Unknown(unknown)) => Some(unknown.reason),
+        _ => None,
+    }
+}
+
+impl DatabaseClient {
+    /// Prepares the history of a database that does not exist yet.
+    pub fn new(simulation: &Simulation, route: Route, settings: DatabaseSettings) -> Self {
+        let handle = simulation.get_handle();
+        Self(Rc::new(Recorder {
+            route,
+            settings,
+            random: RefCell::new(handle.fork_random()),
+            handle,
+            gateways: simulation.list_nodes(),
+            is_created: Cell::new(false),
+            calls: RefCell::default(),
+        }))
+    }
+
+    /// Returns the location of the database.
+    pub fn get_route(&self) -> Route {
+        self.0.route
+    }
+
+    /// Creates the database, without the catalog.
+    pub async fn create_database(self) {
+        let operation = Operation::Configure { revision: 1, settings: self.0.settings.clone() };
+        self.clone().retry_operation(operation, MAX_ATTEMPT_TIMEOUT / 4).await.expect("Configure is valid");
+        self.0.is_created.set(true);
+    }
+
+    /// Performs and records one attempt through `gateway`.
+    pub async fn call_operation(
+        self,
+        gateway: NodeId,
+        operation: Operation,
+        timeout: Duration,
+    ) -> OperationResult {
+        let Recorder { route, handle, is_created, calls, .. } = &*self.0;
+        let (start_us, was_created) = (handle.get_time_us(), is_created.get());
+        let result = handle.call_operation(gateway, *route, &operation, timeout).await;
+        tracing::debug!(database = route.database.0, %gateway, start_us, ?result, ?operation, "a call ended");
+        assert!(
+            !was_created || get_unknown_reason(&result) != Some(UnknownReason::DatabaseNotFound),
+            "history: {operation:?} did not find a database whose creation was acknowledged"
+        );
+        if !matches!(operation, Operation::Configure { .. }) {
+            calls.borrow_mut().push(Call {
+                operation,
+                start_us,
+                end_us: handle.get_time_us(),
+                result: result.clone(),
+            });
+        }
+        result
+    }
+
+    /// Performs and records one attempt through a random gateway.
+    pub async fn attempt_operation(self, operation: Operation, timeout: Duration) -> OperationResult {
+        let gateway = self.0.random.borrow_mut().choose_value(&self.0.gateways);
+        self.call_operation(gateway, operation, timeout).await
+    }
+
+    /// Repeats `operation` through random gateways, with a growing timeout, until its answer is final.
+    pub async fn retry_operation(self, operation: Operation, mut timeout: Duration) -> OperationResult {
+        loop {
+            let result = self.clone().attempt_operation(operation.clone(), timeout).await;
+            if get_unknown_reason(&result)
+                .is_none_or(|reason| !reason.is_retryable() || reason == UnknownReason::NotSeen)
+            {
+                return result;
+            }
+            timeout = (2 * timeout).min(MAX_ATTEMPT_TIMEOUT);
+            let max_delay_us = MAX_RETRY_DELAY_US.min(timeout.as_micros() as u64);
+            let delay_us = rand::Rng::random_range(&mut *self.0.random.borrow_mut(), 0..=max_delay_us);
+            self.0.handle.sleep_for(Duration::from_micros(delay_us)).await;
+        }
+    }
+
+    /// Resolves every open request id, reads the whole database and its feed, and checks the history. All other
+    /// calls must have ended.
+    pub fn check_history(&self, simulation: &mut Simulation) -> Summary {
+        let settings = &self.0.settings;
+        let mut history = History::new(HistoryOptions {
+            initial_sequence: settings.initial_sequence,
+            request_retention_ms: settings.request_retention_ms,
+            allows_feed_trimming: settings.feed_retention_ms < settings.request_retention_ms
+                || settings.max_feed_bytes < DatabaseSettings::default().max_feed_bytes,
+            clock: Some(measure_clock_bounds(simulation, self.0.route.shard)),
+        });
+        let client = self.clone();
+        let history = simulation.block_on(async move {
+            loop {
+                client.0.calls.take().into_iter().for_each(|call| history.record_call(call));
+                let operations = history.plan_closing_operations();
+                if operations.is_empty() {
+                    return history;
+                }
+                let retry_operation =
+                    |operation| client.clone().retry_operation(operation, MAX_ATTEMPT_TIMEOUT);
+                join_all(operations.into_iter().map(retry_operation)).await;
+            }
+        });
+        check_history(&history)
+            .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.0.route))
+    }
+}
+
+/// One fast clock must not advance the commit time, unless its node was the only voter.
+fn measure_clock_bounds(simulation: &mut Simulation, shard: ShardId) -> ClockBounds {
+    let (mut leads_us, mut has_fast_clock) = (vec![0], false);
+    for node in simulation.nodes.values() {
+        let mut clock = node.clock.lock();
+        clock.move_base(simulation.environment.time_us);
+        has_fast_clock |= clock.max_rate > NOMINAL_RATE;
+        let was_sole_voter = simulation.environment.auditor.get_shard(shard).sole_voters.contains(&node.id);
+        leads_us.extend(std::iter::repeat_n(clock.max_lead_us, 1 + usize::from(was_sole_voter)));
+    }
+    leads_us.sort_unstable();
+    let max_lead_ms =
+        leads_us[leads_us.len() - 2].div_ceil(1000) + if has_fast_clock { MAX_READING_AGE_MS } else { 0 };
+    ClockBounds { origin_unix_ms: START_WALL_MS, max_lead_ms, max_lag_ms: None }
+}

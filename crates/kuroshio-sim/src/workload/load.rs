@@ -1,0 +1,130 @@
+//! Open-loop load on one database: bursts of generated operations, and a subscriber of the change feed.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kuroshio_checker::{Generator, GeneratorOptions, Summary};
+use kuroshio_proto::{ChangesRequest, Operation, RequestError, Response};
+use rand::Rng;
+
+use crate::random::{Draw, Random};
+use crate::{ClusterHandle, DatabaseClient, Simulation};
+
+/// Above this number of unfinished operations, a new one is attempted only once.
+const MAX_RETRYING_COUNT: usize = 32;
+const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The shape of a [`Load`].
+#[derive(Debug, Clone)]
+pub struct LoadOptions {
+    /// The keys and their times to live.
+    pub generator: GeneratorOptions,
+    /// The mean rate.
+    pub operations_per_s: u64,
+    /// The largest number of operations that start together.
+    pub max_burst_count: u64,
+    /// The timeout of an operation's first attempt. One below the round trip causes a retry storm.
+    pub first_timeout: Duration,
+}
+
+impl Default for LoadOptions {
+    fn default() -> Self {
+        Self {
+            generator: GeneratorOptions::default(),
+            operations_per_s: 200,
+            max_burst_count: 4,
+            first_timeout: Duration::from_millis(500),
+        }
+    }
+}
+
+struct LoadState {
+    client: DatabaseClient,
+    options: LoadOptions,
+    handle: ClusterHandle,
+    generator: RefCell<Generator>,
+    running_count: Cell<usize>,
+    is_stopped: Cell<bool>,
+}
+
+/// Running load.
+pub struct Load(Rc<LoadState>);
+
+impl Load {
+    /// Starts to send operations through `client`.
+    pub fn start(simulation: &mut Simulation, client: DatabaseClient, options: LoadOptions) -> Self {
+        let handle = simulation.get_handle();
+        let mut random = handle.fork_random();
+        let generator = RefCell::new(Generator::new(random.random(), options.generator.clone()));
+        let (running_count, is_stopped) = (Cell::new(0), Cell::new(false));
+        let state = Rc::new(LoadState { client, options, handle, generator, running_count, is_stopped });
+        state.spawn_task(simulation, state.clone().follow_feed());
+        state.clone().send_burst(simulation, random);
+        Self(state)
+    }
+
+    /// Starts no further operation.
+    pub fn stop_operations(&self) {
+        self.0.is_stopped.set(true);
+    }
+
+    /// Waits until every operation has a final answer, which liveness requires, and checks the history.
+    pub fn check_history(self, simulation: &mut Simulation) -> Summary {
+        self.stop_operations();
+        simulation.wait_until("every retry resolves", |_| self.0.running_count.get() == 0);
+        self.0.client.check_history(simulation)
+    }
+}
+
+impl LoadState {
+    fn spawn_task(self: &Rc<Self>, simulation: &mut Simulation, future: impl Future<Output = ()> + 'static) {
+        self.running_count.update(|count| count + 1);
+        let state = self.clone();
+        simulation.spawn_task(None, async move {
+            future.await;
+            state.running_count.update(|count| count - 1);
+        });
+    }
+
+    fn send_burst(self: Rc<Self>, simulation: &mut Simulation, mut random: Random) {
+        if self.is_stopped.get() {
+            return;
+        }
+        let burst_count = random.draw_logarithmic(1..=self.options.max_burst_count);
+        for _ in 0..burst_count {
+            let operation = self.generator.borrow_mut().generate_operation(self.handle.get_wall_ms());
+            let is_write = matches!(operation, Operation::Commit { .. } | Operation::Cancel(_));
+            let is_retried =
+                is_write && self.running_count.get() < MAX_RETRYING_COUNT && random.random_ratio(9, 10);
+            let (state, client) = (self.clone(), self.client.clone());
+            self.spawn_task(simulation, async move {
+                let result = match is_retried {
+                    true => client.retry_operation(operation, state.options.first_timeout).await,
+                    false => client.attempt_operation(operation, 8 * state.options.first_timeout).await,
+                };
+                state.generator.borrow_mut().observe_result(&result);
+            });
+        }
+        let gap_us = random.random_range(0..=2_000_000 * burst_count / self.options.operations_per_s);
+        simulation
+            .schedule_action(Duration::from_micros(gap_us), |simulation| self.send_burst(simulation, random));
+    }
+
+    /// Resumes the feed through a random gateway after each page.
+    async fn follow_feed(self: Rc<Self>) {
+        let (mut after, mut random) = (0, self.handle.fork_random());
+        while !self.is_stopped.get() {
+            let request = ChangesRequest { after: Some(after), limit: 64, wait_ms: 500, prefix: None };
+            match self.client.clone().attempt_operation(Operation::Changes(request), SUBSCRIBER_TIMEOUT).await
+            {
+                Ok(Response::Changes(page)) => after = page.next_after,
+                Err(RequestError::Unknown(unknown)) => {
+                    after = unknown.oldest_sequence.map_or(after, |oldest| oldest - 1)
+                }
+                _ => {}
+            }
+            self.handle.sleep_for(Duration::from_micros(random.draw_logarithmic(4_000..=1_000_000))).await;
+        }
+    }
+}
