@@ -27,8 +27,9 @@ Without copies, 2% are unanswered.
 | 260 Mbit/s | 1.4% / 5.6% | 0.03% / 0% | 5.3% / 3.5% | 17% / 43% |
 | No cap, 64 KiB, 3% loss | 1.4% / 0.7% | 0.02% / 0% | 0.2% / 1.2% | 4.3% / 19% |
 
-At load 50 the behavior is as designed: the 130 Mbit/s link carries everything without copies (p50 excess 6.8 ms), the
-260 Mbit/s link carries one copy (10 ms), and the 50 Mbit/s link refuses the excess (58 ms) at 73% utilization. At equal
+A run at `nice -n -20` behaved as designed. The 130 Mbit/s link carried everything without copies (2.0% / 0%, p50 excess
+2.8 ms), the 260 Mbit/s link carried one copy (0.02% / 0%, 3.6 ms), and the 50 Mbit/s link refused the excess (2.0% / 53%,
+48 ms) with 85% of its bandwidth used for UDP payload. At equal
 load, only the first and last rows improved. **A thread that is starved for hundreds of milliseconds is still taken for
 congestion.**
 

@@ -17,7 +17,7 @@ packets or 50 ms. Above one event per coalescing window, the task removes its so
 reply, on both nodes, and includes a load generator that wakes each node every millisecond. The 32-core AMD EPYC VM was
 shared. A starved thread batches more, so the runs with the worst latency have the *lowest* CPU.
 
-50,000 requests/s, one run each, load average 27 to 31:
+50,000 requests/s, one run each at normal priority, load average 27 to 31:
 
 | Variant | p50/p99 excess in ms | Packets | CPU in µs |
 |---|---|---|---|
@@ -28,28 +28,30 @@ shared. A starved thread batches more, so the runs with the worst latency have t
 | Window 500 µs, no piggybacking | 1.7/5.4 | 5.09 | 160 |
 | Window 500 µs, no copies | 1.6/none | 1.84 | 100 |
 
-125,000 requests/s, three alternating runs, load average 39 to 70:
+125,000 requests/s, three alternating runs of 3 s at `nice -n -20`:
 
-| Variant | p50 excess in ms | CPU in µs |
-|---|---|---|
-| Window 0 | 5.2, 6.4, 17.2 | 52, 44, 33 |
-| **Window 500 µs** | 2.0, 2.0, 6.1 | 64, 58, 40 |
-| Window 1,000 µs | 3.1, 3.5, 3.8 | 52, 47, 46 |
-| Window 2,000 µs | 6.3, 9.1, 9.4 | 45, 37, 36 |
-| Window 500 µs, no piggybacking | 5.6, 8.6, 14.8 | 58, 44, 33 |
+| Variant | p50 excess in ms | p99 excess in ms | Packets | CPU in µs |
+|---|---|---|---|---|
+| Window 0 | 0.5, 1.0, 2.8 | 6.0, 15.8, 14.4 | 1.9 | 86, 96, 75 |
+| **Window 500 µs** | 1.5, 1.6, 1.6 | 6.7, 8.4, 7.2 | 1.9 | 61, 62, 62 |
+| Window 1,000 µs | 2.7, 2.7, 2.9 | 8.9, 8.6, 9.8 | 1.8 | 40, 50, 51 |
+| Window 500 µs, no piggybacking | 2.0, 1.6, 1.7 | 8.2, 6.6, 5.3 | 4.0 | 72, 79, 80 |
 
-- **Piggybacking is the clear gain:** at 50,000/s it halves the packets, saves 36% of CPU, and makes two copies cost
-  about as much as none. It adds up to 7 ms after a loss. The runs without it at 125,000/s were starved and show nothing.
-- **The window gains less than expected.** 500 µs saved no measurable CPU over 0; its median was lower in these runs, which
-  may be noise. 1,000 µs saves about 15% and adds 1 to 1.5 ms. The default is 500 µs because the 8 ms disk leaves only about
-  3 ms of the median's budget. Use 1,000 µs when CPU is the constraint. This should be repeated on an idle machine.
+The same comparison at normal priority and load average 39 to 70 was unusable: medians of 2 to 17 ms and 33 to 64 µs, in
+no consistent order.
+
+- **Piggybacking** halves the packets. It saves 21% of CPU at 125,000/s and 36% at 50,000/s, where two copies cost about as
+  much as none. It adds up to 7 ms after a loss.
+- **The window** saves wake-ups, not packets. 500 µs saves 28% at 125,000/s and nothing at 50,000/s. 1,000 µs saves a further
+  15 to 20% and adds 1.2 ms. The default is 500 µs because the 8 ms disk leaves only about 3 ms of the median's budget. Use
+  1,000 µs when CPU is the constraint.
 - The cost is mostly per wake-up: 2.5 times the rate costs only about 1.5 times the CPU. In a profile at 50,000/s, the kernel
-  had 46%, with 17% in the task switch and the unlock next to it. No user-space function had more than 2.4%.
+  had 46%, with 17% in the task switch and an unlock function. No user-space function had more than 2.4%.
 - One link at 30,000 requests/s each way, with full packets, costs 7 to 10 µs per request. Fewer, busier links are the
   remaining way to lower the cost. TCP among 3 nodes at 50,000/s costs 5 to 11 µs.
 
 ## Idle links
 
 The first version used 0.80% of a core per node with 24 warm links. Two nodes that keep each other warm open two
-connections, and both had keep-alives every 2 s. Closing the duplicate and using 3 s gave 0.26 to 0.35% (four runs; the two
+connections, and both had keep-alives every 2 s. Closing the duplicate and using 3 s gave 0.24 to 0.35% (five runs; the two
 changes were not measured separately). TCP uses kernel keep-alives, which cause no wake-ups.

@@ -33,7 +33,7 @@ pub enum RedundancyMode {
     /// Starts at `copy_count`, then follows the loss that the receiver measures.
     Adaptive,
     /// Always uses `copy_count`. This gives constant bandwidth and full protection against the first
-    /// outage after a period without loss. It is not the default because it sends about 40% more bytes
+    /// outage after a period without loss. It is not the default because it sends about 35% more bytes
     /// under independent loss. See `journal/transport-redundancy.md`.
     Fixed,
 }
