@@ -174,7 +174,9 @@ fn run_workload(workload: &Workload) {
         totals: Totals::default(),
     };
     let get_database = |index| DatabaseId(DatabaseId::FIRST_TENANT.0 + index);
-    let configure = Operation::Configure { revision: 1, settings: DatabaseSettings::default() };
+    // A small feed keeps the memory of the store, and so the page faults, from growing.
+    let settings = DatabaseSettings { max_feed_bytes: 32 << 20, ..DatabaseSettings::default() };
+    let configure = Operation::Configure { revision: 1, settings };
     leader.run_iteration(
         0,
         (0..workload.database_count).map(|index| (get_database(index), configure.clone())).collect(),

@@ -21,6 +21,10 @@ pub struct PipelineConfig {
     /// The store reads in a typical job. Work of at most this size is first tried on the event loop.
     pub job_read_count: usize,
     /// The number of bundles from which a batch's dependency chains are resolved by concurrent jobs.
+    ///
+    /// The jobs take about 1 µs of evaluation per bundle off the event loop, but building the dependency graph
+    /// and copying the rows costs the loop as much or more, so the default is never. Lower it for bundles whose
+    /// evaluation is expensive compared with their number of keys. See `journal/pipeline-evaluation.md`.
     pub parallel_bundle_count: usize,
     /// The jobs over which the chains of one batch are spread.
     pub parallel_job_count: usize,

@@ -53,13 +53,13 @@ impl Coverage {
     }
 
     /// Ends the range that contains `key` just before it, because its row leaves memory.
-    pub fn truncate_at(&mut self, key: &Key) {
+    pub fn truncate_at(&mut self, key: &[u8]) {
         let Some((start, _)) = self.find_range(key) else { return };
-        let start = start.clone();
+        let (start, key) = (start.clone(), Key(key.to_vec().into()));
         let end = self.remove_range(&start);
         self.keys.extract_if(key.clone()..end, |_| true).for_each(drop);
-        if start < *key {
-            self.insert_range(start, key.clone());
+        if start < key {
+            self.insert_range(start, key);
         }
     }
 

@@ -14,6 +14,7 @@ use std::ops::Bound::{Excluded, Included};
 use indexmap::IndexMap;
 use itertools::Either;
 use kuroshio_proto::{Entry, Key, KeyRange, RangeRead};
+use smallvec::SmallVec;
 
 use crate::coverage::Coverage;
 use crate::evaluator::{RowIterator, RowSource};
@@ -26,6 +27,10 @@ const SLOT_OVERHEAD_BYTES: usize = 224;
 const MAX_COVERED_RANGE_COUNT: usize = 4096;
 /// The writes without a range access after which the ordered index is no longer maintained.
 const MAX_UNUSED_INDEX_WRITE_COUNT: usize = 100_000;
+
+/// A short key is stored in its slot, which saves a cache miss per lookup.
+type InlineKey = SmallVec<[u8; 32]>;
+type SlotMap = IndexMap<InlineKey, Slot, foldhash::fast::RandomState>;
 
 #[derive(Default)]
 struct Version {
@@ -53,7 +58,7 @@ impl Slot {
 }
 
 struct UndoRecord {
-    key: Key,
+    key: InlineKey,
     sequence: u64,
     previous: Version,
 }
@@ -61,7 +66,7 @@ struct UndoRecord {
 /// The rows of one database that are in memory.
 #[derive(Default)]
 pub(crate) struct Overlay {
-    slots: IndexMap<Key, Slot, foldhash::fast::RandomState>,
+    slots: SlotMap,
     /// In sequence order. Holds exactly the writes after `evictable_sequence`.
     undo_log: VecDeque<UndoRecord>,
     first_undo_position: u64,
@@ -85,7 +90,7 @@ impl RowSource for Overlay {
     fn scan_rows(&self, range: &KeyRange) -> (Key, RowIterator<'_>) {
         let known_end = self.get_known_end(range);
         let rows = self.coverage.iter_keys(&range.start, &known_end);
-        let rows = rows.map(|key| (key, self.slots[key].get_row().expect("a covered key has a row")));
+        let rows = rows.map(|key| (key, self.slots[&key[..]].get_row().expect("a covered key has a row")));
         (known_end, Box::new(rows))
     }
 }
@@ -94,7 +99,7 @@ impl Overlay {
     /// Keeps `key` in memory until `sequence` is applied, and returns whether the caller must fetch it.
     /// It returns `false` if an earlier batch is already fetching the key.
     pub fn pin_key(&mut self, key: &Key, needs_value: bool, sequence: u64) -> bool {
-        if let Some(slot) = self.slots.get_mut(key) {
+        if let Some(slot) = self.slots.get_mut(&key[..]) {
             slot.pinned_sequence = slot.pinned_sequence.max(sequence);
             slot.is_referenced = true;
             return needs_value && slot.get_row().is_some_and(|row| row.get_value().is_none());
@@ -102,7 +107,10 @@ impl Overlay {
         let version = self.coverage.get_range_end(key).map(|_| Version::default());
         let needs_fetch = version.is_none();
         self.slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
-        self.slots.insert(key.clone(), Slot { version, pinned_sequence: sequence, is_referenced: false });
+        self.slots.insert(
+            InlineKey::from_slice(key),
+            Slot { version, pinned_sequence: sequence, is_referenced: false },
+        );
         needs_fetch
     }
 
@@ -133,13 +141,13 @@ impl Overlay {
         }
         self.index_written_keys();
         for key in iter_range(&self.written_keys, &range) {
-            self.coverage.update_key(key, self.slots[key].get_row().is_some());
+            self.coverage.update_key(key, self.slots[&key[..]].get_row().is_some());
         }
     }
 
     /// Caches an entry that was just read at the committed sequence number.
     pub fn cache_entry(&mut self, entry: &Entry) {
-        match self.slots.get_mut(&entry.key) {
+        match self.slots.get_mut(&entry.key[..]) {
             Some(slot) => slot.is_referenced = true,
             None => drop(self.insert_fetched_row(&entry.key, Some(entry.into()), 0)),
         }
@@ -165,7 +173,7 @@ impl Overlay {
         let mut undo_position = previous.undo_position;
         if previous.sequence < batch_sequence {
             undo_position = self.first_undo_position + self.undo_log.len() as u64;
-            self.undo_log.push_back(UndoRecord { key: key.clone(), sequence, previous });
+            self.undo_log.push_back(UndoRecord { key: InlineKey::from_slice(key), sequence, previous });
             if let Some(written_keys) = &mut self.written_keys {
                 written_keys.insert(key.clone());
                 self.unused_index_write_count += 1;
@@ -243,7 +251,7 @@ impl Overlay {
                     .as_ref()
                     .is_some_and(|version| version.sequence <= sequence)
             {
-                written_keys.remove(&record.key);
+                written_keys.remove(&record.key[..]);
             }
         }
         if self.undo_log.is_empty() {
@@ -287,20 +295,21 @@ impl Overlay {
 
     fn index_written_keys(&mut self) {
         self.unused_index_write_count = 0;
-        self.written_keys
-            .get_or_insert_with(|| self.undo_log.iter().map(|record| record.key.clone()).collect());
+        self.written_keys.get_or_insert_with(|| {
+            self.undo_log.iter().map(|record| Key(record.key.to_vec().into())).collect()
+        });
     }
 }
 
 fn get_or_insert_slot<'a>(
-    slots: &'a mut IndexMap<Key, Slot, foldhash::fast::RandomState>,
+    slots: &'a mut SlotMap,
     slot_bytes: &mut usize,
     key: &Key,
     pinned_sequence: u64,
 ) -> &'a mut Slot {
-    let index = slots.get_index_of(key).unwrap_or_else(|| {
+    let index = slots.get_index_of(&key[..]).unwrap_or_else(|| {
         *slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
-        slots.insert_full(key.clone(), Slot::default()).0
+        slots.insert_full(InlineKey::from_slice(key), Slot::default()).0
     });
     let slot = &mut slots[index];
     slot.pinned_sequence = slot.pinned_sequence.max(pinned_sequence);
