@@ -1,5 +1,5 @@
 //! Measures the CPU time of the leader's event loop, of its jobs and of the applier, on one thread and an
-//! in-memory store. Run it with `cargo bench -p kuroshio-pipeline [-- FILTER]`.
+//! in-memory store. Run it with `cargo bench -p kuroshio-pipeline [-- WORKLOAD_NAME]`.
 //!
 //! Simulated time follows the workload's rate. An entry commits after 8 ms, and entries are applied every
 //! 100 ms. Building the requests and writing to the store are not timed.
@@ -271,5 +271,5 @@ fn main() {
     ];
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with("--")).unwrap_or_default();
     println!("{:<28}  loop µs  jobs µs  applier µs  store keys  store reads  entry bytes", "per bundle");
-    workloads.iter().filter(|workload| workload.name.contains(&filter)).for_each(run_workload);
+    workloads.iter().filter(|workload| filter.is_empty() || workload.name == filter).for_each(run_workload);
 }
