@@ -157,6 +157,19 @@ impl Replica {
         awaited_nodes.into_iter().collect()
     }
 
+    /// Returns the learners to ask, once a voter has answered as lost. Only a learner may still hold the entry that
+    /// promoted it, and with it the membership in which the remaining voters are a majority.
+    fn list_consulted_learners(&self) -> Vec<NodeId> {
+        let Some(round) = &self.recovery.round else { return Vec::new() };
+        let is_lost =
+            |voter: &Address| round.answers.get(&voter.node).is_some_and(|answer| answer.id != voter.id);
+        self.iter_relevant_memberships(round)
+            .filter(|membership| membership.voters.iter().any(is_lost))
+            .flat_map(|membership| membership.learners.iter().map(|learner| learner.node))
+            .filter(|node| *node != self.config.node && !round.answers.contains_key(node))
+            .collect()
+    }
+
     pub(crate) fn advance_recovery(&mut self) {
         let (timing, time_us) = (self.config.timing, self.clock.time_us);
         if !self.recovery.is_blocking {
@@ -172,7 +185,7 @@ impl Replica {
                 self.begin_round();
             }
         }
-        let awaited_nodes = self.list_awaited_nodes();
+        let (awaited_nodes, learner_nodes) = (self.list_awaited_nodes(), self.list_consulted_learners());
         let (Some(round), Some(first_version)) = (&mut self.recovery.round, self.identity.first_version)
         else {
             return;
@@ -180,7 +193,7 @@ impl Replica {
         if awaited_nodes.is_empty() {
             return self.complete_round();
         }
-        for node in awaited_nodes {
+        for node in awaited_nodes.into_iter().chain(learner_nodes) {
             if round
                 .request_times_us
                 .get(&node)

@@ -197,8 +197,11 @@ fn draw_replica_config(defaults: ReplicaConfig, random: &mut Random) -> ReplicaC
 
 #[allow(clippy::needless_update, reason = "a new parameter keeps its default until it is drawn here")]
 fn draw_pipeline_config(random: &mut Random) -> PipelineConfig {
+    // Without speculation a database commits one batch per round trip, so small batches could not serve the load.
+    if random.random_ratio(1, 10) {
+        return PipelineConfig { speculation: false, ..PipelineConfig::default() };
+    }
     PipelineConfig {
-        speculation: random.random_ratio(7, 8),
         max_database_bundle_count: random.choose_value(&[16, 500_000, 500_000]),
         max_batch_bundle_count: random.choose_value(&[1, 3, 1024, 1024]),
         max_entry_bytes: random.choose_value(&[256, 4 << 10, 1 << 20]),

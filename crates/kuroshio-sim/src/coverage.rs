@@ -23,6 +23,7 @@ pub enum RarePath {
     ReplicaAdmitted,
     ReplicaRemoved,
     MembershipProposed,
+    ProposalOutsideFaultModel,
     LogCompacted,
     LogReadForFollower,
     LogPinned,

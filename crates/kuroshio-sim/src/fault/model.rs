@@ -2,10 +2,15 @@
 //!
 //! A node is damaged from a destructive fault until a later process of it has caught up with the shard or has
 //! left it. Faults that lose no synced data are not limited.
+//!
+//! A leader that does not know of recent or latent damage may propose a membership of which the damaged voters are
+//! half. To stay within the model, the simulator kills that leader before it writes the proposal.
 
 use std::collections::BTreeMap;
 
 use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_replica::{EntryContent, ReplicaOutput, decode_log_entry};
+use kuroshio_storage::LogRecord;
 
 use crate::audit::ShardAudit;
 use crate::node::ProcessId;
@@ -30,11 +35,25 @@ impl FaultModel {
         }
     }
 
-    /// Records that `process` has started without a replica of `shard`.
-    pub fn record_absence(&mut self, shard: ShardId, process: ProcessId, audit: &ShardAudit) {
+    /// Records that `process` has no replica of `shard`, or a learner. That ends the damage unless a membership
+    /// still counts on the node's vote.
+    pub fn record_non_voter(&mut self, shard: ShardId, process: ProcessId, audit: &ShardAudit) {
         if audit.iter_voter_sets().all(|voters| !voters.contains(&process.node)) {
             self.record_repair(shard, process);
         }
+    }
+
+    /// Returns whether a leader's `output` proposes no membership that is outside the model.
+    pub fn permits_output(&self, shard: ShardId, output: &ReplicaOutput) -> bool {
+        let ReplicaOutput::AppendLog { records, .. } = output else { return true };
+        records.iter().all(|record| {
+            let LogRecord::Entry { payload, .. } = record else { return true };
+            let Some((_, EntryContent::Membership { voters, .. })) = decode_log_entry(payload.clone()) else {
+                return true;
+            };
+            2 * voters.iter().filter(|&&voter| self.damaged_replicas.contains_key(&(shard, voter))).count()
+                < voters.len()
+        })
     }
 
     pub fn is_damaged(&self, node: NodeId) -> bool {

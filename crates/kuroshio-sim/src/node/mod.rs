@@ -24,6 +24,15 @@ pub(crate) use self::replica_host::{ReplicaInput, ReplicaKey};
 use crate::environment::Environment;
 use crate::{RarePath, trace};
 
+/// The reason that a process stops and is started again.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum StopCause {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the leader proposes a membership in which the damaged voters are no minority")]
+    ProposalOutsideFaultModel,
+}
+
 struct Pause {
     start_us: u64,
     stops_clock: bool,
@@ -94,7 +103,7 @@ impl Node {
             Ok(process) => {
                 for &shard in self.former_shards.iter().filter(|shard| !process.replicas.contains_key(shard))
                 {
-                    environment.fault_model.record_absence(shard, id, environment.auditor.get_shard(shard));
+                    environment.fault_model.record_non_voter(shard, id, environment.auditor.get_shard(shard));
                 }
                 // The start has read the whole log, so no damage is latent.
                 (self.process, self.has_corruption_fault) = (Some(process), false);
@@ -103,7 +112,7 @@ impl Node {
                 if matches!(error, StorageError::Io(_)) {
                     environment.coverage.record_path(RarePath::StartFailedOnIoError);
                 }
-                self.stop_on_error(&error, environment);
+                self.stop_process(error.into(), environment);
             }
         }
     }
@@ -162,7 +171,7 @@ impl Node {
             (Some(_), Some(pause), input) => pause.deferred_inputs.push(input),
             (Some(process), None, input) => {
                 if let Err(error) = process.handle_input(input, environment) {
-                    self.stop_on_error(&error, environment);
+                    self.stop_process(error, environment);
                 }
             }
             (None, _, ProcessInput::Message(sender, _)) => self.refuse_connection(sender, environment),
@@ -194,17 +203,20 @@ impl Node {
     }
 
     /// Stops the process as the real node does, and lets a supervisor start it again.
-    fn stop_on_error(&mut self, error: &StorageError, environment: &mut Environment) {
-        tracing::info!(%error, "stopping on a storage error");
-        match error {
-            StorageError::Io(_) if self.has_io_fault => {
+    fn stop_process(&mut self, cause: StopCause, environment: &mut Environment) {
+        tracing::info!(%cause, "stopping the process");
+        match cause {
+            StopCause::ProposalOutsideFaultModel => {
+                environment.coverage.record_path(RarePath::ProposalOutsideFaultModel)
+            }
+            StopCause::Storage(StorageError::Io(_)) if self.has_io_fault => {
                 environment.coverage.record_path(RarePath::StoppedOnIoError)
             }
-            StorageError::Corruption(_) if self.has_corruption_fault => {
+            StopCause::Storage(StorageError::Corruption(_)) if self.has_corruption_fault => {
                 environment.coverage.record_path(RarePath::CorruptionDetected);
                 (self.disk.is_marked_corrupt, self.has_corruption_fault) = (true, false);
             }
-            _ => panic!("storage error without a fault: {error}"),
+            _ => panic!("storage error without a fault: {cause}"),
         }
         if std::mem::take(&mut self.loses_power_on_error) {
             self.cut_power(environment);

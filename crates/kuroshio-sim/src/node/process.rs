@@ -20,7 +20,7 @@ use rand::Rng;
 use super::disk::Disk;
 use super::log_host::LogHost;
 use super::replica_host::{ReplicaHost, ReplicaInput};
-use super::{Clock, ReplicaKey};
+use super::{Clock, ReplicaKey, StopCause};
 use crate::RarePath;
 use crate::audit::LogAudit;
 use crate::environment::Environment;
@@ -140,7 +140,7 @@ impl Process {
         &mut self,
         input: ProcessInput,
         environment: &mut Environment,
-    ) -> Result<(), StorageError> {
+    ) -> Result<(), StopCause> {
         let now = self.read_now(environment);
         match input {
             ProcessInput::Message(sender, message) => self.router.handle_message(now, sender, message),
@@ -189,7 +189,7 @@ impl Process {
                 self.apply_topology(environment)?;
             }
         }
-        self.perform_router_outputs(now, environment)
+        Ok(self.perform_router_outputs(now, environment)?)
     }
 
     fn read_now(&self, environment: &Environment) -> Now {
@@ -255,7 +255,7 @@ impl Process {
         key: ReplicaKey,
         now: Now,
         environment: &mut Environment,
-    ) -> Result<(), StorageError> {
+    ) -> Result<(), StopCause> {
         let Some(host) = self.replicas.get_mut(&key.shard).filter(|host| host.key == key) else {
             return Ok(());
         };
@@ -267,7 +267,9 @@ impl Process {
         let deadline_us = host.replica.get_next_deadline_us();
         let delay_us = self.convert_deadline(now, deadline_us);
         self.find_host(key).expect("the replica has just run").set_timer(delay_us, environment);
-        outputs.into_iter().try_for_each(|output| self.perform_replica_output(key, now, output, environment))
+        Ok(outputs
+            .into_iter()
+            .try_for_each(|output| self.perform_replica_output(key, now, output, environment))?)
     }
 
     fn perform_replica_output(

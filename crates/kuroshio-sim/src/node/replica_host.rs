@@ -10,7 +10,7 @@ use kuroshio_routing::decode_result;
 use kuroshio_storage::{StateStore, StorageError};
 use rand::Rng;
 
-use super::{ProcessId, ProcessInput};
+use super::{ProcessId, ProcessInput, StopCause};
 use crate::RarePath;
 use crate::audit::LogAudit;
 use crate::environment::Environment;
@@ -103,13 +103,17 @@ impl ReplicaHost {
         now: Now,
         store: &dyn StateStore,
         environment: &mut Environment,
-    ) -> Result<Vec<ReplicaOutput>, StorageError> {
+    ) -> Result<Vec<ReplicaOutput>, StopCause> {
         let has_inputs = !self.inbox.is_empty();
         for input in std::mem::take(&mut self.inbox) {
             self.handle_input(now, input)?;
         }
         let mut outputs = Vec::new();
         self.replica.advance(now, &mut outputs)?;
+        let is_permitted = |output| environment.fault_model.permits_output(self.key.shard, output);
+        if self.replica.get_role() == Role::Leader && !outputs.iter().all(is_permitted) {
+            return Err(StopCause::ProposalOutsideFaultModel);
+        }
 
         let is_immediate = !has_inputs && self.replica.get_next_deadline_us() <= now.monotonic_us;
         self.immediate_turn_count = if is_immediate { self.immediate_turn_count + 1 } else { 0 };
@@ -202,6 +206,9 @@ impl ReplicaHost {
         }
         if status.is_ready && !previous.is_ready {
             environment.fault_model.record_repair(self.key.shard, self.process);
+        } else if status.role == Role::Learner {
+            let audit = environment.auditor.get_shard(self.key.shard);
+            environment.fault_model.record_non_voter(self.key.shard, self.process, audit);
         }
         let get_phase =
             |status: &ReplicaStatus| (status.role, status.voters.len(), status.is_installing_snapshot);

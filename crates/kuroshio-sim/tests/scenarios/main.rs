@@ -1,0 +1,11 @@
+//! Scripted faults, each modelled on a failure that was reported in another replicated store. Every scenario runs
+//! under the simulator's invariants, and ends with the history checker. `RUST_LOG=info` prints its trace.
+
+mod clocks;
+mod disks;
+mod feed;
+mod membership;
+mod reads;
+mod retries;
+mod scenario;
+mod snapshots;

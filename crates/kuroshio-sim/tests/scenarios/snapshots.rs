@@ -1,0 +1,92 @@
+//! Crashes during a snapshot install, an apply and a compaction.
+
+use kuroshio_proto::{Mutation, key};
+use kuroshio_sim::LinkFault;
+
+use crate::scenario::*;
+
+#[test]
+fn replica_converges_after_a_crash_at_every_step_of_an_install() {
+    let mut interrupted_count = 0;
+    for event_count in 0.. {
+        let mut scenario = Scenario::start(Setup::shorten_log);
+        scenario.commit_increments(1);
+        // The isolated leader's log diverges, and becomes longer than its successor's.
+        scenario.simulation.partition_nodes(&[A], LinkFault::Drop);
+        for _ in 0..40 {
+            let operation = scenario.build_increment();
+            scenario.send_operation(A, &operation, 100 * MILLISECOND);
+            scenario.simulation.run_for(MILLISECOND);
+        }
+        scenario.commit_increments(20);
+        scenario.simulation.run_for(SECOND);
+        assert!(scenario.get_status(A).last_index > scenario.get_status(B).last_index);
+
+        scenario.simulation.heal_network();
+        scenario.wait_for_status(A, |status| status.is_installing_snapshot);
+        scenario.run_events(event_count);
+        let status = scenario.get_status(A);
+        interrupted_count += u32::from(status.is_installing_snapshot);
+        scenario.simulation.cut_power(A);
+
+        // The log is truncated again, so a second snapshot follows.
+        scenario.commit_increments(5);
+        scenario.simulation.run_for(12 * SECOND);
+        scenario.simulation.start_node(A);
+        scenario.make_leader(A);
+        assert_eq!((scenario.get_metrics(A).installed_snapshot_count, scenario.read_gold()), (1, 26));
+        scenario.finish();
+        if status.is_ready {
+            break;
+        }
+    }
+    assert!(interrupted_count > 20, "interrupted_count is {interrupted_count}");
+}
+
+#[test]
+fn adds_apply_once_after_a_crash_between_any_two_events() {
+    for (victim, event_count) in
+        [A, B].into_iter().flat_map(|victim| (0..120).map(move |count| (victim, count)))
+    {
+        let mut scenario = Scenario::start(|setup| {
+            setup.shorten_log();
+            let replica = &mut setup.config.replica;
+            (replica.apply_interval_us, replica.flush_interval_us, setup.seed) = (0, 5_000, event_count);
+        });
+        let mut tasks = Vec::new();
+        for _ in 0..8 {
+            let operation = scenario.build_increment();
+            tasks.push(scenario.send_operation(GATEWAY, &operation, 5 * SECOND));
+            scenario.simulation.run_for(2 * MILLISECOND);
+        }
+        scenario.run_events(event_count);
+        scenario.simulation.cut_power(victim);
+        scenario.simulation.start_node(victim);
+        for task in tasks {
+            expect_commit(scenario.simulation.wait_for_task(task));
+        }
+        scenario.make_leader(victim);
+        assert_eq!(scenario.read_gold(), 8);
+        scenario.finish();
+    }
+}
+
+#[test]
+fn versionstamps_increase_after_the_newest_key_and_all_its_records_are_removed() {
+    let mut scenario = Scenario::start(|setup| {
+        setup.shorten_log();
+        setup.settings.feed_retention_ms = 100;
+    });
+    scenario.commit_increments(3);
+    let deletion = scenario.commit_mutations(vec![Mutation::Delete { key: key!["gold"] }]);
+    scenario.simulation.run_for(2 * SECOND);
+    let status = scenario.get_status(A);
+    assert_eq!(status.compacted_index, status.last_index);
+
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.cut_power(node));
+    scenario.simulation.end_faults();
+    let commit = scenario.commit_mutations(vec![build_add(key!["gold"], 1)]);
+    assert_eq!(commit.versionstamp.sequence, deletion.versionstamp.sequence + 1);
+    assert!(commit.versionstamp.term > deletion.versionstamp.term);
+    scenario.finish();
+}

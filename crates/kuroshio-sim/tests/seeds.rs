@@ -1,0 +1,27 @@
+//! The fixed set of random runs, and their exact replay.
+
+use kuroshio_sim::{run_campaign, run_seed};
+
+const SEED_COUNT: u64 = 1_500;
+const MAX_THREAD_COUNT: usize = 8;
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_fault_and_rare_path() {
+    let thread_count =
+        std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREAD_COUNT));
+    let report = run_campaign(0..SEED_COUNT, thread_count, 1, || {});
+    assert_eq!(report.passed_count, SEED_COUNT, "{report}");
+    let missed: Vec<_> = report.counters.iter().filter(|(_, (seed_count, _))| *seed_count == 0).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}\n{report}");
+}
+
+#[test]
+fn seed_replays_exactly_on_another_thread() {
+    let mut previous_digest = 0;
+    for seed in 0..100 {
+        let replay = std::thread::spawn(move || run_seed(seed));
+        let report = run_seed(seed).unwrap();
+        assert_eq!(replay.join().unwrap().unwrap(), report, "seed {seed}");
+        assert_ne!(std::mem::replace(&mut previous_digest, report.digest), report.digest);
+    }
+}
