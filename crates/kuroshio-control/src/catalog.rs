@@ -5,19 +5,20 @@
 //! never trusted: it causes a strong read.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future;
 use futures::stream::{self, BoxStream, StreamExt};
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    InvalidRequest, Operation, RegionId, RequestError, Response, ShardOperation, Unknown, UnknownReason,
+    InvalidRequest, Operation, RegionId, RequestError, Response, ShardId, ShardOperation, Unknown,
+    UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 
 use crate::cache::CatalogCache;
-use crate::catalog_client::CatalogClient;
+use crate::catalog_client::{CatalogClient, build_catalog_error};
 use crate::coalesced_reader::CoalescedReader;
 use crate::database::PlannedChange;
 use crate::lifecycle::Lifecycle;
@@ -25,7 +26,7 @@ use crate::record::{Record, Table};
 use crate::replication::{Replicator, load_stored_copy};
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
-    MAX_DATABASE_NAME_BYTES, Topology, validate_database_name,
+    MAX_DATABASE_NAME_BYTES, ShardState, Topology, validate_database_name,
 };
 
 /// The definitions in one call of [`Catalog::create_databases`].
@@ -34,6 +35,9 @@ pub const MAX_BULK_DATABASE_COUNT: usize = 100_000;
 pub const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
 /// The time after which a description reports that the shard has no leader.
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
+const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The polls for 10 s, which covers the fallback from a silent relay.
+const REPLICATION_POLL_COUNT: usize = 500;
 
 /// The databases, tokens and topology of the cluster, as one node sees and changes them.
 pub struct Catalog {
@@ -45,6 +49,8 @@ pub struct Catalog {
     database_reader: CoalescedReader,
     lifecycle: Lifecycle,
     storage: Arc<dyn ControlStorage>,
+    /// The region whose relay this node follows. [`Self::run_placement`], which runs the relay, sets it.
+    pub(crate) relay_region: Arc<OnceLock<RegionId>>,
 }
 
 fn build_not_found_error(name: &str) -> RequestError {
@@ -70,14 +76,20 @@ impl Catalog {
             client,
             cache,
             storage,
+            relay_region: Arc::default(),
         })
     }
 
     /// Bootstraps the catalog, follows and persists it, and finishes abandoned changes. It never returns, and
     /// must run once per `Catalog`.
     pub async fn run_replication(&self) {
-        let replicator =
-            Replicator::new(self.client.clone(), self.cache.clone(), self.spec.clone(), self.storage.clone());
+        let replicator = Replicator::new(
+            self.client.clone(),
+            self.cache.clone(),
+            self.spec.clone(),
+            self.storage.clone(),
+            self.relay_region.clone(),
+        );
         future::join(replicator.run_forever(), self.lifecycle.run_reconciliation()).await;
     }
 
@@ -91,6 +103,17 @@ impl Catalog {
         self.cache.get_sequence()
     }
 
+    /// Returns the topology once this node's copy has reached `sequence`.
+    pub(crate) async fn wait_for_sequence(&self, sequence: u64) -> Result<Arc<Topology>, Unknown> {
+        for _ in 0..REPLICATION_POLL_COUNT {
+            if self.get_replicated_sequence() >= Some(sequence) {
+                return Ok(self.get_topology());
+            }
+            self.client.cluster.sleep_for(REPLICATION_POLL_INTERVAL).await;
+        }
+        Err(build_catalog_error(format_args!("this node's copy has not reached sequence number {sequence}")))
+    }
+
     /// Returns the latest known topology. Without a copy of the catalog it is the founding one.
     pub fn get_topology(&self) -> Arc<Topology> {
         self.cache.get_topology()
@@ -101,6 +124,13 @@ impl Catalog {
         let cache = self.cache.clone();
         let changes = cache.subscribe_topology_changes();
         stream::iter([()]).chain(changes).map(move |()| cache.get_topology()).boxed()
+    }
+
+    /// Returns whether a message from another replica may open one of `shard` on this node. A node whose copy
+    /// lacks the shard may be one of its founders, and must not answer as a replica that has lost its data.
+    pub fn permits_replica(&self, shard: ShardId) -> bool {
+        let state = self.get_topology().shards.get(&shard).map(|record| record.state);
+        state.map_or(!self.is_ready(), |state| state != ShardState::Abandoned)
     }
 
     /// Returns the name of a region.

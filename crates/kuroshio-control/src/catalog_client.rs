@@ -179,15 +179,17 @@ impl CatalogClient {
         Ok(Page { sequence: response.sequence, entries: range.entries, remainder: range.remainder })
     }
 
+    /// Returns a commit of `bundle` under a new request id.
+    pub(crate) fn build_commit(&self, bundle: Bundle) -> Operation {
+        let wall_ms = self.cluster.read_clock().wall_ms;
+        Operation::new_commit(RequestId::from_time(wall_ms, &self.generate_random_bytes()), bundle)
+    }
+
     /// Commits independent bundles. A result is `Ok(None)` if a check failed.
     async fn commit_bundles(&self, bundles: Vec<Bundle>) -> Vec<Result<Option<Commit>, Unknown>> {
-        let wall_ms = self.cluster.read_clock().wall_ms;
         let requests: Vec<_> = bundles
             .into_iter()
-            .map(|bundle| {
-                Operation::new_commit(RequestId::from_time(wall_ms, &self.generate_random_bytes()), bundle)
-            })
-            .map(|operation| ShardRequest::new(CATALOG_ROUTE, &operation))
+            .map(|bundle| ShardRequest::new(CATALOG_ROUTE, &self.build_commit(bundle)))
             .collect();
         let results = self.call_requests(&requests).await.into_iter();
         results

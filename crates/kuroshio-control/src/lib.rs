@@ -1,5 +1,5 @@
-//! The control plane: the [`ClusterSpec`] from which a cluster is founded, and the [`Catalog`] of its
-//! databases, tokens and topology.
+//! The control plane: the [`ClusterSpec`] from which a cluster is founded, the [`Catalog`] of its databases,
+//! tokens and topology, and the regional controllers that place replicas.
 //!
 //! The catalog is a system database on the ordinary pipeline. Every node follows its change feed and persists
 //! a copy, so the catalog is never on the commit path. This crate names no async runtime: it reaches shards,
@@ -12,9 +12,14 @@ mod catalog;
 mod catalog_client;
 mod coalesced_reader;
 mod database;
+mod fence;
 mod lifecycle;
+mod membership;
+mod placement;
 mod plan;
 mod record;
+mod regional;
+mod relay;
 mod replication;
 mod spec;
 mod storage;
@@ -24,6 +29,8 @@ mod topology;
 
 pub use catalog::*;
 pub use database::*;
+pub use membership::*;
+pub use placement::*;
 pub use spec::*;
 pub use storage::*;
 pub use token::*;

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 
 use kuroshio_proto::{NodeId, RegionId, ShardId};
 
-use crate::spec::{require, validate_nodes, validate_regions};
+use crate::spec::{require, validate_founding_nodes, validate_regions};
 use crate::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, SpecError, Survive, TokenHash};
 
-const REPLICA_COUNT: usize = 3;
+pub(crate) const REPLICA_COUNT: usize = 3;
 /// Index 0 is reserved for the catalog, and one index for the region-survivable shard.
 const MAX_ZONE_SHARD_COUNT: usize = u16::MAX as usize - 1;
 
@@ -25,7 +25,7 @@ impl ClusterSpec {
         admin_token: &str,
     ) -> Result<Self, SpecError> {
         validate_regions(&regions)?;
-        validate_nodes(&regions, &nodes)?;
+        validate_founding_nodes(&regions, &nodes)?;
         require!(shards_per_node > 0, "shards_per_node is 0, expected at least 1");
         require!(!admin_token.is_empty(), "admin_token is empty, expected at least 1 character");
 
@@ -51,7 +51,8 @@ impl ClusterSpec {
             wide_shard_ids.extend(next_shard_ids);
         }
         for id in wide_shard_ids {
-            let nearest_regions = list_nearest_regions(&regions, id.get_region());
+            let nearest_regions =
+                list_nearest_regions(&regions[usize::from(id.get_region().0)].rtt_ms, id.get_region());
             let leader = planner.choose_node(&[], &[id.get_region()]).expect("every region has a node");
             let survive = if regions.len() >= REPLICA_COUNT { Survive::Region } else { Survive::Zone };
             planner.place_shard(id, survive, leader, &nearest_regions);
@@ -59,13 +60,14 @@ impl ClusterSpec {
 
         let mut shards = planner.shards;
         shards.sort_by_key(|shard| shard.id);
-        Ok(Self { regions, nodes, shards, admin_token_hash: TokenHash::from_token(admin_token) })
+        let admin_token_hash = TokenHash::from_token(admin_token);
+        Ok(Self { regions, nodes, shards, admin_token_hash, shards_per_node, later_topology: None })
     }
 }
 
-/// Returns `home` and up to two other regions, nearest first.
-fn list_nearest_regions(regions: &[RegionSpec], home: RegionId) -> Vec<RegionId> {
-    let mut by_distance: Vec<_> = (0..).map(RegionId).zip(&regions[usize::from(home.0)].rtt_ms).collect();
+/// Returns `home` and up to two other regions, nearest first. `home_rtts_ms` is indexed by region.
+pub(crate) fn list_nearest_regions(home_rtts_ms: &[f64], home: RegionId) -> Vec<RegionId> {
+    let mut by_distance: Vec<_> = (0..).map(RegionId).zip(home_rtts_ms).collect();
     by_distance.sort_by(|a, b| (a.0 != home).cmp(&(b.0 != home)).then(a.1.total_cmp(b.1)));
     by_distance.into_iter().take(REPLICA_COUNT).map(|(region, _)| region).collect()
 }

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use kuroshio_proto::{Key, KeyPart, KeyRange, Mutation, RegionId, Unknown, UnknownReason, Value, codec};
+use kuroshio_proto::{
+    Key, KeyPart, KeyRange, Mutation, NodeId, RegionId, Unknown, UnknownReason, Value, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{DatabaseRecord, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord};
@@ -19,6 +21,8 @@ pub(crate) enum Table {
     /// The progress of the bootstrap.
     Bootstrap = b'b',
     Database = b'd',
+    /// The versions that guard writes to the topology.
+    Fence = b'f',
     /// The number of database ids allocated.
     IdCounter = b'i',
     Node = b'n',
@@ -54,7 +58,11 @@ pub(crate) enum Record {
     Token(Arc<TokenRecord>),
     Region(RegionId, RegionSpec),
     Node(Box<NodeRecord>),
-    Shard(ShardRecord),
+    Shard(Box<ShardRecord>),
+    /// Replaces the record of a node that has left.
+    RemovedNode(NodeId),
+    /// The version of a region's placement, or of the membership.
+    Fence(Option<RegionId>, u64),
 }
 
 impl Record {
@@ -65,12 +73,17 @@ impl Record {
             Self::Region(id, _) => Table::Region.build_key(id.0.to_be_bytes()),
             Self::Node(node) => Table::Node.build_key(node.spec.id.0.to_be_bytes()),
             Self::Shard(shard) => Table::Shard.build_key(shard.id.0.to_be_bytes()),
+            Self::RemovedNode(id) => Table::Node.build_key(id.0.to_be_bytes()),
+            Self::Fence(scope, _) => Table::Fence.build_key(codec::encode(scope)),
         }
     }
 
+    pub(crate) fn encode_value(&self) -> Value {
+        Value::Bytes(codec::encode(&(FORMAT_VERSION, self)))
+    }
+
     pub(crate) fn build_mutation(&self) -> Mutation {
-        let value = Value::Bytes(codec::encode(&(FORMAT_VERSION, self)));
-        Mutation::Set { key: self.build_key(), value, expiry: None }
+        Mutation::Set { key: self.build_key(), value: self.encode_value(), expiry: None }
     }
 
     /// Decodes a stored value, or returns `None` for a counter.

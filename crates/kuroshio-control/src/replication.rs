@@ -2,15 +2,16 @@
 //!
 //! A node without a copy, or with one that is older than the retained feed, reads the catalog in pages. The
 //! pages come from different sequence numbers, so it adds the feed from the first page's number to the last
-//! page's, and installs the result as a whole. Then it follows the feed. The copy therefore only passes through
-//! states that the catalog had, in order.
+//! page's, and installs the result as a whole. Then it follows the feed, through its region's relay while that
+//! works. The copy therefore only passes through states that the catalog had, in order.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    ChangesRequest, Key, KeyRange, Operation, RequestError, Response, Unknown, UnknownReason, codec,
+    Change, ChangesRequest, FeedEvent, Key, KeyRange, Operation, RegionId, RequestError, Response, Unknown,
+    UnknownReason, codec,
 };
 
 use crate::bootstrap::bootstrap_catalog;
@@ -19,10 +20,11 @@ use crate::catalog_client::{
     CATALOG_ROUTE, CatalogClient, LOOKUP_TIMEOUT, build_catalog_error, build_response_type_error,
 };
 use crate::record::{CatalogUpdate, Record, RecordChange};
+use crate::relay::RelayFollower;
 use crate::{ClusterSpec, ControlStorage};
 
 /// Short enough that a lost reply delays a revocation by much less than 10 s.
-const FEED_WAIT_MS: u32 = 3_000;
+pub(crate) const FEED_WAIT_MS: u32 = 3_000;
 const FEED_EVENT_LIMIT: u32 = 1_000;
 /// The stored copy is rewritten once the appended frames exceed both this size and that of the snapshot.
 const MIN_COMPACTION_BYTES: usize = 1 << 20;
@@ -32,6 +34,9 @@ pub(crate) struct Replicator {
     cache: Arc<CatalogCache>,
     spec: Arc<ClusterSpec>,
     storage: Arc<dyn ControlStorage>,
+    relay: RelayFollower,
+    /// Whether the latest page from the catalog itself had several events, so that more may follow.
+    is_catching_up: bool,
     /// The bytes that may be appended before a rewrite, or `None` if the stored copy may differ from the cache.
     append_budget_bytes: Option<usize>,
 }
@@ -48,14 +53,43 @@ pub(crate) fn load_stored_copy(storage: &dyn ControlStorage, cache: &CatalogCach
     }
 }
 
+/// Returns the changes of each event in the page of the catalog's feed that follows `after`.
+pub(crate) async fn fetch_events(
+    client: &CatalogClient,
+    after: u64,
+    wait_ms: u32,
+) -> Result<Vec<Vec<RecordChange>>, Unknown> {
+    let request = ChangesRequest { after: Some(after), limit: FEED_EVENT_LIMIT, wait_ms, prefix: None };
+    let page = match client
+        .cluster
+        .call_operation(CATALOG_ROUTE, &Operation::Changes(request), LOOKUP_TIMEOUT)
+        .await
+    {
+        Ok(Response::Changes(page)) => page,
+        Ok(_) => return Err(build_response_type_error()),
+        Err(RequestError::Unknown(error)) if error.reason == UnknownReason::FeedTrimmed => return Err(error),
+        Err(error) => return Err(build_catalog_error(error)),
+    };
+    let decode_change = |change: Change| match change.value {
+        Some(value) => Ok(Record::decode_value(&value)?.map(RecordChange::Put)),
+        None => Ok(Some(RecordChange::Remove(change.key))),
+    };
+    let decode_event = |event: FeedEvent| {
+        event.changes.into_iter().map(decode_change).filter_map(Result::transpose).collect()
+    };
+    page.events.into_iter().map(decode_event).collect()
+}
+
 impl Replicator {
     pub(crate) fn new(
         client: CatalogClient,
         cache: Arc<CatalogCache>,
         spec: Arc<ClusterSpec>,
         storage: Arc<dyn ControlStorage>,
+        relay_region: Arc<OnceLock<RegionId>>,
     ) -> Self {
-        Self { client, cache, spec, storage, append_budget_bytes: None }
+        let relay = RelayFollower::new(relay_region);
+        Self { client, cache, spec, storage, relay, is_catching_up: false, append_budget_bytes: None }
     }
 
     pub(crate) async fn run_forever(mut self) {
@@ -79,13 +113,20 @@ impl Replicator {
         }
     }
 
-    async fn fetch_update(&self) -> Result<CatalogUpdate, Unknown> {
+    async fn fetch_update(&mut self) -> Result<CatalogUpdate, Unknown> {
         let Some(sequence) = self.cache.get_sequence() else {
             bootstrap_catalog(&self.client, &self.spec).await?;
             return self.fetch_snapshot().await;
         };
         let mut update = CatalogUpdate { sequence, is_snapshot: false, changes: Vec::new() };
-        match self.extend_from_feed(&mut update).await {
+        if !self.is_catching_up && self.relay.extend_update(&self.client, &mut update).await {
+            return Ok(update);
+        }
+        let wait_ms = if self.is_catching_up || self.relay.is_connected() { 0 } else { FEED_WAIT_MS };
+        let previous_sequence = update.sequence;
+        let result = self.extend_from_feed(&mut update, wait_ms).await;
+        self.is_catching_up = update.sequence > previous_sequence + 1;
+        match result {
             Err(error) if error.reason == UnknownReason::FeedTrimmed => self.fetch_snapshot().await,
             result => result.map(|()| update),
         }
@@ -103,31 +144,16 @@ impl Replicator {
             page = self.client.read_page(remainder, MAX_READ_ENTRY_COUNT).await?;
         }
         while update.sequence < page.sequence {
-            self.extend_from_feed(&mut update).await?;
+            self.extend_from_feed(&mut update, FEED_WAIT_MS).await?;
         }
         Ok(update)
     }
 
-    /// Adds the next page of the feed to `update`.
-    async fn extend_from_feed(&self, update: &mut CatalogUpdate) -> Result<(), Unknown> {
-        let after = Some(update.sequence);
-        let request = ChangesRequest { after, limit: FEED_EVENT_LIMIT, wait_ms: FEED_WAIT_MS, prefix: None };
-        let operation = Operation::Changes(request);
-        let page = match self.client.cluster.call_operation(CATALOG_ROUTE, &operation, LOOKUP_TIMEOUT).await {
-            Ok(Response::Changes(page)) => page,
-            Ok(_) => return Err(build_response_type_error()),
-            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::FeedTrimmed => {
-                return Err(error);
-            }
-            Err(error) => return Err(build_catalog_error(error)),
-        };
-        for change in page.events.into_iter().flat_map(|event| event.changes) {
-            update.changes.extend(match change.value {
-                Some(value) => Record::decode_value(&value)?.map(RecordChange::Put),
-                None => Some(RecordChange::Remove(change.key)),
-            });
-        }
-        update.sequence = page.next_after;
+    /// Adds the next page of the catalog's own feed to `update`.
+    async fn extend_from_feed(&self, update: &mut CatalogUpdate, wait_ms: u32) -> Result<(), Unknown> {
+        let events = fetch_events(&self.client, update.sequence, wait_ms).await?;
+        update.sequence += events.len() as u64;
+        update.changes.extend(events.into_iter().flatten());
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::fmt;
 use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::TokenHash;
+use crate::{TokenHash, Topology};
 
 /// The number of regions. It keeps the placement counters of a bulk creation within one bundle.
 pub const MAX_REGION_COUNT: usize = 256;
@@ -84,6 +84,12 @@ pub struct ClusterSpec {
     pub shards: Vec<ShardSpec>,
     /// The hash of the token that is valid everywhere.
     pub admin_token_hash: TokenHash,
+    /// The number of zone-survivable shards that a region has for each of its nodes.
+    pub shards_per_node: usize,
+    /// For a node that joins later, the topology at that time. It lists the node, and leads it to the catalog
+    /// even if no founding node remains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub later_topology: Option<Topology>,
 }
 
 /// The reason that a cluster specification is invalid. The message names the field and its value.
@@ -116,7 +122,7 @@ impl ClusterSpec {
     /// Checks the consistency of a specification that was read from a file.
     pub fn validate_spec(&self) -> Result<(), SpecError> {
         validate_regions(&self.regions)?;
-        validate_nodes(&self.regions, &self.nodes)?;
+        validate_founding_nodes(&self.regions, &self.nodes)?;
         let node_ids: BTreeSet<NodeId> = self.nodes.iter().map(|node| node.id).collect();
         let mut shard_ids = BTreeSet::new();
         for ShardSpec { id, founders, .. } in &self.shards {
@@ -177,7 +183,10 @@ pub(crate) fn validate_regions(regions: &[RegionSpec]) -> Result<(), SpecError> 
     Ok(())
 }
 
-pub(crate) fn validate_nodes(regions: &[RegionSpec], nodes: &[NodeSpec]) -> Result<(), SpecError> {
+pub(crate) fn validate_nodes<'a>(
+    region_count: usize,
+    nodes: impl IntoIterator<Item = &'a NodeSpec>,
+) -> Result<(), SpecError> {
     let (mut ids, mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for NodeSpec { id, name, zone, peer_address, client_url, core_count, .. } in nodes {
         for (field, text) in
@@ -188,9 +197,8 @@ pub(crate) fn validate_nodes(regions: &[RegionSpec], nodes: &[NodeSpec]) -> Resu
         let region_index = usize::from(id.get_region().0);
         require!(!name.is_empty(), "the name of node {id} is empty, expected at least 1 character");
         require!(
-            region_index < regions.len(),
-            "node {name:?} is in region {region_index}, expected less than {}",
-            regions.len()
+            region_index < region_count,
+            "node {name:?} is in region {region_index}, expected less than {region_count}"
         );
         require!(ids.insert(*id), "node id {id} occurs twice, expected unique ids");
         require!(names.insert(name), "node name {name:?} occurs twice, expected unique names");
@@ -200,9 +208,14 @@ pub(crate) fn validate_nodes(regions: &[RegionSpec], nodes: &[NodeSpec]) -> Resu
         );
         require!(*core_count > 0, "core_count of node {name:?} is 0, expected at least 1");
     }
+    Ok(())
+}
+
+pub(crate) fn validate_founding_nodes(regions: &[RegionSpec], nodes: &[NodeSpec]) -> Result<(), SpecError> {
+    validate_nodes(regions.len(), nodes)?;
     for (index, region) in (0..).zip(regions) {
         require!(
-            ids.iter().any(|id| id.get_region() == RegionId(index)),
+            nodes.iter().any(|node| node.id.get_region() == RegionId(index)),
             "region {:?} has 0 nodes, expected at least 1",
             region.name
         );

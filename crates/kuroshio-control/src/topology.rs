@@ -1,9 +1,10 @@
-//! The current regions, nodes and shards. The catalog holds one record for each, so that changes to different
-//! ones do not conflict.
+//! The current regions, nodes and shards. The catalog holds one record for each, and they change rarely:
+//! health and load stay in the regions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_proto::{NodeId, RegionId, ShardId};
+use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
+use kuroshio_routing::Router;
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
@@ -16,6 +17,43 @@ pub struct NodeRecord {
     pub spec: NodeSpec,
     /// Whether the node should hold no replicas.
     pub is_draining: bool,
+    /// Whether the controller of its region has had no report for the repair delay.
+    pub is_dead: bool,
+}
+
+impl NodeRecord {
+    pub(crate) fn new(spec: NodeSpec) -> Self {
+        Self { spec, is_draining: false, is_dead: false }
+    }
+
+    /// Returns whether the node should receive replicas and requests from other regions.
+    pub fn is_active(&self) -> bool {
+        !self.is_draining && !self.is_dead
+    }
+}
+
+/// The stage of a shard's life.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardState {
+    /// No leader has been seen yet, and no database is placed here.
+    Founding,
+    /// The voters are among `members`.
+    Stable,
+    /// The leader is working toward `members`.
+    Changing,
+    /// The founding did not finish. The shard never held a database, and nodes discard its replicas.
+    Abandoned,
+}
+
+/// The databases that a shard is for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardPurpose {
+    /// The catalog alone.
+    Catalog,
+    /// Any database.
+    Shared,
+    /// The hot or large database with this name.
+    Dedicated(String),
 }
 
 /// What the catalog stores about one shard.
@@ -25,47 +63,107 @@ pub struct ShardRecord {
     pub id: ShardId,
     /// The failure that the placement of the replicas tolerates.
     pub survive: Survive,
+    /// The databases that it is for.
+    pub purpose: ShardPurpose,
+    /// The stage of its life.
+    pub state: ShardState,
+    /// The initial voters, each with the only disk that may found the shard. They never change.
+    pub founders: Vec<(NodeId, DiskId)>,
     /// The nodes that should be voters. The first is the preferred leader.
     pub members: Vec<NodeId>,
+    /// The former members that may still be voters.
+    pub departing_nodes: Vec<NodeId>,
     /// The revision of `members`, for `ShardOperation::SetMembers`. The founders have revision 0.
     pub revision: u64,
-    /// Whether new databases are placed here.
-    pub accepts_databases: bool,
+}
+
+impl ShardRecord {
+    pub(crate) fn from_founders(
+        id: ShardId,
+        survive: Survive,
+        purpose: ShardPurpose,
+        founders: Vec<(NodeId, DiskId)>,
+    ) -> Self {
+        let members = founders.iter().map(|&(node, _)| node).collect();
+        let state = ShardState::Founding;
+        Self { id, survive, purpose, state, founders, members, departing_nodes: Vec::new(), revision: 0 }
+    }
+
+    /// Iterates over the nodes that may be voters.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().chain(&self.departing_nodes).copied()
+    }
+
+    /// Returns whether the shard has had a leader, and so may hold databases.
+    pub fn is_founded(&self) -> bool {
+        matches!(self.state, ShardState::Stable | ShardState::Changing)
+    }
+
+    /// Returns whether the replicas belong in different regions.
+    pub(crate) fn spans_regions(&self) -> bool {
+        self.survive == Survive::Region || self.purpose == ShardPurpose::Catalog
+    }
 }
 
 /// The cluster at one sequence number of the catalog.
-#[derive(Debug, Clone, Default, PartialEq)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Topology {
     /// The regions.
     pub regions: BTreeMap<RegionId, RegionSpec>,
     /// The nodes.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// The nodes that have left. Their ids are never used again, and their certificates are refused.
+    pub removed_nodes: BTreeSet<NodeId>,
     /// The shards.
     pub shards: BTreeMap<ShardId, ShardRecord>,
+    /// The number of changes that operators have made to the regions and nodes.
+    pub membership_version: u64,
+    /// The number of changes that the controllers of each region have made.
+    pub placement_versions: BTreeMap<RegionId, u64>,
+}
+
+/// Returns the shard that holds a region's own system databases. Its leader runs the region's controller.
+pub const fn get_control_shard(region: RegionId) -> ShardId {
+    ShardId::new(region, 1)
 }
 
 impl Topology {
-    /// Returns the topology with which the cluster is founded.
+    /// Returns the topology that a node with `spec` uses until it has a copy of the catalog.
     pub fn from_spec(spec: &ClusterSpec) -> Self {
-        Self::from_records(&list_founding_records(spec))
+        spec.later_topology.clone().unwrap_or_else(|| Self::from_records(&list_founding_records(spec)))
     }
 
     pub(crate) fn from_records<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
         let mut topology = Self::default();
         for record in records {
-            match record {
-                Record::Region(id, region) => drop(topology.regions.insert(*id, region.clone())),
-                Record::Node(node) => drop(topology.nodes.insert(node.spec.id, NodeRecord::clone(node))),
-                Record::Shard(shard) => drop(topology.shards.insert(shard.id, shard.clone())),
-                Record::Database(_) | Record::Token(_) => {}
-            }
+            topology.apply_record(record);
         }
         topology
+    }
+
+    pub(crate) fn apply_record(&mut self, record: &Record) {
+        match record {
+            Record::Region(id, region) => drop(self.regions.insert(*id, region.clone())),
+            Record::Node(node) => drop(self.nodes.insert(node.spec.id, NodeRecord::clone(node))),
+            Record::RemovedNode(id) => {
+                self.nodes.remove(id);
+                self.removed_nodes.insert(*id);
+            }
+            Record::Shard(shard) => drop(self.shards.insert(shard.id, ShardRecord::clone(shard))),
+            Record::Fence(None, version) => self.membership_version = *version,
+            Record::Fence(Some(region), version) => drop(self.placement_versions.insert(*region, *version)),
+            Record::Database(_) | Record::Token(_) => {}
+        }
     }
 
     /// Returns the id of the region with the given name.
     pub fn find_region(&self, name: &str) -> Option<RegionId> {
         self.regions.iter().find_map(|(&id, region)| (region.name == name).then_some(id))
+    }
+
+    /// Returns the node with the given name.
+    pub fn find_node(&self, name: &str) -> Option<&NodeRecord> {
+        self.nodes.values().find(|node| node.spec.name == name)
     }
 
     /// Returns the name of a region, or its number if this topology predates it.
@@ -78,13 +176,65 @@ impl Topology {
         self.nodes.get(&id).map_or_else(|| id.to_string(), |node| node.spec.name.clone())
     }
 
+    /// Returns the configured round-trip time between two regions, or 0 if either is unknown.
+    pub fn get_rtt_ms(&self, from: RegionId, to: RegionId) -> f64 {
+        let rtt_ms = self.regions.get(&from).and_then(|region| region.rtt_ms.get(usize::from(to.0)));
+        rtt_ms.copied().filter(|_| from != to).unwrap_or_default()
+    }
+
+    /// Iterates over the nodes of `region`, in id order.
+    pub fn iter_region_nodes(&self, region: RegionId) -> impl Iterator<Item = &NodeRecord> {
+        self.nodes.range(NodeId::new(region, 0)..=NodeId::new(region, u16::MAX)).map(|(_, node)| node)
+    }
+
+    /// Iterates over the shards whose home is `region`, in id order.
+    pub fn iter_region_shards(&self, region: RegionId) -> impl Iterator<Item = &ShardRecord> {
+        self.shards.range(ShardId::new(region, 0)..=ShardId::new(region, u16::MAX)).map(|(_, shard)| shard)
+    }
+
+    /// Iterates over the shards in which `node` is, or may still be, a voter.
+    pub fn iter_node_shards(&self, node: NodeId) -> impl Iterator<Item = &ShardRecord> {
+        self.shards.values().filter(move |shard| shard.iter_nodes().any(|member| member == node))
+    }
+
     /// Returns, in id order, the shards over which new databases with this placement are spread.
     pub(crate) fn list_open_shards(&self, home_region: RegionId, survive: Survive) -> Vec<ShardId> {
-        self.shards
-            .range(ShardId::new(home_region, 0)..=ShardId::new(home_region, u16::MAX))
-            .filter(|(_, shard)| shard.accepts_databases && shard.survive == survive)
-            .map(|(&id, _)| id)
+        self.iter_region_shards(home_region)
+            .filter(|shard| shard.is_founded() && shard.purpose == ShardPurpose::Shared)
+            .filter(|shard| shard.survive == survive)
+            .map(|shard| shard.id)
             .collect()
+    }
+
+    /// Returns the active nodes of `region`, or all if none is active. Consecutive ones are in different
+    /// zones, so that the loss of a zone leaves every gateway an ingress.
+    fn list_ingress_nodes(&self, region: RegionId) -> Vec<NodeId> {
+        let has_active_node = self.iter_region_nodes(region).any(NodeRecord::is_active);
+        let mut zone_counts = BTreeMap::new();
+        let mut ranked_nodes = Vec::new();
+        for node in self.iter_region_nodes(region).filter(|node| node.is_active() || !has_active_node) {
+            let zone_count = zone_counts.entry(&node.spec.zone).or_insert(0);
+            ranked_nodes.push((*zone_count, &node.spec.zone, node.spec.id));
+            *zone_count += 1;
+        }
+        ranked_nodes.sort_unstable();
+        ranked_nodes.into_iter().map(|(_, _, id)| id).collect()
+    }
+
+    /// Tells the `router` of `node` about the regions and shards. Returns the peers that need a warm link.
+    pub fn configure_router<C>(&self, node: NodeId, router: &mut Router<C>) -> BTreeSet<NodeId> {
+        let local_region = node.get_region();
+        let mut warm_peers = BTreeSet::new();
+        for &region in self.regions.keys() {
+            let rtt_us = (self.get_rtt_ms(local_region, region) * 1000.0) as u64;
+            warm_peers.extend(router.set_region(region, rtt_us, &self.list_ingress_nodes(region)));
+        }
+        for shard in self.shards.values() {
+            if shard.id.get_region() == local_region || shard.spans_regions() {
+                router.set_shard_members(shard.id, &shard.iter_nodes().collect::<Vec<_>>());
+            }
+        }
+        warm_peers
     }
 }
 
@@ -92,13 +242,13 @@ impl Topology {
 pub(crate) fn list_founding_records(spec: &ClusterSpec) -> Vec<Record> {
     let regions =
         (0..).map(RegionId).zip(&spec.regions).map(|(id, region)| Record::Region(id, region.clone()));
-    let nodes = spec.nodes.iter().map(|node| NodeRecord { spec: node.clone(), is_draining: false });
-    let shards = spec.shards.iter().map(|shard| ShardRecord {
-        id: shard.id,
-        survive: shard.survive,
-        members: shard.founders.clone(),
-        revision: 0,
-        accepts_databases: shard.id != ShardId::CATALOG,
+    let nodes = spec.nodes.iter().map(|node| Record::Node(Box::new(NodeRecord::new(node.clone()))));
+    let disks: BTreeMap<_, _> = spec.nodes.iter().map(|node| (node.id, node.disk)).collect();
+    let shards = spec.shards.iter().map(|shard| {
+        let purpose = if shard.id == ShardId::CATALOG { ShardPurpose::Catalog } else { ShardPurpose::Shared };
+        let founders = shard.founders.iter().filter_map(|&id| Some((id, *disks.get(&id)?))).collect();
+        let record = ShardRecord::from_founders(shard.id, shard.survive, purpose, founders);
+        Record::Shard(Box::new(ShardRecord { state: ShardState::Stable, ..record }))
     });
-    regions.chain(nodes.map(Box::new).map(Record::Node)).chain(shards.map(Record::Shard)).collect()
+    regions.chain(nodes).chain(shards).collect()
 }

@@ -1,4 +1,4 @@
-//! The HTTP routes that act on one node. The gateway admits only the admin token to them.
+//! The HTTP routes that act on one node or on the membership of the cluster. The gateway admits only the admin token to them.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
+use kuroshio_control::Topology;
 use kuroshio_gateway::HttpError;
 use kuroshio_proto::{InvalidRequest, NodeId};
 use serde::Deserialize;
@@ -30,6 +31,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
         .route("/v1/node/status", get(get_status))
         .route("/v1/node/force-recovery", post(force_recovery))
         .route("/v1/node/faults", put(inject_faults))
+        .route("/v1/cluster", get(get_topology).post(change_membership))
         .with_state(node)
 }
 
@@ -57,13 +59,20 @@ async fn inject_faults(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
     get_status(node).await
 }
 
+async fn get_topology(node: State<Arc<Node>>) -> Result<Json<Arc<Topology>>, HttpError> {
+    Ok(Json(node.get_catalog().fetch_topology().await?))
+}
+
+async fn change_membership(node: State<Arc<Node>>, body: Bytes) -> Result<Json<Arc<Topology>>, HttpError> {
+    Ok(Json(node.get_catalog().change_membership(&parse_body(&body)?).await?))
+}
+
 impl Node {
     /// Returns the ids of the nodes with `names`, which are the value of the request's `field`.
     pub(crate) fn find_nodes(&self, field: &str, names: &[String]) -> Result<Vec<NodeId>, InvalidRequest> {
         let topology = self.get_catalog().get_topology();
         let find_node = |name: &String| {
-            let record = topology.nodes.values().find(|record| record.spec.name == *name);
-            record.map(|record| record.spec.id).ok_or_else(|| {
+            topology.find_node(name).map(|record| record.spec.id).ok_or_else(|| {
                 InvalidRequest::new(format!("{field} contains {name:?}, expected the name of a node"))
             })
         };

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use kuroshio_control::PlacementConfig;
 use kuroshio_routing::RouterConfig;
 use kuroshio_transport::{Emulation, NodeCredentials, RedundancyConfig};
 use rustls::pki_types::pem::PemObject;
@@ -51,6 +52,9 @@ pub struct NodeConfig {
     /// The redundancy of datagrams between regions.
     #[serde(default)]
     pub redundancy: RedundancyConfig,
+    /// The delays and thresholds of repair and balance.
+    #[serde(default)]
+    pub placement: PlacementConfig,
     /// Alternatives to the default pipeline and log behavior.
     #[serde(default)]
     pub tuning: TuningConfig,
@@ -131,6 +135,7 @@ impl NodeConfig {
             "memory_mib is {memory_mib}, expected at least {MIN_MEMORY_MIB}"
         );
         ensure!(self.routing.ingress_count > 0, "routing.ingress_count is 0, expected at least 1");
+        self.placement.validate_ranges().context("[placement] is invalid")?;
         self.redundancy.validate_ranges().context("[redundancy] is invalid")?;
         self.testing
             .network

@@ -52,6 +52,11 @@ impl DataDirectory {
         write_json_file(&path.join(IDENTITY_FILE), &Identity { format_version: FORMAT_VERSION, owner, disk })
     }
 
+    /// Returns the disk id of the data directory of a joining node, which it creates unless it exists.
+    pub fn ensure_identity(path: &Path, owner: DiskOwner) -> Result<DiskId> {
+        Ok(Self::open(path, owner)?.get_disk())
+    }
+
     pub(crate) fn open(path: &Path, owner: DiskOwner) -> Result<Self> {
         let lock_file = fs::create_dir_all(path)
             .and_then(|()| File::create(path.join(LOCK_FILE)))

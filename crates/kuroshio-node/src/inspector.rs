@@ -87,6 +87,9 @@ impl Node {
         if !self.get_catalog().is_ready() {
             problems.push("the node has no copy of the catalog yet".into());
         }
+        if topology.removed_nodes.contains(&self.id) {
+            problems.push("the node was removed from the cluster".into());
+        }
         if self.is_stopping.load(Ordering::Relaxed) {
             problems.push("the node is stopping".into());
         }

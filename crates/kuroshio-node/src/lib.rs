@@ -13,6 +13,7 @@
 mod admin;
 mod clock;
 mod config;
+mod control;
 mod data_directory;
 mod dispatch;
 mod faults;

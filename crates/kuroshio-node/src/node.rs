@@ -73,9 +73,10 @@ impl Node {
     pub fn open(config: NodeConfig) -> Result<(Arc<Self>, RecoveredShards)> {
         let spec: Arc<ClusterSpec> = read_json_file(&config.spec_file)?;
         spec.validate_spec().with_context(|| format!("{} is invalid", config.spec_file.display()))?;
-        let node_spec = spec.nodes.iter().find(|node| node.name == config.name);
-        let id = node_spec
+        let id = Topology::from_spec(&spec)
+            .find_node(&config.name)
             .with_context(|| format!("name {:?} is not in {}", config.name, config.spec_file.display()))?
+            .spec
             .id;
         let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
         let mut directory = DataDirectory::open(&config.data_directory, owner)?;
@@ -134,16 +135,16 @@ impl Node {
             return;
         }
         let topology = self.get_catalog().get_topology();
-        let founded_shard = self.spec.shards.iter().find(|founded| founded.id == shard);
-        let founders = founded_shard.map(|founded| self.spec.get_founder_disks(founded)).unwrap_or_default();
-        let mut peers = topology.shards.get(&shard).map(|record| record.members.clone()).unwrap_or_default();
+        let record = topology.shards.get(&shard);
+        let founders = record.map_or(&[][..], |record| &record.founders);
+        let mut peers: Vec<_> = record.iter().flat_map(|record| record.iter_nodes()).collect();
         peers.extend(sender.filter(|sender| !peers.contains(sender)));
         let config = self.build_replica_config(shard, measure_max_rtt(&topology, &peers));
         let (store, log_reader, budget) =
             (self.store.clone(), self.log_writer.get_reader(), self.budget.clone());
         let replica = Replica::open(
             config,
-            &founders,
+            founders,
             &peers,
             recovered,
             store,
@@ -161,6 +162,7 @@ impl Node {
         let tuning = &self.config.tuning;
         config.timing = Timing::for_round_trip(max_rtt);
         config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
+        config.snapshot_bytes_per_s = u64::from(self.config.placement.snapshot_mib_per_s) << 20;
         config.apply_interval_us =
             tuning.apply_interval_ms.map_or(config.apply_interval_us, |ms| u64::from(ms) * 1000);
         config
@@ -172,7 +174,7 @@ impl Node {
         if let Some(handle) = self.shards.read().get(&shard) {
             return handle.send_input(ShardInput::Message(sender, message));
         }
-        if should_open_replica(&message) {
+        if should_open_replica(&message) && self.get_catalog().permits_replica(shard) {
             self.open_replica(shard, None, Some(sender));
             self.send_shard_input(shard, ShardInput::Message(sender, message));
         }
@@ -217,7 +219,6 @@ pub(crate) fn exit_process(exit_code: i32) -> ! {
 /// Returns the highest configured round-trip time between two of `nodes`.
 fn measure_max_rtt(topology: &Topology, nodes: &[NodeId]) -> Duration {
     let pairs = nodes.iter().flat_map(|from| nodes.iter().map(|to| (from.get_region(), to.get_region())));
-    let rtts =
-        pairs.filter_map(|(from, to)| topology.regions.get(&from)?.rtt_ms.get(usize::from(to.0)).copied());
+    let rtts = pairs.map(|(from, to)| topology.get_rtt_ms(from, to));
     Duration::from_secs_f64(rtts.fold(0.0, f64::max) / 1000.0)
 }

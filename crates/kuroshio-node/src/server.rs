@@ -81,10 +81,12 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
     }
     node.transport.get_or_init(|| transport);
     node.apply_topology(&node.get_catalog().get_topology());
-    node.open_member_replicas(&node.get_catalog().get_topology());
 
     spawn_task(&node, |node| async move { node.run_router_timer().await });
     spawn_task(&node, |node| async move { node.get_catalog().run_replication().await });
+    spawn_task(&node, |node| async move {
+        node.get_catalog().run_placement(node.id, node.config.placement.clone(), node.clone()).await
+    });
     spawn_task(&node, |node| async move { node.follow_topology().await });
     spawn_task(&node, |node| async move { node.monitor_links().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });

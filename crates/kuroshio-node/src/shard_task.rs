@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardRequest};
 use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaOutput, ReplicaStatus, is_bulk_message};
 use kuroshio_routing::encode_replica_message;
-use kuroshio_storage::{DurableCallback, StorageError};
+use kuroshio_storage::{DurableCallback, LogRecord, StorageError};
 use kuroshio_transport::Priority;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -27,6 +27,8 @@ pub(crate) enum ShardInput {
     PeerDisconnected(NodeId),
     LogDurable(u64),
     JobFinished(JobResult),
+    /// The shard's founding was abandoned.
+    Discard,
     /// A rare command.
     Call(ReplicaCall),
 }
@@ -67,13 +69,21 @@ struct ShardTask {
     replica: Replica,
     handle: ShardHandle,
     is_removed: bool,
+    is_discarded: bool,
 }
 
 pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica) -> ShardHandle {
     let (sender, inbox) = mpsc::unbounded_channel();
     let handle =
         ShardHandle { inbox: sender, report: Arc::new(Mutex::new(ShardReport::from_replica(&replica))) };
-    let task = ShardTask { node: node.clone(), shard, replica, handle: handle.clone(), is_removed: false };
+    let task = ShardTask {
+        node: node.clone(),
+        shard,
+        replica,
+        handle: handle.clone(),
+        is_removed: false,
+        is_discarded: false,
+    };
     tokio::spawn(async move {
         if let Err(error) = task.run_loop(inbox).await {
             node.stop_on_storage_error(&error);
@@ -93,6 +103,10 @@ impl ShardTask {
             let now = self.node.clock.read_now();
             for input in inputs.drain(..) {
                 self.handle_input(now, input)?;
+            }
+            if self.is_discarded {
+                self.node.log_writer.submit_records(vec![LogRecord::Remove { shard: self.shard }], None);
+                return Ok(());
             }
             self.replica.advance(now, &mut outputs)?;
             self.perform_outputs(&mut outputs);
@@ -127,6 +141,7 @@ impl ShardTask {
             ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
             ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
             ShardInput::JobFinished(result) => self.replica.handle_job_result(now, result)?,
+            ShardInput::Discard => self.is_discarded = true,
             ShardInput::Call(call) => call(&mut self.replica, now),
         }
         Ok(())

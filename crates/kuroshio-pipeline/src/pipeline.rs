@@ -21,8 +21,6 @@ use crate::maintenance::{Schedule, ScheduleScan};
 use crate::writer::Writer;
 use crate::{DatabaseLoad, NodeBudget, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics};
 
-/// The databases that [`Pipeline::get_database_loads`] reports.
-const REPORTED_LOAD_COUNT: usize = 64;
 /// The maintenance runs that one call of `advance` starts, and the unfinished jobs at which it starts none.
 const MAINTENANCE_JOB_COUNT: usize = 64;
 /// The shortest wait for a maintenance run. Quorum time advances in steps, so a shorter one would spin.
@@ -215,14 +213,12 @@ impl Pipeline {
         }
     }
 
-    /// Returns the databases with the most requests since the previous call, busiest first.
+    /// Returns the databases with requests since the previous call, busiest first.
     pub fn get_database_loads(&mut self) -> Vec<DatabaseLoad> {
         let loads = self.databases.values_mut().map(|database| database.take_load());
         loads
             .filter(|load| load.request_count > 0)
-            .k_smallest_by_key(REPORTED_LOAD_COUNT, |load| {
-                (std::cmp::Reverse(load.request_count), load.database)
-            })
+            .sorted_unstable_by_key(|load| (std::cmp::Reverse(load.request_count), load.database))
             .collect()
     }
 

@@ -67,6 +67,8 @@ impl SimulationConfig {
         });
         Self {
             spec: ClusterSpec {
+                shards_per_node: 1,
+                later_topology: None,
                 regions: regions.collect(),
                 nodes: nodes.collect(),
                 shards: Vec::new(),

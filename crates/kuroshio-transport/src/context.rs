@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use crate::MessageHandler;
 use crate::connector::resume_channel;
-use crate::error::ConnectionError;
+use crate::error::{ConnectionError, validate_field};
 use crate::peer::{Channel, ConnectionSignal, Peer};
 use crate::tls::TlsConfigs;
 use crate::wan::ConnectRequest;
@@ -29,6 +29,7 @@ pub(crate) struct Context {
     pub tls: RwLock<TlsConfigs>,
     pub peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
     pub blocked_peers: RwLock<BTreeSet<NodeId>>,
+    pub revoked_peers: RwLock<BTreeSet<NodeId>>,
     pub wan_connect_requests: mpsc::Sender<ConnectRequest>,
     pub runtime: Handle,
     /// `None` after shutdown. Dropping the set aborts its tasks.
@@ -42,6 +43,12 @@ impl Context {
             while tasks.try_join_next().is_some() {}
             tasks.spawn_on(task, &self.runtime);
         }
+    }
+
+    /// Refuses a node whose certificate is valid but revoked.
+    pub fn check_revocation(&self, node: NodeId) -> Result<(), ConnectionError> {
+        let is_revoked = self.revoked_peers.read().contains(&node);
+        validate_field(!is_revoked, "node", node.0 as usize, "a node that has not been removed")
     }
 
     pub fn get_or_create_peer(&self, node: NodeId) -> Arc<Peer> {

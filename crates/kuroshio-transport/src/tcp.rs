@@ -129,6 +129,7 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     let channel_index = usize::from(stream.read_u8().await?);
     validate_field(channel_index <= 1, "channel", channel_index, "0 or 1")?;
     verify_node(stream.get_ref().1.peer_certificates(), node)?;
+    context.check_revocation(node)?;
     let region = node.get_region();
     validate_field(region == context.node.get_region(), "region", region.0.into(), "the local region")?;
     stream.write_u8(CONFIRMATION_BYTE).await?;

@@ -88,6 +88,7 @@ impl Transport {
             tls: RwLock::new(tls),
             peers: RwLock::default(),
             blocked_peers: RwLock::default(),
+            revoked_peers: RwLock::default(),
             wan_connect_requests,
             runtime: tokio::runtime::Handle::current(),
             tasks: Mutex::new(Some(JoinSet::new())),
@@ -128,6 +129,20 @@ impl Transport {
         if let Some(peer) = peer {
             peer.state.lock().mark_removed();
         }
+    }
+
+    /// Removes `nodes`, and refuses their certificates from now on.
+    pub fn set_revoked_peers(&self, nodes: BTreeSet<NodeId>) {
+        self.context.revoked_peers.write().clone_from(&nodes);
+        nodes.into_iter().for_each(|node| self.remove_peer(node));
+    }
+
+    /// Keeps `nodes` warm, and lets the connections to all other peers close when they are idle.
+    pub fn set_warm_peers(&self, nodes: &BTreeSet<NodeId>) {
+        for peer in self.context.peers.read().values().filter(|peer| !nodes.contains(&peer.node)) {
+            peer.state.lock().is_warm = false;
+        }
+        nodes.iter().for_each(|&node| self.keep_warm(node));
     }
 
     /// Keeps a connection to `node` open until [`Self::remove_peer`]. Other peers are connected on first

@@ -99,7 +99,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
             memory_mib: node.memory_mib,
             worker_thread_count: node.core_count,
         };
-        founding.render_config(spec, &settings, &plan.config)
+        founding.render_config(&spec.name, &settings, &plan.config)
     };
     let configs: Vec<String> =
         plan.nodes.iter().zip(&founding.spec.nodes).map(render_config).collect::<Result<_>>()?;

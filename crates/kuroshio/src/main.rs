@@ -1,5 +1,6 @@
 //! The `kuroshio` program: it founds, runs, measures and uses a cluster.
 
+mod cluster;
 mod dev;
 mod founding;
 mod init;
@@ -29,6 +30,8 @@ enum Command {
     Dev(dev::DevArguments),
     /// Write the configuration, certificates and data directory of each node of a new cluster.
     Init(init::InitArguments),
+    /// Show and change the regions and nodes of a running cluster.
+    Cluster(cluster::ClusterArguments),
     /// Run one node.
     Node {
         /// The node's configuration file.
@@ -45,6 +48,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Dev(arguments) => dev::run_dev(arguments)?,
         Command::Init(arguments) => init::run_init(&arguments)?,
+        Command::Cluster(arguments) => cluster::run_cluster(arguments)?,
         Command::Node { config, logging } => {
             logging.install_logger();
             kuroshio_node::run_node(&config)?;

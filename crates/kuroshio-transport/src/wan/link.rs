@@ -181,6 +181,7 @@ impl Link {
         let identity = self.connection.crypto_session().peer_identity();
         let chain = identity.as_ref().and_then(|identity| identity.downcast_ref::<Vec<CertificateDer>>());
         verify_node(chain.map(Vec::as_slice), self.node)?;
+        context.check_revocation(self.node)?;
         let region = self.node.get_region();
         validate_field(region != context.node.get_region(), "region", region.0.into(), "a remote region")?;
 

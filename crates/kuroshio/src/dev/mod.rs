@@ -8,7 +8,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_client::ClusterFile;
+use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_control::{NodeSpec, RegionSpec};
 use kuroshio_node::MIN_MEMORY_MIB;
 use kuroshio_node::files::{read_toml_file, write_private_file};
@@ -67,6 +67,16 @@ pub struct DevArguments {
 
 fn build_address(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
+}
+
+/// Adds the data directory and the command of a node that runs on this machine.
+pub fn describe_local_node(directory: &Path, node: &mut ClusterNode) -> Result<()> {
+    let node_directory = get_node_directory(directory, &node.name);
+    let [program, config_path] =
+        [std::env::current_exe()?, node_directory.join(CONFIG_FILE)].map(|path| path.display().to_string());
+    node.data_directory = Some(node_directory.join(DATA_DIRECTORY));
+    node.command = Some(vec![program, "node".into(), "--config".into(), config_path]);
+    Ok(())
 }
 
 impl DevArguments {
@@ -153,7 +163,7 @@ impl DevArguments {
         for table in &self.overrides {
             merge_table(&mut overrides, table);
         }
-        founding.render_config(node, &settings, &overrides)
+        founding.render_config(&node.name, &settings, &overrides)
     }
 
     /// Founds or reopens the cluster in `directory`, and writes the configuration of its nodes.
@@ -171,20 +181,14 @@ impl DevArguments {
         if is_new {
             founding.write_founding(directory)?;
         }
-        let program = std::env::current_exe()?.display().to_string();
-        let mut cluster = founding.build_cluster_file();
-        for (node, config) in cluster.nodes.iter_mut().zip(configs) {
-            let node_directory = get_node_directory(directory, &node.name);
-            let config_path = node_directory.join(CONFIG_FILE);
-            write_private_file(&config_path, config.as_bytes())?;
-            node.data_directory = Some(node_directory.join(DATA_DIRECTORY));
-            node.command = Some(vec![
-                program.clone(),
-                "node".into(),
-                "--config".into(),
-                config_path.display().to_string(),
-            ]);
+        for (node, config) in founding.spec.nodes.iter().zip(configs) {
+            write_private_file(
+                &get_node_directory(directory, &node.name).join(CONFIG_FILE),
+                config.as_bytes(),
+            )?;
         }
+        let mut cluster = founding.build_cluster_file();
+        cluster.nodes.iter_mut().try_for_each(|node| describe_local_node(directory, node))?;
         Ok(cluster)
     }
 }

@@ -1,0 +1,189 @@
+//! The changes that an operator makes: a region or a node joins, a node drains, a drained node leaves.
+//!
+//! Each is one fenced write, planned from a current topology, and is safe to repeat. The controllers do the rest.
+//! A controller never gives a replica to a draining node, so a node that is draining and in no shard stays so.
+
+use std::sync::Arc;
+
+use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, RequestError, Unknown, UnknownReason};
+use serde::{Deserialize, Serialize};
+
+use crate::fence::commit_fenced_records;
+use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
+use crate::plan::REPLICA_COUNT;
+use crate::record::{Record, Table};
+use crate::spec::{validate_nodes, validate_regions};
+use crate::{
+    Catalog, NodeRecord, NodeSpec, RegionSpec, ShardPurpose, ShardRecord, SpecError, Survive, Topology,
+    get_control_shard,
+};
+
+/// A node that joins a running cluster. See [`NodeSpec`] for the fields.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "the fields are those of NodeSpec")]
+pub struct NodeDefinition {
+    pub name: String,
+    pub region: String,
+    pub zone: String,
+    pub peer_address: String,
+    pub client_url: String,
+    pub disk: DiskId,
+    pub core_count: usize,
+}
+
+/// A change to the regions and nodes.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MembershipChange {
+    /// Adds a region without nodes. Its `rtt_ms` has one element for each existing region.
+    AddRegion(RegionSpec),
+    /// Adds a node. The first node of a region founds the region's control shard.
+    AddNode(NodeDefinition),
+    /// Moves all replicas off the named node.
+    DrainNode(String),
+    /// Lets the named node hold replicas again.
+    ResumeNode(String),
+    /// Removes the named node, which must be drained.
+    RemoveNode(String),
+}
+
+fn build_conflict(message: String) -> RequestError {
+    Unknown::new(UnknownReason::Conflict, message).into()
+}
+
+fn convert_spec_error(error: SpecError) -> RequestError {
+    InvalidRequest::new(error.0).into()
+}
+
+fn get_named_node<'a>(topology: &'a Topology, name: &str) -> Result<&'a NodeRecord, InvalidRequest> {
+    let build_error = || InvalidRequest::new(format!("name is {name:?}, expected the name of a node"));
+    topology.find_node(name).ok_or_else(build_error)
+}
+
+impl MembershipChange {
+    /// Returns the records to write, which are none if `topology` already reflects the change.
+    pub(crate) fn plan_records(&self, topology: &Topology) -> Result<Vec<Record>, RequestError> {
+        match self {
+            Self::AddRegion(region) => plan_region(topology, region),
+            Self::AddNode(definition) => plan_node(topology, definition),
+            Self::DrainNode(name) => plan_draining(topology, get_named_node(topology, name)?, true),
+            Self::ResumeNode(name) => plan_draining(topology, get_named_node(topology, name)?, false),
+            Self::RemoveNode(name) => {
+                topology.find_node(name).map_or(Ok(Vec::new()), |node| plan_removal(topology, node))
+            }
+        }
+    }
+}
+
+fn plan_region(topology: &Topology, region: &RegionSpec) -> Result<Vec<Record>, RequestError> {
+    let RegionSpec { name, rtt_ms } = region;
+    if let Some(id) = topology.find_region(name) {
+        return match topology.regions[&id].rtt_ms.starts_with(rtt_ms) {
+            true => Ok(Vec::new()),
+            false => Err(build_conflict(format!("region {name:?} exists with other values of rtt_ms"))),
+        };
+    }
+    let mut regions: Vec<_> = topology.regions.values().cloned().collect();
+    if rtt_ms.len() != regions.len() {
+        let message = format!("rtt_ms has {} elements, expected {}", rtt_ms.len(), regions.len());
+        return Err(InvalidRequest::new(message).into());
+    }
+    for (existing, &rtt_ms) in regions.iter_mut().zip(rtt_ms) {
+        existing.rtt_ms.push(rtt_ms);
+    }
+    regions.push(RegionSpec { name: name.clone(), rtt_ms: [rtt_ms, &[0.0][..]].concat() });
+    validate_regions(&regions).map_err(convert_spec_error)?;
+    Ok((0..).map(RegionId).zip(regions).map(|(id, region)| Record::Region(id, region)).collect())
+}
+
+fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Record>, RequestError> {
+    let NodeDefinition { name, region: region_name, zone, peer_address, client_url, disk, core_count } =
+        definition.clone();
+    let region = topology.find_region(&region_name).ok_or_else(|| {
+        let expected: Vec<_> = topology.regions.values().map(|region| &region.name).collect();
+        InvalidRequest::new(format!("region is {region_name:?}, expected one of {expected:?}"))
+    })?;
+    let used_ids = topology.nodes.keys().chain(&topology.removed_nodes);
+    let last_index = used_ids.filter(|id| id.get_region() == region).map(|id| id.get_index()).max();
+    let index = last_index.map_or(Some(0), |index| index.checked_add(1)).ok_or_else(|| {
+        build_conflict(format!("region {region_name:?} has used all of its {} node ids", 1 << 16))
+    })?;
+    let id = NodeId::new(region, index);
+    let spec = NodeSpec { id, name, zone, peer_address, client_url, disk, core_count };
+    if let Some(NodeRecord { spec: existing, .. }) = topology.find_node(&spec.name) {
+        let message = format!("node {:?} exists with another disk or other settings", spec.name);
+        let is_repeat =
+            existing.id.get_region() == region && *existing == NodeSpec { id: existing.id, ..spec };
+        return if is_repeat { Ok(Vec::new()) } else { Err(build_conflict(message)) };
+    }
+    let specs = topology.nodes.values().map(|node| &node.spec).chain([&spec]);
+    validate_nodes(topology.regions.len(), specs).map_err(convert_spec_error)?;
+
+    let mut records = vec![Record::Node(Box::new(NodeRecord::new(spec)))];
+    let control_shard = get_control_shard(region);
+    if !topology.shards.contains_key(&control_shard) {
+        let shard =
+            ShardRecord::from_founders(control_shard, Survive::Zone, ShardPurpose::Shared, vec![(id, disk)]);
+        records.push(Record::Shard(Box::new(shard)));
+    }
+    Ok(records)
+}
+
+fn plan_draining(
+    topology: &Topology,
+    node: &NodeRecord,
+    is_draining: bool,
+) -> Result<Vec<Record>, RequestError> {
+    let NodeSpec { id, name, .. } = &node.spec;
+    if node.is_draining == is_draining {
+        return Ok(Vec::new());
+    }
+    let other_nodes = topology.iter_region_nodes(id.get_region()).filter(|other| other.spec.id != *id);
+    let remaining_count = other_nodes.filter(|other| other.is_active()).count();
+    if is_draining && remaining_count < REPLICA_COUNT && topology.iter_node_shards(*id).next().is_some() {
+        return Err(build_conflict(format!(
+            "region {:?} has {remaining_count} active nodes besides {name:?}, expected at least \
+             {REPLICA_COUNT}; add a node first",
+            topology.get_region_name(id.get_region())
+        )));
+    }
+    Ok(vec![Record::Node(Box::new(NodeRecord { is_draining, ..node.clone() }))])
+}
+
+fn plan_removal(topology: &Topology, node: &NodeRecord) -> Result<Vec<Record>, RequestError> {
+    let NodeSpec { id, name, .. } = &node.spec;
+    let shards: Vec<_> = topology.iter_node_shards(*id).map(|shard| shard.id.to_string()).collect();
+    if !node.is_draining {
+        Err(build_conflict(format!("node {name:?} is not draining; drain it first")))
+    } else if !shards.is_empty() {
+        Err(build_conflict(format!("node {name:?} still has replicas of shards {}", shards.join(", "))))
+    } else {
+        Ok(vec![Record::RemovedNode(*id)])
+    }
+}
+
+impl Catalog {
+    /// Returns a topology that includes every change that was committed before the call.
+    pub async fn fetch_topology(&self) -> Result<Arc<Topology>, Unknown> {
+        let page = self.client.read_page(Table::Bootstrap.get_range(), 1).await?;
+        self.wait_for_sequence(page.sequence).await
+    }
+
+    /// Makes `change`, and returns a topology that includes it.
+    pub async fn change_membership(&self, change: &MembershipChange) -> Result<Arc<Topology>, RequestError> {
+        for round_index in 0..MAX_ROUND_COUNT {
+            let topology = self.fetch_topology().await?;
+            let records = change.plan_records(&topology)?;
+            if records.is_empty() {
+                return Ok(topology);
+            }
+            if let Some(sequence) = commit_fenced_records(&self.client, &topology, None, &records).await? {
+                tracing::info!(?change, "changed the membership");
+                return Ok(self.wait_for_sequence(sequence).await?);
+            }
+            self.client.sleep_backoff(round_index).await;
+        }
+        Err(build_contention_error().into())
+    }
+}

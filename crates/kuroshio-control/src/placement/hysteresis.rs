@@ -1,0 +1,49 @@
+//! The time for which each condition has held without interruption. The planner acts only on conditions that last.
+
+use std::collections::BTreeMap;
+
+use kuroshio_proto::{NodeId, ShardId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Condition {
+    /// The node has no report.
+    SilentNode(NodeId),
+    /// The shard has never had a leader.
+    UnfoundedShard(ShardId),
+    /// The shard's preferred leader is healthy and does not lead.
+    DisplacedLeader(ShardId),
+    /// A replica of the shard could be in a better failure domain.
+    PoorSpread(ShardId),
+    /// The node could give a replica to a less loaded one.
+    ReplicaSurplus(NodeId),
+    /// The node could give a leadership to a less loaded one.
+    LeaderSurplus(NodeId),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Hysteresis {
+    now_ms: u64,
+    /// The start times of the conditions that held in the previous round, and in this one so far.
+    previous: BTreeMap<Condition, u64>,
+    current: BTreeMap<Condition, u64>,
+}
+
+impl Hysteresis {
+    /// Forgets the conditions that the round that ended did not observe.
+    pub fn begin_round(&mut self, now_ms: u64) {
+        (self.now_ms, self.previous) = (now_ms, std::mem::take(&mut self.current));
+    }
+
+    /// Records that `condition` holds, and returns whether it has held in every round for `delay_ms`.
+    pub fn confirm_condition(&mut self, condition: Condition, delay_ms: u32) -> bool {
+        let start_ms = self.previous.get(&condition).copied().unwrap_or(self.now_ms);
+        self.current.insert(condition, start_ms);
+        self.now_ms - start_ms >= delay_ms.into()
+    }
+
+    /// Makes `condition` last for its whole delay again.
+    pub fn restart_condition(&mut self, condition: Condition) {
+        self.previous.remove(&condition);
+        self.current.remove(&condition);
+    }
+}

@@ -1,0 +1,291 @@
+//! The decisions of one round, as a pure function of the topology, an observation and the age of each condition.
+//!
+//! In order of priority, a round marks dead nodes, advances the changes that are under way, replaces dead and
+//! draining replicas, founds shards, and improves the spread and the balance. It changes each shard at most once
+//! and by at most one member, and only while that shard has a leader. A node sends and receives at most one
+//! snapshot at a time, so a large repair runs on many nodes at once and loads none heavily.
+
+mod balance;
+mod replicas;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kuroshio_proto::{NodeId, RegionId, ShardId, ShardOperation, ShardStatus};
+
+use super::PlacementConfig;
+use super::hysteresis::{Condition, Hysteresis};
+use super::report::{NodeReport, ShardReport};
+use crate::plan::{REPLICA_COUNT, list_nearest_regions};
+use crate::record::Record;
+use crate::{NodeRecord, ShardRecord, ShardState, Survive, Topology, get_control_shard};
+
+/// The records of one round. They fit in one bundle; the next round plans the others again.
+const MAX_RECORD_COUNT: usize = 256;
+/// The least time after which a shard that never had a leader is abandoned.
+const MIN_FOUNDING_TIMEOUT_MS: u32 = 30_000;
+
+/// What the controller has read in one round.
+#[derive(Debug, Default)]
+pub(super) struct Observation {
+    /// The reports of the live nodes.
+    pub reports: BTreeMap<NodeId, NodeReport>,
+    /// Whether `reports` covers the other regions too.
+    pub has_remote_reports: bool,
+    /// The region's shards that have a leader.
+    pub statuses: BTreeMap<ShardId, ShardStatus>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Plan {
+    /// The records to write to the catalog.
+    pub records: Vec<Record>,
+    /// The operations that bring shards to their existing records.
+    pub operations: Vec<(ShardId, ShardOperation)>,
+}
+
+/// Returns whether the round may have to place a replica in another region. In a healthy cluster it does not,
+/// so controllers exchange no traffic.
+pub(super) fn requires_remote_reports(
+    topology: &Topology,
+    region: RegionId,
+    statuses: &BTreeMap<ShardId, ShardStatus>,
+) -> bool {
+    let nearest_regions = list_nearest_regions(&topology.regions[&region].rtt_ms, region);
+    let get_rtt_ms = |other| topology.get_rtt_ms(region, other);
+    let max_rtt_ms = nearest_regions.iter().copied().map(get_rtt_ms).fold(0.0, f64::max);
+    let is_ideal = |shard: &ShardRecord, status: &ShardStatus| {
+        let is_serving =
+            |node: &NodeId| status.healthy_nodes.contains(node) && !topology.nodes[node].is_draining;
+        let regions: BTreeSet<_> = shard.members.iter().map(|node| node.get_region()).collect();
+        shard.members.len() >= REPLICA_COUNT.min(topology.nodes.len())
+            && shard.members.iter().all(is_serving)
+            && regions.len() >= nearest_regions.len()
+            && regions.into_iter().all(|other| get_rtt_ms(other) <= max_rtt_ms)
+    };
+    let mut wide_shards = topology.iter_region_shards(region).filter(|shard| shard.spans_regions());
+    lacks_region_shard(topology, region)
+        || wide_shards.any(|shard| statuses.get(&shard.id).is_some_and(|status| !is_ideal(shard, status)))
+}
+
+fn lacks_region_shard(topology: &Topology, region: RegionId) -> bool {
+    let is_usable = |shard: &ShardRecord| {
+        shard.survive == Survive::Region
+            && shard.id != ShardId::CATALOG
+            && shard.state != ShardState::Abandoned
+    };
+    topology.regions.len() >= REPLICA_COUNT && !topology.iter_region_shards(region).any(is_usable)
+}
+
+/// Plans one round for `region`.
+pub(super) fn plan_round(
+    topology: &Topology,
+    region: RegionId,
+    shards_per_node: usize,
+    config: &PlacementConfig,
+    observation: &Observation,
+    hysteresis: &mut Hysteresis,
+) -> Plan {
+    let mut planner = Planner::new(topology, region, config, observation, hysteresis);
+    planner.mark_dead_nodes();
+    for shard in topology.iter_region_shards(region) {
+        planner.advance_shard(shard);
+    }
+    planner.repair_shards();
+    planner.found_shards(shards_per_node);
+    planner.improve_spread();
+    planner.balance_replicas();
+    planner.balance_leaders();
+    planner.return_leaderships();
+    planner.plan.records.truncate(MAX_RECORD_COUNT);
+    planner.plan
+}
+
+/// The sums of the weights of a node's shards.
+#[derive(Debug, Clone, Copy, Default)]
+struct NodeLoad {
+    replica_weight: f64,
+    leader_weight: f64,
+}
+
+struct Planner<'a> {
+    topology: &'a Topology,
+    region: RegionId,
+    config: &'a PlacementConfig,
+    observation: &'a Observation,
+    hysteresis: &'a mut Hysteresis,
+    /// The loads with this round's changes so far.
+    loads: BTreeMap<NodeId, NodeLoad>,
+    /// The nodes that have been silent for the repair delay.
+    dead_nodes: BTreeSet<NodeId>,
+    /// The nodes that send, and that receive, a snapshot.
+    senders: BTreeSet<NodeId>,
+    receivers: BTreeSet<NodeId>,
+    /// The shards that have a leader, no pending work and no change in this round.
+    changeable_shards: BTreeSet<ShardId>,
+    /// The index of the region's last shard.
+    last_shard_index: u16,
+    plan: Plan,
+}
+
+impl<'a> Planner<'a> {
+    fn new(
+        topology: &'a Topology,
+        region: RegionId,
+        config: &'a PlacementConfig,
+        observation: &'a Observation,
+        hysteresis: &'a mut Hysteresis,
+    ) -> Self {
+        let mut planner = Self {
+            topology,
+            region,
+            config,
+            observation,
+            hysteresis,
+            loads: topology.nodes.keys().map(|&node| (node, NodeLoad::default())).collect(),
+            dead_nodes: BTreeSet::new(),
+            senders: BTreeSet::new(),
+            receivers: BTreeSet::new(),
+            changeable_shards: BTreeSet::new(),
+            last_shard_index: topology
+                .iter_region_shards(region)
+                .last()
+                .map_or(0, |shard| shard.id.get_index()),
+            plan: Plan::default(),
+        };
+        for shard in topology.shards.values() {
+            planner.add_load(shard, 1.0);
+        }
+        planner
+    }
+
+    /// Returns the report of the shard's leader.
+    fn get_shard_report(&self, shard: ShardId) -> Option<&'a ShardReport> {
+        let leader = self.observation.statuses.get(&shard)?.leader;
+        self.observation.reports.get(&leader)?.shards.get(&shard)
+    }
+
+    /// Returns what a shard adds to the load of its nodes. An idle, empty shard has weight 1. A hot rate adds 2,
+    /// and the size of a large database adds 1 to a replica.
+    fn get_weights(&self, shard: ShardId) -> NodeLoad {
+        let (requests_per_s, size_bytes) = self
+            .get_shard_report(shard)
+            .map_or((0.0, 0), |report| (report.requests_per_s, report.size_bytes));
+        let leader_weight = 1.0 + 2.0 * requests_per_s / f64::from(self.config.hot_requests_per_s);
+        let size_weight = size_bytes as f64 / self.config.get_large_database_bytes() as f64;
+        NodeLoad { replica_weight: leader_weight + size_weight, leader_weight }
+    }
+
+    /// Adds the weights of `shard`, times `factor`, to the loads of its members.
+    fn add_load(&mut self, shard: &ShardRecord, factor: f64) {
+        let weights = self.get_weights(shard.id);
+        for (index, member) in shard.members.iter().enumerate() {
+            let load = self.loads.entry(*member).or_default();
+            load.replica_weight += factor * weights.replica_weight;
+            load.leader_weight += if index == 0 { factor * weights.leader_weight } else { 0.0 };
+        }
+    }
+
+    fn divide_by_cores(&self, node: NodeId, weight: f64) -> f64 {
+        weight / self.topology.nodes[&node].spec.core_count as f64
+    }
+
+    /// Returns whether `node` is alive and may take on work.
+    fn is_available(&self, node: NodeId) -> bool {
+        self.observation.reports.contains_key(&node)
+            && self.topology.nodes.get(&node).is_some_and(|record| !record.is_draining)
+    }
+
+    fn list_changeable_shards(&self) -> Vec<(&'a ShardRecord, &'a ShardStatus)> {
+        let shards = self.changeable_shards.iter();
+        shards.map(|id| (&self.topology.shards[id], &self.observation.statuses[id])).collect()
+    }
+
+    fn write_shard(&mut self, shard: ShardRecord) {
+        if let Some(previous) = self.topology.shards.get(&shard.id) {
+            self.add_load(previous, -1.0);
+        }
+        self.add_load(&shard, 1.0);
+        self.changeable_shards.remove(&shard.id);
+        self.plan.records.push(Record::Shard(Box::new(shard)));
+    }
+
+    fn set_members(&mut self, shard: &ShardRecord, members: Vec<NodeId>) {
+        let departing_nodes = shard.iter_nodes().filter(|node| !members.contains(node)).collect();
+        let (state, revision) = (ShardState::Changing, shard.revision + 1);
+        self.write_shard(ShardRecord { state, members, departing_nodes, revision, ..shard.clone() });
+    }
+
+    fn mark_dead_nodes(&mut self) {
+        for (&node, record) in &self.topology.nodes {
+            let is_local = node.get_region() == self.region;
+            if !is_local && !self.observation.has_remote_reports {
+                continue;
+            }
+            let is_dead = !self.observation.reports.contains_key(&node)
+                && (record.is_dead
+                    || self
+                        .hysteresis
+                        .confirm_condition(Condition::SilentNode(node), self.config.repair_delay_ms));
+            if is_dead {
+                self.dead_nodes.insert(node);
+            }
+            if is_local && is_dead != record.is_dead {
+                self.plan.records.push(Record::Node(Box::new(NodeRecord { is_dead, ..record.clone() })));
+            }
+        }
+    }
+
+    /// Returns whether both the reports and the shard's leader consider `node` lost.
+    fn has_failed(&self, status: &ShardStatus, node: NodeId) -> bool {
+        self.dead_nodes.contains(&node) && !status.healthy_nodes.contains(&node)
+    }
+
+    /// Takes the next step of the founding or the membership change that `shard` records.
+    fn advance_shard(&mut self, shard: &ShardRecord) {
+        let Some(status) = self.observation.statuses.get(&shard.id) else {
+            return self.abandon_overdue_founding(shard);
+        };
+        // Such a status shows that the topology is outdated.
+        if status.revision > shard.revision {
+            return;
+        }
+        if status.revision < shard.revision {
+            let (revision, nodes) = (shard.revision, shard.members.clone());
+            self.plan.operations.push((shard.id, ShardOperation::SetMembers { revision, nodes }));
+        }
+        let is_awaited = |node: &NodeId| !status.voters.contains(node) && !self.has_failed(status, *node);
+        let awaited_nodes: Vec<_> = shard.members.iter().copied().filter(is_awaited).collect();
+        let has_departing_node =
+            status.voters.iter().chain(&status.learners).any(|node| !shard.members.contains(node));
+        if !awaited_nodes.is_empty() {
+            self.senders.insert(status.leader);
+            self.receivers.extend(awaited_nodes);
+        } else if status.revision == shard.revision
+            && shard.state != ShardState::Stable
+            && !has_departing_node
+        {
+            self.write_shard(ShardRecord {
+                state: ShardState::Stable,
+                departing_nodes: Vec::new(),
+                ..shard.clone()
+            });
+        } else if status.revision == shard.revision {
+            self.changeable_shards.insert(shard.id);
+        }
+    }
+
+    /// A founding needs every founder, so it never ends if one has died.
+    fn abandon_overdue_founding(&mut self, shard: &ShardRecord) {
+        let timeout_ms = self.config.repair_delay_ms.max(MIN_FOUNDING_TIMEOUT_MS);
+        if shard.state == ShardState::Founding
+            && shard.id != get_control_shard(self.region)
+            && self.hysteresis.confirm_condition(Condition::UnfoundedShard(shard.id), timeout_ms)
+        {
+            self.write_shard(ShardRecord {
+                state: ShardState::Abandoned,
+                members: Vec::new(),
+                ..shard.clone()
+            });
+        }
+    }
+}

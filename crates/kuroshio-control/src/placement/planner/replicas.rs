@@ -1,0 +1,186 @@
+//! The choice of nodes for replicas: for repair, for draining, for new shards and for a better spread.
+//!
+//! The failure domain always decides first, and the load only among nodes of an equally good domain.
+
+use kuroshio_proto::{NodeId, ShardId, ShardStatus};
+
+use super::{Planner, lacks_region_shard};
+use crate::placement::hysteresis::Condition;
+use crate::plan::REPLICA_COUNT;
+use crate::{ShardPurpose, ShardRecord, ShardState, Survive};
+
+/// How poorly a node complements the other members of a shard. Lower is better.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct DomainCost {
+    same_region_count: usize,
+    same_zone_count: usize,
+    home_rtt_us: u64,
+}
+
+/// The nodes in the best available failure domain for a replica, least loaded first.
+pub(super) struct Candidates {
+    pub cost: DomainCost,
+    pub nodes: Vec<NodeId>,
+}
+
+impl Planner<'_> {
+    pub(super) fn compute_domain_cost(&self, node: NodeId, other_members: &[NodeId]) -> DomainCost {
+        let get_zone = |node: NodeId| &self.topology.nodes[&node].spec.zone;
+        let same_region = || other_members.iter().filter(|other| other.get_region() == node.get_region());
+        DomainCost {
+            same_region_count: same_region().count(),
+            same_zone_count: same_region().filter(|&&other| get_zone(other) == get_zone(node)).count(),
+            home_rtt_us: (self.topology.get_rtt_ms(self.region, node.get_region()) * 1000.0) as u64,
+        }
+    }
+
+    /// Returns the nodes that could join `other_members` in `shard`. One member is always in the home region.
+    pub(super) fn find_candidates(
+        &self,
+        shard: &ShardRecord,
+        other_members: &[NodeId],
+    ) -> Option<Candidates> {
+        let allows_other_region =
+            shard.spans_regions() && other_members.iter().any(|node| node.get_region() == self.region);
+        let size_bytes = self.get_shard_report(shard.id).map_or(0, |report| report.size_bytes);
+        let eligible_nodes = self.observation.reports.iter().filter(|&(&node, report)| {
+            (allows_other_region || node.get_region() == self.region)
+                && report.spare_bytes > size_bytes
+                && !shard.members.contains(&node)
+                && self.is_available(node)
+        });
+        let costs: Vec<_> =
+            eligible_nodes.map(|(&node, _)| (self.compute_domain_cost(node, other_members), node)).collect();
+        let (cost, _) = *costs.iter().min()?;
+        let weight = self.get_weights(shard.id).replica_weight;
+        let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight + weight);
+        let mut nodes: Vec<_> =
+            costs.iter().filter(|(other, _)| *other == cost).map(|&(_, node)| node).collect();
+        nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
+        Some(Candidates { cost, nodes })
+    }
+
+    /// Replaces `old_member`, or adds a member if it is `None`. It does nothing, and returns false, while the
+    /// leader or all of `candidates` take part in another transfer.
+    pub(super) fn start_transfer(
+        &mut self,
+        shard: &ShardRecord,
+        status: &ShardStatus,
+        old_member: Option<NodeId>,
+        candidates: &[NodeId],
+    ) -> bool {
+        let receiver = candidates.iter().copied().find(|node| !self.receivers.contains(node));
+        let Some(receiver) = receiver.filter(|_| !self.senders.contains(&status.leader)) else {
+            return false;
+        };
+        self.senders.insert(status.leader);
+        self.receivers.insert(receiver);
+        let mut members = list_other_members(shard, old_member);
+        members.push(receiver);
+        if old_member == Some(shard.members[0]) {
+            // The current leader stays if it can, which saves a transfer of the leadership.
+            members.sort_by_key(|&node| {
+                (node.get_region() != self.region, node != status.leader, node != receiver)
+            });
+        }
+        self.set_members(shard, members);
+        true
+    }
+
+    /// Replaces failed and draining members, and adds missing ones. The shards with the fewest healthy replicas
+    /// go first.
+    pub(super) fn repair_shards(&mut self) {
+        let mut shards = self.list_changeable_shards();
+        shards.sort_by_key(|(_, status)| status.healthy_nodes.len());
+        for (shard, status) in shards {
+            let failed_members = shard.members.iter().filter(|&&node| self.has_failed(status, node));
+            let draining_members = shard.members.iter().filter(|node| self.topology.nodes[node].is_draining);
+            let addition = (shard.members.len() < REPLICA_COUNT).then_some(None);
+            let mut old_members = failed_members.chain(draining_members).copied().map(Some).chain(addition);
+            let replacement = old_members.find_map(|old_member| {
+                Some((old_member, self.find_candidates(shard, &list_other_members(shard, old_member))?))
+            });
+            if let Some((old_member, candidates)) = replacement {
+                self.start_transfer(shard, status, old_member, &candidates.nodes);
+                self.changeable_shards.remove(&shard.id);
+            }
+        }
+    }
+
+    /// Returns whether the shard is at rest with all of its members, so that an optional change is harmless.
+    pub(super) fn is_fully_healthy(shard: &ShardRecord, status: &ShardStatus) -> bool {
+        shard.state == ShardState::Stable
+            && shard.members.iter().all(|node| status.healthy_nodes.contains(node))
+    }
+
+    /// Moves replicas out of a shared zone or region once a better one is available.
+    pub(super) fn improve_spread(&mut self) {
+        for (shard, status) in self.list_changeable_shards() {
+            // The last members come first, so that the leader stays.
+            let improvement = shard.members.iter().rev().find_map(|&member| {
+                let other_members = list_other_members(shard, Some(member));
+                let candidates = self.find_candidates(shard, &other_members)?;
+                (candidates.cost < self.compute_domain_cost(member, &other_members))
+                    .then_some((member, candidates))
+            });
+            if let Some((member, candidates)) = improvement.filter(|_| Self::is_fully_healthy(shard, status))
+            {
+                if self
+                    .hysteresis
+                    .confirm_condition(Condition::PoorSpread(shard.id), self.config.leader_delay_ms)
+                {
+                    self.start_transfer(shard, status, Some(member), &candidates.nodes);
+                }
+                self.changeable_shards.remove(&shard.id);
+            }
+        }
+    }
+
+    /// Founds shards until the region has `shards_per_node` for each available node, and one that survives
+    /// the region.
+    pub(super) fn found_shards(&mut self, shards_per_node: usize) {
+        let nodes = self.topology.iter_region_nodes(self.region);
+        let node_count = nodes.filter(|node| self.is_available(node.spec.id)).count();
+        let shards = self.topology.iter_region_shards(self.region).filter(|shard| {
+            shard.purpose == ShardPurpose::Shared
+                && shard.survive == Survive::Zone
+                && shard.state != ShardState::Abandoned
+        });
+        for _ in shards.count()..node_count * shards_per_node {
+            self.found_shard(Survive::Zone, ShardPurpose::Shared);
+        }
+        if lacks_region_shard(self.topology, self.region) {
+            self.found_shard(Survive::Region, ShardPurpose::Shared);
+        }
+    }
+
+    /// Records a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
+    pub(super) fn found_shard(&mut self, survive: Survive, purpose: ShardPurpose) {
+        let Some(index) = self.last_shard_index.checked_add(1) else { return };
+        let mut shard =
+            ShardRecord::from_founders(ShardId::new(self.region, index), survive, purpose, Vec::new());
+        while shard.members.len() < REPLICA_COUNT
+            && let Some(Candidates { mut nodes, cost }) = self.find_candidates(&shard, &shard.members)
+            && (survive == Survive::Zone || cost.same_region_count == 0)
+        {
+            if shard.members.is_empty() {
+                let get_load = |node| self.divide_by_cores(node, self.loads[&node].leader_weight + 1.0);
+                nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
+            }
+            shard.members.push(nodes[0]);
+            shard.founders.push((nodes[0], self.observation.reports[&nodes[0]].disk));
+        }
+        let active_count =
+            self.topology.iter_region_nodes(self.region).filter(|node| node.is_active()).count();
+        let required_count =
+            if survive == Survive::Zone { active_count.clamp(1, REPLICA_COUNT) } else { REPLICA_COUNT };
+        if shard.members.len() >= required_count {
+            self.last_shard_index = index;
+            self.write_shard(shard);
+        }
+    }
+}
+
+pub(super) fn list_other_members(shard: &ShardRecord, member: Option<NodeId>) -> Vec<NodeId> {
+    shard.members.iter().copied().filter(|&node| Some(node) != member).collect()
+}

@@ -1,0 +1,176 @@
+//! The reports through which a controller learns the health and the load of nodes.
+//!
+//! A report is one key of a regional system database. It expires after a few intervals, so a single read shows
+//! which nodes are alive, and no clock of one node is compared with that of another.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::{
+    Bundle, DatabaseId, DiskId, Expiry, Key, KeyPart, KeyRange, Mutation, NodeId, Operation, RangeRead,
+    ReadRequest, RegionId, RequestError, Response, ShardId, Value, codec, key,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{NodeSample, Placement, PlacementConfig};
+use crate::catalog_client::build_response_type_error;
+use crate::regional::RegionalDatabase;
+
+const FORMAT_VERSION: u8 = 1;
+/// The number of intervals after which a report expires.
+const LIFETIME_INTERVAL_COUNT: u32 = 3;
+/// The databases per shard in a report.
+const MAX_DATABASE_COUNT: usize = 16;
+/// The databases in a report. With its shards, they fit in one value.
+const MAX_TOTAL_DATABASE_COUNT: usize = 512;
+/// The weight of the latest sample in a request rate.
+const SMOOTHING_FACTOR: f64 = 0.25;
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct DatabaseReport {
+    pub database: DatabaseId,
+    pub requests_per_s: f64,
+    pub size_bytes: u64,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ShardReport {
+    pub requests_per_s: f64,
+    pub size_bytes: u64,
+    /// The large tenant databases and, if the shard is hot, the busiest.
+    pub databases: Vec<DatabaseReport>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct NodeReport {
+    pub disk: DiskId,
+    pub spare_bytes: u64,
+    /// The shards that the node leads.
+    pub shards: BTreeMap<ShardId, ShardReport>,
+}
+
+/// Converts the request counts of `elapsed` into rates, and smooths those of shards with `previous`.
+fn build_report(
+    config: &PlacementConfig,
+    sample: NodeSample,
+    elapsed: Duration,
+    previous: Option<&NodeReport>,
+) -> NodeReport {
+    let max_database_count = MAX_DATABASE_COUNT.min(MAX_TOTAL_DATABASE_COUNT / sample.shards.len().max(1));
+    let compute_rate = |request_count: u64| request_count as f64 / elapsed.as_secs_f64();
+    let shards = sample.shards.into_iter().map(|mut shard| {
+        shard.databases.retain(|load| !load.database.is_system());
+        let latest_rate = compute_rate(shard.databases.iter().map(|load| load.request_count).sum());
+        let previous = previous.and_then(|report| report.shards.get(&shard.shard));
+        let previous_rate = previous.map_or(latest_rate, |report| report.requests_per_s);
+        let requests_per_s = previous_rate + SMOOTHING_FACTOR * (latest_rate - previous_rate);
+
+        let is_hot = latest_rate >= config.hot_requests_per_s.into();
+        let is_large = |size_bytes| size_bytes >= config.get_large_database_bytes();
+        shard.databases.retain(|load| is_hot || is_large(load.size_bytes));
+        shard.databases.sort_by_key(|load| Reverse((is_large(load.size_bytes), load.request_count)));
+        let databases = shard.databases.iter().take(max_database_count).map(|load| DatabaseReport {
+            database: load.database,
+            // The database's share of the latest sample, so that the databases never exceed their shard.
+            requests_per_s: requests_per_s * compute_rate(load.request_count) / latest_rate.max(f64::EPSILON),
+            size_bytes: load.size_bytes,
+        });
+        let databases = databases.collect();
+        (shard.shard, ShardReport { requests_per_s, size_bytes: shard.size_bytes, databases })
+    });
+    NodeReport { disk: sample.disk, spare_bytes: sample.spare_bytes, shards: shards.collect() }
+}
+
+impl Placement<'_> {
+    pub(super) async fn run_reporting(&self) {
+        let (client, interval) = (&self.catalog.client, self.config.get_interval());
+        let key = Key::from_parts(&["node".into(), KeyPart::Bytes(self.node.0.to_be_bytes().into())]);
+        let lifetime = interval * LIFETIME_INTERVAL_COUNT;
+        let (mut previous_report, mut previous_us) = (None, client.cluster.read_clock().monotonic_us);
+        loop {
+            // The jitter keeps nodes that started together from reporting together.
+            let jitter = Duration::from_micros(client.generate_random_below(interval.as_micros() as u64 / 4));
+            client.cluster.sleep_for(interval - jitter).await;
+            let sample = self.host.sample_node().await;
+            let now_us = client.cluster.read_clock().monotonic_us;
+            let elapsed = Duration::from_micros(now_us - std::mem::replace(&mut previous_us, now_us));
+            let report = build_report(&self.config, sample, elapsed, previous_report.as_ref());
+            // A node without a copy of the catalog could not learn that it is a founder.
+            if self.catalog.is_ready() {
+                let value = Value::Bytes(codec::encode(&(FORMAT_VERSION, self.node, &report)));
+                let expiry = Some(Expiry::AfterMs(lifetime.as_millis() as u64));
+                let mutations = vec![Mutation::Set { key: key.clone(), value, expiry }];
+                let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
+                let route = RegionalDatabase::Reports.get_route(self.node.get_region());
+                if let Err(error) = client.cluster.call_operation(route, &commit, lifetime).await {
+                    tracing::debug!(%error, "cannot write the node's report");
+                }
+            }
+            previous_report = Some(report);
+        }
+    }
+
+    /// Returns the reports of the live nodes of `region`.
+    pub(super) async fn read_reports(
+        &self,
+        region: RegionId,
+        timeout: Duration,
+    ) -> Result<BTreeMap<NodeId, NodeReport>, RequestError> {
+        let route = RegionalDatabase::Reports.get_route(region);
+        let (mut reports, mut remainder) = (BTreeMap::new(), Some(KeyRange::from_prefix(&key!["node"])));
+        while let Some(range) = remainder {
+            let ranges =
+                vec![RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false }];
+            let read = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
+            let page = match self.catalog.client.cluster.call_operation(route, &read, timeout).await? {
+                Response::Read(mut response) => response.ranges.pop(),
+                _ => None,
+            };
+            let page = page.ok_or_else(build_response_type_error)?;
+            for entry in page.entries {
+                // A report in another format must not make its node look dead, so it fails the round.
+                let decoded = match &entry.value {
+                    Value::Bytes(bytes) => codec::decode(bytes).ok(),
+                    _ => None,
+                };
+                let Some((FORMAT_VERSION, node, report)) = decoded else {
+                    return Err(build_response_type_error().into());
+                };
+                reports.insert(node, report);
+            }
+            remainder = page.remainder;
+        }
+        Ok(reports)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DatabaseSample, ShardSample};
+
+    /// Returns the report on one shard with the given `(request_count, size_bytes)` in 2 s.
+    fn report_databases(loads: &[(u64, u64)], previous: Option<&NodeReport>) -> NodeReport {
+        let databases =
+            (DatabaseId::FIRST_TENANT.0 - 1..).zip(loads).map(|(id, &(request_count, size_bytes))| {
+                DatabaseSample { database: DatabaseId(id), request_count, size_bytes }
+            });
+        let shard = ShardSample { shard: ShardId(1), size_bytes: 0, databases: databases.collect() };
+        let sample = NodeSample { disk: DiskId(1), spare_bytes: 0, shards: vec![shard] };
+        build_report(&PlacementConfig::default(), sample, Duration::from_secs(2), previous)
+    }
+
+    #[test]
+    fn report_names_only_large_databases_and_those_of_a_hot_shard() {
+        let list_rates = |report: &NodeReport| -> Vec<f64> {
+            report.shards[&ShardId(1)].databases.iter().map(|load| load.requests_per_s).collect()
+        };
+        let cold = report_databases(&[(1 << 30, 0), (600, 0), (200, 1 << 40)], None);
+        assert_eq!((cold.shards[&ShardId(1)].requests_per_s, list_rates(&cold)), (400.0, vec![100.0]));
+        let hot = report_databases(&[(0, 0), (20_000, 0), (60_000, 0)], None);
+        assert_eq!(list_rates(&hot), [30_000.0, 10_000.0]);
+        assert_eq!(report_databases(&[], Some(&hot)).shards[&ShardId(1)].requests_per_s, 30_000.0);
+    }
+}

@@ -1,0 +1,143 @@
+//! `kuroshio cluster`: shows and changes the regions and nodes of a running cluster.
+//!
+//! The commands work on the directory that `init` or `dev` wrote, and keep its files current. Each is safe to repeat.
+
+mod join;
+mod session;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kuroshio_control::{MembershipChange, RegionSpec, ShardPurpose, Topology};
+use kuroshio_proto::NodeId;
+
+use session::Session;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct ClusterArguments {
+    /// The directory that `init` or `dev` wrote.
+    #[arg(long, value_name = "DIR", default_value = ".kuroshio", global = true)]
+    directory: PathBuf,
+    #[command(subcommand)]
+    command: ClusterCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum ClusterCommand {
+    /// List the nodes and the placement of the shards.
+    Show,
+    /// Add a region. Add its nodes next.
+    AddRegion {
+        /// The name that clients use.
+        name: String,
+        /// The round-trip time to each existing region, in the order of `regions` in cluster.json.
+        #[arg(long, value_name = "MS,...", value_delimiter = ',', required = true)]
+        rtt_ms: Vec<f64>,
+    },
+    /// Register a node, and write its configuration, certificate and data directory to nodes/NAME.
+    AddNode(join::JoinArguments),
+    /// Move all replicas off a node, which may be dead, and wait until it has none.
+    Drain {
+        /// The node's name.
+        name: String,
+        /// Return once the draining has started.
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Let a draining node hold replicas again.
+    Resume {
+        /// The node's name.
+        name: String,
+    },
+    /// Remove a drained node, and revoke its certificate.
+    Remove {
+        /// The node's name.
+        name: String,
+    },
+}
+
+fn print_topology(topology: &Topology) {
+    println!("{:<20} {:<14} {:<8} {:<14} {:>8}", "NODE", "REGION", "ZONE", "STATE", "REPLICAS");
+    for (&id, node) in &topology.nodes {
+        let state = match (node.is_dead, node.is_draining) {
+            (false, false) => "active",
+            (false, true) => "draining",
+            (true, false) => "dead",
+            (true, true) => "dead,draining",
+        };
+        let (region, replica_count) =
+            (topology.get_region_name(id.get_region()), topology.iter_node_shards(id).count());
+        println!("{:<20} {region:<14} {:<8} {state:<14} {replica_count:>8}", node.spec.name, node.spec.zone);
+    }
+    println!(
+        "\n{:<8} {:<8} {:<10} {:<20} MEMBERS (preferred leader first)",
+        "SHARD", "SURVIVE", "STATE", "PURPOSE"
+    );
+    for shard in topology.shards.values() {
+        let purpose = match &shard.purpose {
+            ShardPurpose::Catalog => "catalog".into(),
+            ShardPurpose::Shared => "shared".into(),
+            ShardPurpose::Dedicated(name) => format!("only {name}"),
+        };
+        let state = format!("{:?}", shard.state).to_lowercase();
+        let members: Vec<_> = shard.members.iter().map(|&node| topology.get_node_name(node)).collect();
+        let (id, survive) = (shard.id.to_string(), shard.survive.to_string());
+        println!("{id:<8} {survive:<8} {state:<10} {purpose:<20} {}", members.join(" "));
+    }
+}
+
+async fn wait_until_drained(session: &Session, node: NodeId) -> Result<()> {
+    let mut printed_count = None;
+    loop {
+        let topology = session.fetch_topology().await?;
+        let (name, replica_count) = (topology.get_node_name(node), topology.iter_node_shards(node).count());
+        if replica_count == 0 {
+            println!("Node {name} has no replicas. Remove it with: kuroshio cluster remove {name}");
+            return Ok(());
+        }
+        ensure!(topology.nodes[&node].is_draining, "node {name:?} was resumed");
+        if printed_count.replace(replica_count) != Some(replica_count) {
+            println!("Node {name} has {replica_count} replicas left.");
+        }
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+}
+
+async fn run_command(arguments: ClusterArguments) -> Result<()> {
+    let mut session = Session::open(&arguments.directory)?;
+    match arguments.command {
+        ClusterCommand::Show => print_topology(&session.fetch_topology().await?),
+        ClusterCommand::AddRegion { name, rtt_ms } => {
+            session
+                .change_membership(&MembershipChange::AddRegion(RegionSpec { name: name.clone(), rtt_ms }))
+                .await?;
+            println!("Added region {name}. It accepts databases once its first node runs.");
+        }
+        ClusterCommand::AddNode(arguments) => join::add_node(&mut session, &arguments).await?,
+        ClusterCommand::Drain { name, no_wait } => {
+            let topology = session.change_membership(&MembershipChange::DrainNode(name.clone())).await?;
+            if !no_wait {
+                let node = topology.find_node(&name).with_context(|| format!("node {name:?} was removed"))?;
+                wait_until_drained(&session, node.spec.id).await?;
+            }
+        }
+        ClusterCommand::Resume { name } => {
+            drop(session.change_membership(&MembershipChange::ResumeNode(name)).await?)
+        }
+        ClusterCommand::Remove { name } => {
+            let is_known = session.cluster.nodes.iter().any(|node| node.name == name)
+                || session.fetch_topology().await?.find_node(&name).is_some();
+            ensure!(is_known, "name is {name:?}, expected the name of a node");
+            session.change_membership(&MembershipChange::RemoveNode(name.clone())).await?;
+            println!("Removed node {name}. Stop its process, and delete its directory.");
+        }
+    }
+    Ok(())
+}
+
+pub fn run_cluster(arguments: ClusterArguments) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(run_command(arguments))
+}

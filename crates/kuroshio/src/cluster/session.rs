@@ -1,0 +1,94 @@
+//! The connection to a cluster's membership API, and the files that record its answers.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use kuroshio_client::ClusterFile;
+use kuroshio_control::{MembershipChange, Topology};
+use kuroshio_node::files::write_json_file;
+use serde::Deserialize;
+
+use crate::founding::{CLUSTER_FILE, Founding};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than a node takes to report that the catalog is unavailable.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The number of nodes that answer with a retryable error before the command fails.
+const MAX_REFUSAL_COUNT: usize = 3;
+
+#[derive(Deserialize)]
+struct ErrorBody {
+    message: String,
+    #[serde(default)]
+    retryable: bool,
+}
+
+pub struct Session {
+    pub directory: PathBuf,
+    pub founding: Founding,
+    pub cluster: ClusterFile,
+    http: reqwest::Client,
+}
+
+impl Session {
+    pub fn open(directory: &Path) -> Result<Self> {
+        let founding = Founding::load_founding(directory)?.with_context(|| {
+            format!(
+                "--directory {} holds no cluster, expected the output of `init` or `dev`",
+                directory.display()
+            )
+        })?;
+        let http =
+            reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT);
+        let cluster = ClusterFile::load(directory.join(CLUSTER_FILE))?;
+        Ok(Self { directory: std::path::absolute(directory)?, founding, cluster, http: http.build()? })
+    }
+
+    pub async fn fetch_topology(&self) -> Result<Topology> {
+        self.call_any_node(|url| self.http.get(url)).await
+    }
+
+    /// Makes `change`, and records the resulting regions and nodes in the directory.
+    pub async fn change_membership(&mut self, change: &MembershipChange) -> Result<Topology> {
+        let topology = self.call_any_node(|url| self.http.post(url).json(change)).await?;
+        self.founding.spec.later_topology = Some(topology.clone());
+        self.founding.save_founding(&self.directory)?;
+        let mut cluster = self.founding.build_cluster_file();
+        let is_local = self.cluster.nodes.iter().any(|node| node.command.is_some());
+        for node in &mut cluster.nodes {
+            match self.cluster.nodes.iter().find(|known| known.name == node.name) {
+                Some(known) => node.clone_from(known),
+                None if is_local => crate::dev::describe_local_node(&self.directory, node)?,
+                None => {}
+            }
+        }
+        write_json_file(&self.directory.join(CLUSTER_FILE), &cluster)?;
+        self.cluster = cluster;
+        Ok(topology)
+    }
+
+    async fn call_any_node(
+        &self,
+        build_request: impl Fn(String) -> reqwest::RequestBuilder,
+    ) -> Result<Topology> {
+        let (mut last_error, mut refusal_count) = (anyhow!("{CLUSTER_FILE} lists no node"), 0);
+        for node in &self.cluster.nodes {
+            let request =
+                build_request(format!("{}/v1/cluster", node.url)).bearer_auth(&self.cluster.admin_token);
+            match request.send().await {
+                Ok(response) if response.status().is_success() => return Ok(response.json().await?),
+                Ok(response) => {
+                    let ErrorBody { message, retryable } = response.json().await?;
+                    refusal_count += 1;
+                    if !retryable || refusal_count == MAX_REFUSAL_COUNT {
+                        bail!(message);
+                    }
+                    last_error = anyhow!(message);
+                }
+                Err(error) => last_error = error.into(),
+            }
+        }
+        Err(last_error.context("no node of the cluster performed the request"))
+    }
+}

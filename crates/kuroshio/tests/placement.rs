@@ -1,0 +1,402 @@
+//! Growth, repair and balance on real processes. Each test writes throughout, and checks that nothing is lost.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use common::{PROGRAM, TestCluster, reserve_base_port, wait_until};
+use kuroshio_client::{
+    Bundle, ClusterFile, CommitOutcome, Database, DatabaseDefinition, Mutation, ReadRequest, Value, key,
+};
+use kuroshio_control::{ShardState, Survive, Topology};
+use kuroshio_node::NodeStatus;
+use serde_json::json;
+use tokio::task::JoinHandle;
+
+const FAST_PLACEMENT: &str = "--set=placement = { interval_ms = 200, repair_delay_ms = 2000, leader_delay_ms = 500, \
+                              balance_delay_ms = 1000 }";
+
+async fn start_cluster(region_count: usize, nodes_per_region: usize) -> TestCluster {
+    let sizes = [format!("--regions={region_count}"), format!("--nodes-per-region={nodes_per_region}")];
+    let settings = ["--rtt-ms=20", "--set=memory_mib = 256", "--set=worker_thread_count = 1", FAST_PLACEMENT];
+    TestCluster::start(&[&sizes.each_ref().map(String::as_str)[..], &settings].concat()).await
+}
+
+/// Commits consecutive values to some databases until it is stopped.
+struct Writer {
+    is_stopping: Arc<AtomicBool>,
+    task: JoinHandle<()>,
+}
+
+async fn commit_value(database: &Database, value: i64) {
+    let mutations =
+        vec![Mutation::Set { key: key!["value", value as f64], value: Value::Int(value), expiry: None }];
+    let outcome = database.commit(Bundle { checks: Vec::new(), mutations }).await;
+    let CommitOutcome::Committed(commit) = outcome else { panic!("expected a commit, got {outcome:?}") };
+    assert_eq!(commit.versionstamp.sequence, value as u64);
+}
+
+impl Writer {
+    fn start(databases: Vec<Database>) -> Self {
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        let stop_flag = is_stopping.clone();
+        let task = tokio::spawn(async move {
+            let mut value = 0;
+            // The last round begins after the request to stop.
+            let mut is_last_round = false;
+            while !std::mem::replace(&mut is_last_round, stop_flag.load(Ordering::Relaxed)) {
+                value += 1;
+                futures::future::join_all(databases.iter().map(|database| commit_value(database, value)))
+                    .await;
+                tokio::time::sleep(Duration::from_millis(30)).await;
+            }
+            let keys: Vec<_> = (1..=value).map(|value| key!["value", value as f64]).collect();
+            for database in &databases {
+                for keys in keys.chunks(1000) {
+                    let read = database.read(ReadRequest { keys: keys.to_vec(), ..Default::default() }).await;
+                    assert!(read.unwrap().entries.iter().all(Option::is_some), "a committed key is missing");
+                }
+            }
+        });
+        Self { is_stopping, task }
+    }
+
+    async fn stop_and_verify(self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.task.await.unwrap();
+    }
+}
+
+impl TestCluster {
+    /// Creates `count` databases in `home_region`, and returns them through the gateways of `client_region`.
+    async fn create_databases(
+        &self,
+        home_region: &str,
+        survive: Survive,
+        count: usize,
+        client_region: &str,
+    ) -> Vec<Database> {
+        let client = self.connect_client(client_region).await;
+        let names: Vec<_> = (0..count).map(|index| format!("{home_region}-{survive}-{index}")).collect();
+        let definitions = names.iter().map(|name| DatabaseDefinition {
+            survive: (survive == Survive::Region).then_some(kuroshio_client::Survive::Region),
+            ..DatabaseDefinition::new(name, home_region)
+        });
+        client.create_databases(definitions.collect()).await.unwrap();
+        names.iter().map(|name| client.get_database(name)).collect()
+    }
+
+    /// Runs `kuroshio cluster`, and returns its output or its error message.
+    async fn run_command(&mut self, arguments: &str) -> Result<String, String> {
+        let mut command = tokio::process::Command::new(PROGRAM);
+        command.args(["cluster", "--directory"]).arg(self.directory.path()).args(arguments.split(' '));
+        let output = tokio::time::timeout(common::WAIT_TIMEOUT, command.kill_on_drop(true).output()).await;
+        let output = output.expect("the command ends").unwrap();
+        self.file = ClusterFile::load(self.get_cluster_path()).unwrap();
+        let decode_text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(decode_text(output.stdout)) } else { Err(decode_text(output.stderr)) }
+    }
+
+    async fn register_node(&mut self, name: &str, region: &str, zone: &str, port: u16) {
+        let arguments = format!(
+            "add-node {name} --region={region} --zone={zone} --host=127.0.0.1 --client-port={port} --peer-port={} \
+             --core-count={} --memory-mib=256 --set=worker_thread_count=1",
+            port + 1000,
+            self.fetch_topology().await.nodes.values().next().unwrap().spec.core_count
+        );
+        self.run_command(&arguments).await.unwrap();
+        std::fs::write(self.get_log_path(name), "").unwrap();
+    }
+
+    async fn add_node(&mut self, name: &str, region: &str, zone: &str, port: u16) {
+        self.register_node(name, region, zone, port).await;
+        self.restart_node(name);
+    }
+
+    async fn destroy_node(&self, name: &str) {
+        self.kill_node(name).await;
+        std::fs::remove_dir_all(self.get_data_directory(name)).unwrap();
+    }
+
+    async fn get_json<T: serde::de::DeserializeOwned>(&self, node_name: &str, path: &str) -> Option<T> {
+        let request = self.http.get(format!("{}{path}", self.get_node(node_name).url));
+        request
+            .bearer_auth(&self.file.admin_token)
+            .send()
+            .await
+            .ok()?
+            .error_for_status()
+            .ok()?
+            .json()
+            .await
+            .ok()
+    }
+
+    async fn fetch_topology(&self) -> Topology {
+        let mut nodes = self.file.nodes.iter().cycle();
+        wait_until("a node returns the topology", async || {
+            self.get_json(&nodes.next()?.name, "/v1/cluster").await
+        })
+        .await
+    }
+
+    /// Waits for a topology that satisfies `condition` and in which every shard has three ready replicas with the
+    /// preferred leader, as the members themselves report.
+    async fn wait_for_placement(&self, description: &str, condition: impl Fn(&Topology) -> bool) -> Topology {
+        wait_until(description, async || {
+            let topology = Some(self.fetch_topology().await).filter(&condition)?;
+            for shard in topology.shards.values().filter(|shard| shard.state != ShardState::Abandoned) {
+                let names: Vec<_> = shard.members.iter().map(|&node| topology.get_node_name(node)).collect();
+                for name in &names {
+                    let status: NodeStatus = self.get_json(name, "/v1/node/status").await?;
+                    let replica =
+                        status.replicas.iter().find(|replica| replica.shard == shard.id.to_string())?;
+                    let has_voters =
+                        replica.voters.len() == 3 && names.iter().all(|name| replica.voters.contains(name));
+                    let is_settled =
+                        shard.state == ShardState::Stable && replica.leader.as_ref() == names.first();
+                    (replica.is_ready && has_voters && is_settled).then_some(())?;
+                }
+            }
+            Some(topology)
+        })
+        .await
+    }
+
+    /// Drops all traffic between `region` and the others, or heals the network if it is `None`.
+    async fn isolate_region(&self, region: Option<&str>) {
+        for node in &self.file.nodes {
+            let is_separated = |other: &str| (Some(other) == region) != (Some(&*node.region) == region);
+            let blocked =
+                self.file.nodes.iter().filter(|other| is_separated(&other.region)).map(|other| &other.name);
+            let body = json!({"blocked_peers": blocked.collect::<Vec<_>>()});
+            assert_eq!(self.send_request(&node.name, "PUT", "/v1/node/faults", Some(body)).await.0, 200);
+        }
+    }
+}
+
+fn count_replicas(topology: &Topology, name: &str) -> usize {
+    topology.find_node(name).map_or(0, |node| topology.iter_node_shards(node.spec.id).count())
+}
+
+fn count_min_zones(topology: &Topology) -> usize {
+    let zone_counts = topology.shards.values().map(|shard| {
+        shard.members.iter().map(|node| &topology.nodes[node].spec.zone).collect::<BTreeSet<_>>().len()
+    });
+    zone_counts.min().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_nodes_replace_every_founding_node() {
+    let mut cluster = start_cluster(1, 3).await;
+    let databases = cluster.create_databases("us-east", Survive::Zone, 3, "us-east").await;
+    let error = cluster.run_command("drain us-east-1").await.unwrap_err();
+    assert!(error.contains("has 2 active nodes besides \"us-east-1\", expected at least 3"), "{error}");
+
+    let (port, _reservation) = reserve_base_port();
+    for (index, zone) in (0..).zip(["a", "b", "c"]) {
+        cluster.add_node(&format!("new-{zone}"), "us-east", zone, port + index).await;
+    }
+    cluster.wait_until_ready().await;
+    let client = cluster.connect_client("us-east").await;
+    let writer =
+        Writer::start(databases.iter().map(|database| client.get_database(database.get_name())).collect());
+    let is_balanced = |topology: &Topology| {
+        let mut replica_counts =
+            topology.nodes.values().map(|node| count_replicas(topology, &node.spec.name));
+        topology.shards.len() == 7 && replica_counts.all(|count| (3..=4).contains(&count))
+    };
+    assert_eq!(
+        count_min_zones(&cluster.wait_for_placement("the new nodes have their share", is_balanced).await),
+        3
+    );
+
+    let error = cluster.run_command("remove us-east-1").await.unwrap_err();
+    assert!(error.contains("is not draining"), "{error}");
+    let removed_node = cluster.get_node("us-east-1").clone();
+    for name in ["us-east-1", "us-east-2", "us-east-3"] {
+        cluster.run_command(&format!("drain {name}")).await.unwrap();
+        let is_empty = async || {
+            cluster.get_json::<NodeStatus>(name, "/v1/node/status").await.unwrap().replicas.is_empty()
+        };
+        wait_until("the drained node has deleted its replicas", async || is_empty().await.then_some(()))
+            .await;
+        if name != removed_node.name {
+            cluster.kill_node(name).await;
+        }
+        cluster.run_command(&format!("remove {name}")).await.unwrap();
+    }
+
+    // The removed node still runs with a valid certificate, and no other node serves it.
+    wait_until("the removed node is refused", async || {
+        let request = cluster.http.get(format!("{}/v1/databases", removed_node.url));
+        let response = request.bearer_auth(&cluster.file.admin_token).send().await.unwrap();
+        (response.status() == 503).then_some(())
+    })
+    .await;
+    rustix::process::kill_process(
+        rustix::process::Pid::from_raw(removed_node.pid.unwrap() as i32).unwrap(),
+        rustix::process::Signal::KILL,
+    )
+    .unwrap();
+    writer.stop_and_verify().await;
+
+    // This node's specification names no living founder.
+    cluster.add_node("late", "us-east", "a", port + 3).await;
+    cluster
+        .wait_for_placement("the late node has replicas", |topology| count_replicas(topology, "late") > 0)
+        .await;
+    cluster.reopen_cluster().await;
+    let names: Vec<_> = cluster.file.nodes.iter().map(|node| &node.name).collect();
+    assert_eq!(names, ["new-a", "new-b", "new-c", "late"]);
+    assert!(cluster.run_command("show").await.unwrap().contains("late"));
+    let database = cluster.connect_client("us-east").await.get_database(databases[0].get_name());
+    let read = database.read(ReadRequest { keys: vec![key!["value", 1]], ..Default::default() }).await;
+    assert_eq!(read.unwrap().entries[0].as_ref().unwrap().value, Value::Int(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_region_hosts_databases_and_completes_region_survival() {
+    let mut cluster = start_cluster(2, 3).await;
+    let error = cluster.run_command("add-region lunar --rtt-ms=20").await.unwrap_err();
+    assert!(error.contains("rtt_ms has 1 elements, expected 2"), "{error}");
+    cluster.run_command("add-region lunar --rtt-ms=20,30").await.unwrap();
+    let (port, _reservation) = reserve_base_port();
+    for (index, zone) in (0..).zip(["a", "b", "c"]) {
+        cluster.add_node(&format!("lunar-{zone}"), "lunar", zone, port + index).await;
+    }
+    // The catalog, 3 shards in each region, and one region-survivable shard in each.
+    let is_complete = |topology: &Topology| {
+        let wide_shards =
+            topology.shards.values().filter(|shard| shard.id.0 == 0 || shard.survive == Survive::Region);
+        let region_counts: Vec<_> = wide_shards
+            .map(|shard| shard.members.iter().map(|node| node.get_region()).collect::<BTreeSet<_>>().len())
+            .collect();
+        topology.shards.len() == 13 && region_counts == [3; 4]
+    };
+    cluster.wait_for_placement("every region has its shards", is_complete).await;
+    let mut databases = cluster.create_databases("lunar", Survive::Zone, 3, "us-east").await;
+    databases.extend(cluster.create_databases("us-east", Survive::Region, 1, "lunar").await);
+    Writer::start(databases).stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replication_is_restored_after_a_destroyed_node_and_a_destroyed_zone() {
+    let mut cluster = start_cluster(1, 9).await;
+    let writer = Writer::start(cluster.create_databases("us-east", Survive::Zone, 9, "us-east").await);
+    // This node is the controller.
+    cluster.destroy_node("us-east-1").await;
+    let topology = cluster
+        .wait_for_placement("the node is replaced", |topology| count_replicas(topology, "us-east-1") == 0)
+        .await;
+    assert_eq!(count_min_zones(&topology), 3);
+
+    let zone_nodes = ["us-east-2", "us-east-5", "us-east-8"];
+    for name in zone_nodes {
+        cluster.destroy_node(name).await;
+    }
+    let is_repaired = |topology: &Topology| zone_nodes.iter().all(|name| count_replicas(topology, name) == 0);
+    assert_eq!(count_min_zones(&cluster.wait_for_placement("the zone is replaced", is_repaired).await), 2);
+
+    cluster.run_command("drain us-east-1").await.unwrap();
+    cluster.run_command("remove us-east-1").await.unwrap();
+    for name in zone_nodes {
+        cluster.restart_node(name);
+    }
+    cluster
+        .wait_for_placement("every shard spans three zones", |topology| count_min_zones(topology) == 3)
+        .await;
+    writer.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn databases_commit_without_the_catalog_across_a_node_restart() {
+    let mut cluster = start_cluster(3, 3).await;
+    let regions = cluster.file.regions.clone();
+    let databases = cluster.create_databases(&regions[2], Survive::Zone, 3, &regions[2]).await;
+    let restarted_name = format!("{}-1", regions[2]);
+    // The node stores its copy in order, so this later change proves the databases durable there.
+    cluster.run_command("add-region unused --rtt-ms=1,1,1").await.unwrap();
+    for index in 1..=3 {
+        let name = format!("{}-{index}", regions[2]);
+        wait_until("the node has the catalog", async || {
+            cluster.get_json::<Topology>(&name, "/v1/cluster").await
+        })
+        .await;
+    }
+    let writer = Writer::start(databases);
+    for node in cluster.file.nodes.iter().filter(|node| node.region != regions[2]) {
+        cluster.kill_node(&node.name).await;
+    }
+    cluster.kill_node(&restarted_name).await;
+    cluster.restart_node(&restarted_name);
+    wait_until("the node serves", async || {
+        cluster.get_json::<NodeStatus>(&restarted_name, "/v1/node/status").await
+    })
+    .await;
+
+    let path = format!("/v1/databases/{}-zone-0/read", regions[2]);
+    let (status, _) =
+        cluster.send_request(&restarted_name, "POST", &path, Some(json!({"keys": [["value", 1]]}))).await;
+    assert_eq!(status, 200);
+    assert_eq!(cluster.send_request(&restarted_name, "GET", "/v1/databases", None).await.0, 503);
+    writer.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn region_survivable_databases_outlive_their_home_region() {
+    let cluster = start_cluster(3, 3).await;
+    let regions = cluster.file.regions.clone();
+    let home = &regions[0];
+    let mut databases = cluster.create_databases(home, Survive::Region, 1, &regions[1]).await;
+    databases.extend(cluster.create_databases(&regions[2], Survive::Zone, 3, &regions[1]).await);
+    let writer = Writer::start(databases);
+    let local_writer = Writer::start(cluster.create_databases(home, Survive::Zone, 3, home).await);
+    let client = cluster.connect_client(&regions[2]).await;
+    let wait_for_leader = async |is_at_home: bool| {
+        wait_until("the leader is in the expected region", async || {
+            let leader = client.describe_database(&format!("{home}-region-0")).await.ok()?.leader?;
+            ((cluster.get_node(&leader).region == *home) == is_at_home).then_some(())
+        })
+        .await
+    };
+
+    cluster.isolate_region(Some(home)).await;
+    wait_for_leader(false).await;
+    local_writer.stop_and_verify().await;
+    Writer::start(cluster.create_databases(&regions[1], Survive::Zone, 1, &regions[2]).await)
+        .stop_and_verify()
+        .await;
+    cluster.isolate_region(None).await;
+    wait_for_leader(true).await;
+    cluster.wait_for_placement("every shard has recovered", |_| true).await;
+
+    for index in 1..=3 {
+        cluster.destroy_node(&format!("{home}-{index}")).await;
+    }
+    wait_for_leader(false).await;
+    writer.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn region_survivable_replica_is_replaced_in_its_own_region() {
+    let cluster = start_cluster(3, 4).await;
+    let regions = cluster.file.regions.clone();
+    let writer = Writer::start(cluster.create_databases(&regions[0], Survive::Region, 1, &regions[0]).await);
+    let topology = cluster.fetch_topology().await;
+    let shard =
+        topology.shards.values().find(|shard| shard.id.0 != 0 && shard.survive == Survive::Region).unwrap();
+    let (victim, victim_name) = (shard.members[1], topology.get_node_name(shard.members[1]));
+    cluster.destroy_node(&victim_name).await;
+    cluster
+        .wait_for_placement("the replica is replaced", |topology| {
+            let members = &topology.shards[&shard.id].members;
+            count_replicas(topology, &victim_name) == 0
+                && members.iter().any(|node| node.get_region() == victim.get_region())
+        })
+        .await;
+    writer.stop_and_verify().await;
+}
