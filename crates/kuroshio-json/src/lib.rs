@@ -11,6 +11,7 @@ mod key;
 mod outcome;
 mod read;
 mod reader;
+mod split;
 mod value;
 mod writer;
 

@@ -1,18 +1,14 @@
 //! Strict access to a JSON document, one level at a time.
 //!
-//! `serde_json` splits an object or array into the unparsed text of its members, without recursion and without
-//! rounding numbers. Each member carries its path, so that every error names the field that caused it.
+//! An object or array is split into the unparsed text of its members, so no number is rounded and no nesting
+//! causes recursion. Each member carries its path, so that every error names the field that caused it.
 
 use std::borrow::Cow;
 use std::fmt::{self, Display};
 
 use kuroshio_proto::{InvalidRequest, canonicalize_json_number};
-use serde::Deserializer as _;
-use serde::de::{self, MapAccess, SeqAccess, Visitor};
-use serde_json::value::RawValue;
 
-/// More fields than any object of the API has.
-const MAX_FIELD_COUNT: usize = 16;
+use crate::split::{Member, Text, split_object, visit_array};
 
 /// A type that has a JSON form in requests.
 pub trait FromJson: Sized {
@@ -25,7 +21,7 @@ pub fn parse_json<T: FromJson>(document: &[u8]) -> Result<T, InvalidRequest> {
     let text = str::from_utf8(document)
         .map_err(|error| InvalidRequest::new(format!("the document is not UTF-8: {error}")))?;
     let text = text.strip_prefix('\u{feff}').unwrap_or(text).trim_ascii();
-    T::from_json(Element { text, path: Path::Root })
+    T::from_json(Element { text, members: None, path: Path::Root })
 }
 
 #[derive(Clone, Copy)]
@@ -51,14 +47,16 @@ impl Display for Path<'_> {
 #[derive(Clone, Copy)]
 pub struct Element<'a> {
     pub(crate) text: &'a str,
+    /// See [`Member::members`].
+    members: Option<&'a [Member<'a>]>,
     path: Path<'a>,
 }
 
-/// A string that borrows from the document unless it contains an escape.
-#[derive(serde::Deserialize)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
-
 impl<'a> Element<'a> {
+    fn from_member(member: &'a Member<'a>, path: Path<'a>) -> Self {
+        Self { text: member.text, members: member.members.as_deref(), path }
+    }
+
     /// Builds the error "PATH is VALUE, expected `expected`".
     pub fn describe_mismatch(&self, expected: impl Display) -> InvalidRequest {
         let ellipsis = if self.text.chars().nth(48).is_some() { "..." } else { "" };
@@ -101,11 +99,11 @@ impl<'a> Element<'a> {
         if !self.text.starts_with('{') {
             return Err(self.describe_mismatch("a JSON object"));
         }
-        let mut deserializer = serde_json::Deserializer::from_str(self.text);
-        let fields = deserializer
-            .deserialize_map(FieldCollector)
-            .and_then(|fields| deserializer.end().map(|()| fields));
-        Ok(Object { fields: fields.map_err(|error| self.describe_syntax_error(error))?, path: self.path })
+        let fields = match self.members {
+            Some(members) => members.into(),
+            None => split_object(self.text).map_err(|error| self.describe_syntax_error(error))?.into(),
+        };
+        Ok(Object { fields, path: self.path })
     }
 
     /// Calls `visit_element` for each element of an array of at most `max_count` elements.
@@ -117,22 +115,20 @@ impl<'a> Element<'a> {
         if !self.text.starts_with('[') {
             return Err(self.describe_mismatch("an array"));
         }
-        let mut element_result = Ok(());
-        let visitor = ElementVisitor(|index, text| {
-            element_result = if index < max_count {
-                visit_element(Element { text, path: Path::Index(&self.path, index) })
-            } else {
-                Err(InvalidRequest::new_too_large(format!(
+        let mut visit_member = |(index, member): (usize, &Member)| {
+            if index == max_count {
+                return Err(InvalidRequest::new_too_large(format!(
                     "{} has more than {max_count} elements",
                     self.path
-                )))
-            };
-            element_result.is_ok()
-        });
-        let mut deserializer = serde_json::Deserializer::from_str(self.text);
-        let syntax_result = deserializer.deserialize_seq(visitor).and_then(|()| deserializer.end());
-        element_result?;
-        syntax_result.map_err(|error| self.describe_syntax_error(error))
+                )));
+            }
+            visit_element(Element::from_member(member, Path::Index(&self.path, index)))
+        };
+        match self.members {
+            Some(members) => members.iter().enumerate().try_for_each(visit_member),
+            None => visit_array(self.text, &mut visit_member)
+                .map_err(|error| self.describe_syntax_error(error))?,
+        }
     }
 
     /// Converts each element of an array of at most `max_count` elements.
@@ -145,21 +141,21 @@ impl<'a> Element<'a> {
 
 /// The fields of a JSON object. A field that is `null` counts as absent, except in [`Object::find_nullable`].
 pub struct Object<'a> {
-    fields: Vec<(Cow<'a, str>, &'a str)>,
+    fields: Cow<'a, [Member<'a>]>,
     path: Path<'a>,
 }
 
 impl Object<'_> {
     /// Refuses a duplicate field and a field that is not among `field_names`.
     pub(crate) fn check_field_names(&self, field_names: &[&str]) -> Result<(), InvalidRequest> {
-        for (index, (name, _)) in self.fields.iter().enumerate() {
+        for (index, Member { name, .. }) in self.fields.iter().enumerate() {
             if !field_names.contains(&&**name) {
                 let expected = field_names.join(", ");
                 return Err(
                     self.describe_error(format!("has the unknown field `{name:.64}`, expected: {expected}"))
                 );
             }
-            if self.fields[..index].iter().any(|(earlier_name, _)| earlier_name == name) {
+            if self.fields[..index].iter().any(|earlier| earlier.name == *name) {
                 return Err(self.describe_error(format!("has the duplicate field `{name}`")));
             }
         }
@@ -174,15 +170,15 @@ impl Object<'_> {
     /// Returns the name and value of the only field.
     pub(crate) fn get_only_field(&self) -> Result<(&str, Element<'_>), InvalidRequest> {
         match &self.fields[..] {
-            [(name, text)] => Ok((name, Element { text, path: Path::Field(&self.path, name) })),
+            [field] => Ok((&field.name, Element::from_member(field, Path::Field(&self.path, &field.name)))),
             fields => Err(self.describe_error(format!("has {} fields, expected exactly 1", fields.len()))),
         }
     }
 
     /// Returns the field `name`, even if it is `null`.
     pub fn find_nullable(&self, name: &str) -> Option<Element<'_>> {
-        let (name, text) = self.fields.iter().find(|(field_name, _)| field_name == name)?;
-        Some(Element { text, path: Path::Field(&self.path, name) })
+        let field = self.fields.iter().find(|field| field.name == name)?;
+        Some(Element::from_member(field, Path::Field(&self.path, &field.name)))
     }
 
     /// Returns the field `name`.
@@ -209,49 +205,6 @@ impl Object<'_> {
     /// Converts the array `name`, which is empty if it is absent.
     pub fn parse_list<T: FromJson>(&self, name: &str, max_count: usize) -> Result<Vec<T>, InvalidRequest> {
         self.find_field(name).map_or(Ok(Vec::new()), |element| element.parse_array(max_count))
-    }
-}
-
-struct FieldCollector;
-
-impl<'a> Visitor<'a> for FieldCollector {
-    type Value = Vec<(Cow<'a, str>, &'a str)>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let mut fields = Vec::new();
-        while let Some((Text(name), value)) = map.next_entry::<Text, &RawValue>()? {
-            // So many fields include an unknown or duplicate one, which `check_field_names` reports.
-            if fields.len() < MAX_FIELD_COUNT {
-                fields.push((name, value.get()));
-            }
-        }
-        Ok(fields)
-    }
-}
-
-/// Passes each index and element text to a function, until it returns false.
-struct ElementVisitor<F>(F);
-
-impl<'a, F: FnMut(usize, &'a str) -> bool> Visitor<'a> for ElementVisitor<F> {
-    type Value = ();
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an array")
-    }
-
-    fn visit_seq<A: SeqAccess<'a>>(mut self, mut sequence: A) -> Result<(), A::Error> {
-        let mut index = 0;
-        while let Some(element) = sequence.next_element::<&RawValue>()? {
-            if !self.0(index, element.get()) {
-                return Err(de::Error::custom("an element is invalid"));
-            }
-            index += 1;
-        }
-        Ok(())
     }
 }
 

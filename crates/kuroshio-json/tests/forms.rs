@@ -91,6 +91,8 @@ fn invalid_bundles_name_the_cause() {
         ("\"offer\", 42", "null", "mutations[2].key[0] is null"),
         ("\"bought\"", "\"a\", \"int\": 1", "mutations[3].value has 2 fields"),
         (", \"count\": 4", "", "mutations[4] lacks the required field `count`"),
+        ("{\"string\": \"bought\"}", "5", "mutations[3].value is 5, expected a JSON object"),
+        ("\"checks\"", "\"mutations\"", "the document has the duplicate field `mutations`"),
         ("4}]}", "4}]} x", "trailing characters"),
     ] {
         let error = parse_text::<CommitRequest>(&PURCHASE.replacen(original, replacement, 1)).unwrap_err();

@@ -32,9 +32,7 @@ impl Value {
 /// and `1e2` all become `100`, and `-0` becomes `0`.
 pub fn canonicalize_json_number(number_text: &str) -> Result<Cow<'_, str>, InvalidRequest> {
     let (sign, magnitude) = number_text.split_at(usize::from(number_text.starts_with('-')));
-    let is_short_integer = magnitude.len() <= MAX_TRAILING_ZERO_COUNT as usize
-        && magnitude.bytes().all(|byte| byte.is_ascii_digit());
-    if is_short_integer && number_text != "-0" {
+    if is_plain_and_canonical(magnitude) && number_text != "-0" {
         return Ok(number_text.into());
     }
     let (mantissa, exponent) = magnitude.split_once(['e', 'E']).unwrap_or((magnitude, "0"));
@@ -70,6 +68,14 @@ pub fn canonicalize_json_number(number_text: &str) -> Result<Cow<'_, str>, Inval
         let point = if other_digits.is_empty() { "" } else { "." };
         format!("{sign}{first_digit}{point}{other_digits}e{scientific_exponent:+}")
     }))
+}
+
+/// Recognizes, without allocating, the common numbers that need no change.
+fn is_plain_and_canonical(magnitude: &str) -> bool {
+    let has_exponent = magnitude.bytes().any(|byte| byte.is_ascii_alphabetic());
+    let has_padded_fraction = magnitude.ends_with('0') && magnitude.bytes().any(|byte| byte == b'.');
+    let is_short = magnitude.len() <= MAX_TRAILING_ZERO_COUNT as usize;
+    is_short && !has_exponent && !has_padded_fraction && !magnitude.starts_with("0.00")
 }
 
 fn describe_syntax_error(error: serde_json::Error) -> InvalidRequest {
@@ -125,8 +131,9 @@ impl<'a> CanonicalWriter<'a> {
     /// Writes the string at the start of `input`, and returns its content.
     fn write_string(&mut self) -> Result<Cow<'a, str>, InvalidRequest> {
         let after_quote = &self.input[1..];
-        let content = &after_quote[..after_quote.find('"').expect("a valid string has a closing quote")];
-        if !content.contains('\\') {
+        let length = after_quote.bytes().take_while(|byte| !matches!(byte, b'"' | b'\\')).count();
+        if after_quote.as_bytes()[length] == b'"' {
+            let content = &after_quote[..length];
             let token = self.take_prefix(content.len() + 2);
             self.output.extend_from_slice(token.as_bytes());
             return Ok(content.into());

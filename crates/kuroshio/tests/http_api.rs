@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use common::{TestCluster, wait_until};
+use kuroshio_client::{Bundle, CommitOutcome};
 use serde_json::{Value as Json, json};
 
 const OPENAPI_TEXT: &str = include_str!("../../../docs/openapi.yaml");
@@ -358,4 +359,27 @@ async fn check_tokens(client: &ValidatingClient) {
         client.expect_reply("DELETE", &token_path, Json::Null, 404).await["reason"],
         "token_not_found"
     );
+}
+
+#[tokio::test]
+async fn event_stream_is_gapless_across_a_failover() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    let database = cluster.create_database("game", "us-east").await;
+    let leader = cluster.find_leader("game").await;
+    let gateway = cluster.file.nodes.iter().find(|node| node.name != leader).unwrap();
+    let request = cluster.http.get(format!("{}{GAME}/changes?after=0", gateway.url));
+    let request = request.bearer_auth(&cluster.file.admin_token).header("accept", "text/event-stream");
+    let mut response = request.send().await.unwrap();
+    let mut text = String::new();
+    for sequence in 1..=20 {
+        if sequence == 10 {
+            cluster.kill_node(&leader).await;
+        }
+        assert!(matches!(database.commit(Bundle::default()).await, CommitOutcome::Committed(_)));
+        while !text.contains(&format!("id: {sequence}\n")) {
+            text += str::from_utf8(&response.chunk().await.unwrap().expect("the stream stays open")).unwrap();
+        }
+    }
+    let ids = text.lines().filter_map(|line| line.strip_prefix("id: ")?.parse().ok());
+    assert_eq!(ids.collect::<Vec<u32>>(), Vec::from_iter(1..=20));
 }

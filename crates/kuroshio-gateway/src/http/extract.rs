@@ -6,11 +6,14 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use kuroshio_json::{FromJson, parse_json};
-use kuroshio_proto::InvalidRequest;
+use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
 use serde::de::DeserializeOwned;
 
 use super::reply::HttpError;
 use crate::service::{Reservation, Service, Session};
+
+/// A larger body can take milliseconds to parse, which would delay the other tasks of the thread.
+const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
 
 impl FromRequestParts<Arc<Service>> for Session {
     type Rejection = HttpError;
@@ -46,7 +49,18 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for QueryParameters<T> {
 }
 
 /// Reads and parses `body`, whatever its content type. The caller holds the reservation until it has answered.
-pub async fn read_json<T: FromJson>(service: &Service, body: Body) -> Result<(T, Reservation), HttpError> {
+pub async fn read_json<T: FromJson + Send + 'static>(
+    service: &Service,
+    body: Body,
+) -> Result<(T, Reservation), HttpError> {
     let (content, reservation) = service.read_body(body).await?;
-    Ok((parse_json(&content)?, reservation))
+    if content.len() <= MAX_INLINE_BODY_BYTES {
+        return Ok((parse_json(&content)?, reservation));
+    }
+    // The task holds the reservation, because it continues even if the client disconnects.
+    let parse_content = move || Ok((parse_json(&content)?, reservation));
+    let result = tokio::task::spawn_blocking(parse_content).await;
+    result.map_err(|error| {
+        Unknown::new(UnknownReason::Unavailable, format!("parsing was interrupted: {error}"))
+    })?
 }
