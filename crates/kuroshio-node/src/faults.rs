@@ -6,6 +6,20 @@ use kuroshio_proto::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
+use crate::shard_task::ShardInput;
+
+/// The fsync delay of a failed writer, which outlasts any test.
+const FAILED_WRITER_DELAY: Duration = Duration::from_secs(24 * 3600);
+
+/// A stage of the commit pipeline that can be made to fail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Each leader on the node loses its sequencers once, and learns of it at once.
+    Sequencer,
+    /// The node proposes no entry and completes no fsync. Its leaders learn of it only by their stall timeout.
+    Writer,
+}
 
 /// The body of `PUT /v1/node/faults`. It replaces all earlier faults, so `{}` heals the node.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +31,11 @@ pub struct Faults {
     pub fsync_stall_ms: u32,
     /// The error of the wall clock.
     pub clock_offset_ms: i64,
+    /// Whether the node's current leaders keep evaluated batches instead of proposing them, so that speculated
+    /// bundles accumulate.
+    pub is_writer_paused: bool,
+    /// The stage that fails.
+    pub failed_stage: Option<Stage>,
 }
 
 impl Node {
@@ -27,7 +46,21 @@ impl Node {
         let blocked_peers = self.find_nodes("blocked_peers", &faults.blocked_peers)?;
         tracing::warn!(?faults, "injecting faults");
         self.get_transport().set_blocked_peers(blocked_peers.into_iter().collect());
-        let fsync_stall = Duration::from_millis(faults.fsync_stall_ms.into());
+        let Faults { is_writer_paused, failed_stage, .. } = *faults;
+        let has_writer_failed = failed_stage == Some(Stage::Writer);
+        self.broadcast_shard_input(|| {
+            ShardInput::Call(Box::new(move |replica, now| {
+                replica.set_writer_paused(is_writer_paused || has_writer_failed);
+                if failed_stage == Some(Stage::Sequencer) {
+                    replica.abort_epoch(now);
+                }
+            }))
+        });
+        let fsync_stall = if has_writer_failed {
+            FAILED_WRITER_DELAY
+        } else {
+            Duration::from_millis(faults.fsync_stall_ms.into())
+        };
         self.log_writer.set_fsync_delay(self.config.testing.get_fsync_delay() + fsync_stall);
         self.clock.set_wall_offset_ms(faults.clock_offset_ms);
         Ok(())

@@ -27,6 +27,6 @@ mod shard_task;
 
 pub use config::*;
 pub use data_directory::{DataDirectory, DiskOwner};
-pub use faults::Faults;
+pub use faults::{Faults, Stage};
 pub use inspector::{NodeStatus, ReplicaReport};
 pub use server::{listen_for_stop_signal, run_node};

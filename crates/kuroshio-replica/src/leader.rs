@@ -44,6 +44,8 @@ pub(crate) struct Leadership {
     /// The number of snapshot transfers begun, and the time at which the rate limit permits the next chunk.
     pub snapshot_count: u64,
     pub snapshot_read_us: u64,
+    /// An injected fault: evaluated batches stay in the pipeline.
+    is_writer_paused: bool,
     pub transfer: Option<Transfer>,
     pub reconfiguration: Reconfiguration,
 }
@@ -73,6 +75,13 @@ impl Leadership {
 }
 
 impl Replica {
+    /// Injects a fault: until the epoch ends, or a call with `false`, a leader evaluates bundles but proposes none.
+    pub fn set_writer_paused(&mut self, is_paused: bool) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.is_writer_paused = is_paused;
+        }
+    }
+
     /// Makes `leadership` agree with the role and the term of `raft`, and opens the output gate.
     pub(crate) fn update_leadership(&mut self) {
         let (is_leader, term) = (self.raft.state == StateRole::Leader, self.raft.term);
@@ -217,7 +226,9 @@ impl Replica {
             });
         }
         let mut entries = Vec::new();
-        if leadership.transfer.as_ref().is_none_or(|transfer| transfer.is_draining) {
+        if !leadership.is_writer_paused
+            && leadership.transfer.as_ref().is_none_or(|transfer| transfer.is_draining)
+        {
             entries.extend(std::iter::from_fn(|| pipeline.poll_entry()));
         }
         self.outbox.replies.append(&mut pipeline.take_replies());

@@ -42,6 +42,8 @@ enum Command {
     },
     /// Run a workload against a cluster, and verify every answer.
     Bench(kuroshio_bench::BenchArguments),
+    /// Inject faults into a cluster under load, and check every answer against the guarantees.
+    Verify(kuroshio_verify::VerifyArguments),
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {
@@ -54,6 +56,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
             kuroshio_node::run_node(&config)?;
         }
         Command::Bench(arguments) => return kuroshio_bench::run_bench(arguments),
+        Command::Verify(arguments) => return kuroshio_verify::run_verify(arguments),
     }
     Ok(ExitCode::SUCCESS)
 }

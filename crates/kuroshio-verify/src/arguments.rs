@@ -1,0 +1,56 @@
+//! The command line of `kuroshio verify`.
+
+use std::path::PathBuf;
+
+use clap::{ValueEnum, value_parser};
+
+use crate::injector::FaultKind;
+
+/// The flags of `kuroshio verify`.
+#[derive(Debug, clap::Args)]
+pub struct VerifyArguments {
+    /// The cluster.json of a running cluster. Faults erase and corrupt its nodes' data directories, one at a
+    /// time. Without this flag, a temporary cluster is started.
+    #[arg(long, value_name = "FILE")]
+    pub(crate) cluster: Option<PathBuf>,
+    /// The duration of the load.
+    #[arg(long, value_name = "S", default_value_t = 60, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) duration_s: u32,
+    /// The operations offered per second.
+    #[arg(long, value_name = "N", default_value_t = 5000, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) rate: u32,
+    /// The databases in each round.
+    #[arg(long, value_name = "N", default_value_t = 18, value_parser = value_parser!(u32).range(1..=1000))]
+    pub(crate) databases: u32,
+    /// The time after which the load moves to fresh databases. Memory grows with this times the rate.
+    #[arg(long, value_name = "S", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) round_s: u32,
+    /// The kinds of fault to inject, separated by commas [default: all]
+    #[arg(long, value_name = "KIND", value_delimiter = ',', conflicts_with = "no_faults")]
+    pub(crate) faults: Vec<FaultKind>,
+    /// Inject nothing, for a cluster whose faults come from outside.
+    #[arg(long)]
+    pub(crate) no_faults: bool,
+    /// The time within which the cluster must serve again after a fault has ended.
+    #[arg(long, value_name = "S", default_value_t = 120)]
+    pub(crate) recovery_timeout_s: u32,
+    /// The most by which the clocks of the nodes differ from this machine's, apart from injected jumps.
+    #[arg(long, value_name = "MS", default_value_t = 1000)]
+    pub(crate) max_clock_error_ms: u32,
+    /// The seed of the workload and the faults. Timing still differs between runs [default: random]
+    #[arg(long, value_name = "N")]
+    pub(crate) seed: Option<u64>,
+    /// Flags for the `kuroshio dev` that is started, such as `-- --regions 1 --loss-percent 3`.
+    #[arg(last = true, value_name = "DEV_FLAGS", conflicts_with = "cluster")]
+    pub(crate) dev_flags: Vec<String>,
+}
+
+impl VerifyArguments {
+    pub(crate) fn list_fault_kinds(&self) -> &[FaultKind] {
+        match (self.no_faults, self.faults.is_empty()) {
+            (true, _) => &[],
+            (false, true) => FaultKind::value_variants(),
+            (false, false) => &self.faults,
+        }
+    }
+}

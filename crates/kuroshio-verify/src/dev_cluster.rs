@@ -1,0 +1,55 @@
+//! The temporary cluster that `kuroshio verify` starts when it is given none.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+
+/// Leaves the ports of a default `kuroshio dev` free.
+const DEFAULT_BASE_PORT_FLAG: &str = "--base-port=6500";
+
+/// A running `kuroshio dev`.
+pub(crate) struct DevCluster {
+    process: Child,
+    pub(crate) cluster_path: PathBuf,
+}
+
+impl DevCluster {
+    /// Starts a cluster in `directory`, and waits until it is ready.
+    pub(crate) async fn start(directory: &Path, dev_flags: &[String]) -> Result<Self> {
+        let log_path = directory.join("dev.log");
+        let log_file = File::create(&log_path)?;
+        let has_base_port = dev_flags.iter().any(|flag| flag.starts_with("--base-port"));
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("dev").arg("--data-dir").arg(directory).args(dev_flags);
+        command.args((!has_base_port).then_some(DEFAULT_BASE_PORT_FLAG));
+        let mut process = command
+            .stdout(log_file.try_clone()?)
+            .stderr(log_file)
+            .spawn()
+            .context("cannot start `kuroshio dev`")?;
+        let cluster_path = directory.join("cluster.json");
+        while !cluster_path.exists() {
+            if let Ok(status) = tokio::time::timeout(Duration::from_millis(50), process.wait()).await {
+                bail!(
+                    "`kuroshio dev` ended with {}: {}",
+                    status?,
+                    std::fs::read_to_string(log_path)?.trim_end()
+                );
+            }
+        }
+        Ok(Self { process, cluster_path })
+    }
+
+    /// Stops `kuroshio dev`, and with it the nodes that were never restarted.
+    pub(crate) async fn stop_cluster(mut self) -> Result<()> {
+        if let Some(pid) = self.process.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            kill_process(pid, Signal::TERM)?;
+        }
+        self.process.wait().await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,374 @@
+//! Injects faults in episodes. An episode overlaps one or two faults, holds them for up to 5 s, and ends them.
+//! Every node must then become ready and every region must commit within the recovery timeout.
+//!
+//! Episodes stay inside the fault model: any number of nodes may be killed, paused or cut off, but only one
+//! has a wrong clock or a damaged disk. A flipped bit can stay unnoticed, so that node remains the only target
+//! of disk damage until its directory has been erased. Any other node that exits by itself fails the run.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
+use serde_json::{Value as Json, json};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use crate::disk::{copy_directory, flip_bit, list_files, reset_directory};
+use crate::nodes::NodeControl;
+use crate::run::Run;
+
+const MIN_NODES_PER_REGION: usize = 3;
+/// The exits after which a node with a flipped bit gets an empty disk, as an operator would give it.
+const MAX_CORRUPT_EXIT_COUNT: u32 = 3;
+
+/// A kind of fault.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub(crate) enum FaultKind {
+    /// SIGKILL of one node, and a restart.
+    Kill,
+    /// SIGTERM of one node, and a restart.
+    Terminate,
+    /// SIGKILL of every node, and a restart.
+    KillAll,
+    /// SIGSTOP of one node.
+    Pause,
+    /// A node, a pair of nodes or a region is cut off, in both directions.
+    Partition,
+    /// The same, in one direction.
+    OneWayPartition,
+    /// The fsyncs of one node take up to 3 s.
+    DiskStall,
+    /// The sequencers or writers of one node fail.
+    StageFailure,
+    /// The wall clock of one node jumps by an hour or a few seconds, in either direction.
+    ClockJump,
+    /// One node restarts with an empty data directory.
+    EmptyDisk,
+    /// One node restarts with an older copy of its data directory.
+    OldDisk,
+    /// One node restarts with flipped bits in its files.
+    BitFlip,
+}
+
+impl FaultKind {
+    fn is_destructive(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::BitFlip)
+    }
+
+    /// Faults that need a running node come first, and a pause last, because stopping a node resumes it.
+    fn get_injection_order(self) -> u8 {
+        match self {
+            Self::Partition
+            | Self::OneWayPartition
+            | Self::DiskStall
+            | Self::StageFailure
+            | Self::ClockJump => 0,
+            Self::EmptyDisk | Self::OldDisk | Self::BitFlip => 1,
+            Self::Kill | Self::Terminate | Self::KillAll => 2,
+            Self::Pause => 3,
+        }
+    }
+}
+
+pub(crate) struct Injector {
+    run: Arc<Run>,
+    nodes: NodeControl,
+    random: SmallRng,
+    /// The kinds that are yet to start an episode in this pass, so that a short run has all of them.
+    pending_kinds: Vec<FaultKind>,
+    /// The bodies of `PUT /v1/node/faults` that are in effect, by node index.
+    active_faults: BTreeMap<usize, Json>,
+    stopped_nodes: Vec<usize>,
+    /// The node with flipped bits, and the number of times that it has exited since.
+    corrupt_node: Option<(usize, u32)>,
+    pub(crate) fault_counts: BTreeMap<FaultKind, u64>,
+}
+
+impl Injector {
+    pub(crate) fn new(run: Arc<Run>, nodes: NodeControl) -> Result<Self> {
+        let needs_majority = |kind: &FaultKind| kind.is_destructive() || *kind == FaultKind::ClockJump;
+        for region in &nodes.file.regions {
+            let node_count = nodes.file.get_gateway_urls(region).len();
+            ensure!(
+                node_count >= MIN_NODES_PER_REGION
+                    || !run.arguments.list_fault_kinds().iter().any(needs_majority),
+                "region {region} has {node_count} nodes, expected at least {MIN_NODES_PER_REGION} for disk damage \
+                 and clock jumps; choose other --faults"
+            );
+        }
+        Ok(Self {
+            random: SmallRng::seed_from_u64(run.seed),
+            run,
+            nodes,
+            pending_kinds: Vec::new(),
+            active_faults: BTreeMap::new(),
+            stopped_nodes: Vec::new(),
+            corrupt_node: None,
+            fault_counts: BTreeMap::new(),
+        })
+    }
+
+    /// Runs episodes until the load stops. The cluster is healthy when it returns without an error.
+    pub(crate) async fn run_episodes(&mut self) -> Result<()> {
+        let stop = self.run.stop.clone();
+        while stop.run_until_cancelled(self.sleep_randomly(500..2500)).await.is_some() {
+            self.wait_until_ready().await?;
+            let mut result = Ok(());
+            for kind in self.choose_kinds() {
+                *self.fault_counts.entry(kind).or_default() += 1;
+                result = self.inject_fault(kind).await.with_context(|| format!("cannot inject {kind:?}"));
+                if result.is_err() {
+                    break;
+                }
+            }
+            self.sleep_randomly(0..5000).await;
+            result.and(self.end_faults().await)?;
+            let end_time = Instant::now();
+            self.wait_until_ready().await?;
+            self.run.probe_regions().await?;
+            self.run
+                .clock
+                .print_event(format_args!("recovered {:.1?} after the faults ended", end_time.elapsed()));
+        }
+        Ok(())
+    }
+
+    /// Kills every node, including those that were restarted and so are unknown to `kuroshio dev`.
+    pub(crate) async fn kill_all_nodes(&self) -> Result<()> {
+        self.nodes.stop_nodes(&self.list_nodes(), Signal::KILL, self.run.get_recovery_timeout()).await
+    }
+
+    fn list_nodes(&self) -> Vec<usize> {
+        (0..self.nodes.file.nodes.len()).collect()
+    }
+
+    async fn sleep_randomly(&mut self, range_ms: std::ops::Range<u64>) {
+        sleep(Duration::from_millis(self.random.random_range(range_ms))).await;
+    }
+
+    fn choose_kinds(&mut self) -> Vec<FaultKind> {
+        let all_kinds = self.run.arguments.list_fault_kinds();
+        if self.pending_kinds.is_empty() {
+            self.pending_kinds = all_kinds.to_vec();
+            self.pending_kinds.shuffle(&mut self.random);
+        }
+        let mut kinds = Vec::from_iter(self.pending_kinds.pop());
+        let can_overlap = |kind: &&FaultKind| {
+            !kind.is_destructive() && !matches!(kind, FaultKind::ClockJump | FaultKind::KillAll)
+        };
+        if self.random.random() {
+            kinds.extend(all_kinds.choose(&mut self.random).filter(can_overlap));
+        }
+        kinds.sort_by_key(|kind| kind.get_injection_order());
+        kinds
+    }
+
+    async fn inject_fault(&mut self, kind: FaultKind) -> Result<()> {
+        let index = match self.corrupt_node {
+            Some((index, _)) if kind.is_destructive() => index,
+            _ => self.random.random_range(0..self.nodes.file.nodes.len()),
+        };
+        let name = self.nodes.get_name(index).to_owned();
+        let description = match kind {
+            FaultKind::Kill => self.stop_nodes(&[index], Signal::KILL).await.map(|()| name)?,
+            FaultKind::Terminate => self.stop_nodes(&[index], Signal::TERM).await.map(|()| name)?,
+            FaultKind::KillAll => {
+                self.stop_nodes(&self.list_nodes(), Signal::KILL).await.map(|()| "all".into())?
+            }
+            FaultKind::Pause => self.nodes.signal_node(index, Signal::STOP).map(|()| name)?,
+            FaultKind::Partition | FaultKind::OneWayPartition => {
+                self.partition_network(index, kind == FaultKind::Partition).await?
+            }
+            FaultKind::DiskStall => {
+                let stall_ms = self.random.random_range(100..3000);
+                self.set_fault(index, "fsync_stall_ms", json!(stall_ms)).await?
+            }
+            FaultKind::StageFailure => {
+                let stage = if self.random.random() { "sequencer" } else { "writer" };
+                self.set_fault(index, "failed_stage", json!(stage)).await?
+            }
+            FaultKind::ClockJump => {
+                let offset_ms = [-3_600_000, -5000, 5000, 3_600_000][self.random.random_range(0..4)];
+                self.set_fault(index, "clock_offset_ms", json!(offset_ms)).await?
+            }
+            FaultKind::EmptyDisk => self.erase_disk(index).await.map(|()| name)?,
+            FaultKind::OldDisk => self.roll_back_disk(index).await?,
+            FaultKind::BitFlip => self.flip_bits(index).await?,
+        };
+        self.run.clock.print_event(format_args!("{kind:?}: {description}"));
+        Ok(())
+    }
+
+    async fn set_fault(&mut self, index: usize, field: &str, value: Json) -> Result<String> {
+        let description = format!("{} with {field} {value}", self.nodes.get_name(index));
+        self.active_faults.entry(index).or_insert_with(|| json!({}))[field] = value;
+        self.put_faults(index, &self.active_faults[&index]).await.map(|()| description)
+    }
+
+    async fn put_faults(&self, index: usize, faults: &Json) -> Result<()> {
+        let result = self.nodes.put_faults(index, faults).await;
+        // A node that has exited holds no faults, and `wait_until_ready` judges its exit.
+        if self.nodes.has_exited(index) { Ok(()) } else { result }
+    }
+
+    async fn partition_network(&mut self, index: usize, is_symmetric: bool) -> Result<String> {
+        let nodes = self.nodes.file.nodes.clone();
+        let (region, other_regions): (Vec<_>, Vec<_>) =
+            self.list_nodes().into_iter().partition(|&other| nodes[other].region == nodes[index].region);
+        let region_peers: Vec<_> = region.iter().copied().filter(|&other| other != index).collect();
+        let mut sides = match self.random.random_range(0..4) {
+            0 if !other_regions.is_empty() => [region, other_regions],
+            // The node still receives requests from other regions, but has no quorum.
+            1 => [vec![index], region_peers],
+            2 => [vec![index], Vec::from_iter(region_peers.choose(&mut self.random).copied())],
+            _ => [vec![index], [region_peers, other_regions].concat()],
+        };
+        sides.shuffle(&mut self.random);
+        let names =
+            sides.each_ref().map(|side| Vec::from_iter(side.iter().map(|&node| nodes[node].name.as_str())));
+        for side_index in 0..=usize::from(is_symmetric) {
+            for &sender in &sides[side_index] {
+                self.set_fault(sender, "blocked_peers", json!(names[1 - side_index])).await?;
+            }
+        }
+        Ok(format!("{} from {}", names[0].join(","), names[1].join(",")))
+    }
+
+    async fn stop_nodes(&mut self, indexes: &[usize], signal: Signal) -> Result<()> {
+        for &index in indexes {
+            if !self.stopped_nodes.contains(&index) {
+                self.check_process(index)?;
+                self.stopped_nodes.push(index);
+            }
+            self.active_faults.remove(&index);
+        }
+        self.nodes.stop_nodes(indexes, signal, self.run.get_recovery_timeout()).await
+    }
+
+    async fn erase_disk(&mut self, index: usize) -> Result<()> {
+        self.stop_nodes(&[index], Signal::KILL).await?;
+        self.corrupt_node = None;
+        Ok(block_in_place(|| reset_directory(self.nodes.get_data_directory(index)))?)
+    }
+
+    /// Restores the copy of an earlier episode, or one that misses only the last seconds.
+    async fn roll_back_disk(&mut self, index: usize) -> Result<String> {
+        let name = self.nodes.get_name(index).to_owned();
+        let data_directory = self.nodes.get_data_directory(index).to_owned();
+        let image_directory = self.run.directory.join("images").join(&name);
+        self.stop_nodes(&[index], Signal::KILL).await?;
+        let is_recent = !image_directory.exists() || self.random.random();
+        if is_recent {
+            block_in_place(|| copy_directory(&data_directory, &image_directory))?;
+            self.end_faults().await?;
+            self.wait_until_ready().await?;
+            self.sleep_randomly(100..2000).await;
+            self.stop_nodes(&[index], Signal::KILL).await?;
+        }
+        block_in_place(|| copy_directory(&image_directory, &data_directory))?;
+        // A copy that may hold a flipped bit must not return after the node has been erased.
+        if self.corrupt_node.is_some() {
+            std::fs::remove_dir_all(image_directory)?;
+        }
+        Ok(format!("{name} with {} copy", if is_recent { "a recent" } else { "an earlier episode's" }))
+    }
+
+    async fn flip_bits(&mut self, index: usize) -> Result<String> {
+        self.stop_nodes(&[index], Signal::KILL).await?;
+        self.corrupt_node = Some((index, 0));
+        let data_directory = self.nodes.get_data_directory(index);
+        let mut flipped_paths: Vec<PathBuf> = Vec::new();
+        let file_count = self.random.random_range(1..=3);
+        for (path, size_bytes) in list_files(data_directory)?.choose_multiple(&mut self.random, file_count) {
+            // Log segments are preallocated, so an offset is drawn from a prefix of random magnitude.
+            let bit_count = ((size_bytes * 8) >> self.random.random_range(0..6)).max(1);
+            flip_bit(path, self.random.random_range(0..bit_count))?;
+            flipped_paths.push(path.strip_prefix(data_directory)?.to_owned());
+        }
+        Ok(format!("{} in {flipped_paths:?}", self.nodes.get_name(index)))
+    }
+
+    async fn end_faults(&mut self) -> Result<()> {
+        for index in self.list_nodes() {
+            self.nodes.signal_node(index, Signal::CONT)?;
+        }
+        for index in std::mem::take(&mut self.stopped_nodes) {
+            self.nodes.start_node(index)?;
+        }
+        for index in std::mem::take(&mut self.active_faults).into_keys() {
+            self.put_faults(index, &json!({})).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the node has exited without cause.
+    fn check_process(&self, index: usize) -> Result<()> {
+        ensure!(
+            !self.nodes.has_exited(index) || self.corrupt_node.is_some_and(|(corrupt, _)| corrupt == index),
+            "node {} exited by itself; see {}",
+            self.nodes.get_name(index),
+            self.nodes.get_log_path(index).display()
+        );
+        Ok(())
+    }
+
+    async fn wait_until_ready(&mut self) -> Result<()> {
+        let timeout = self.run.get_recovery_timeout();
+        let deadline = Instant::now() + timeout;
+        loop {
+            self.list_nodes().into_iter().try_for_each(|index| self.check_process(index))?;
+            self.restart_corrupt_node().await?;
+            let checks = self.list_nodes().into_iter().map(|index| self.nodes.check_readiness(index));
+            let results = futures::future::join_all(checks).await;
+            let problems: Vec<_> =
+                results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
+            if problems.is_empty() {
+                return self.remove_quarantined_data();
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "not ready {timeout:?} after the faults ended: {}",
+                problems.join("; ")
+            );
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn restart_corrupt_node(&mut self) -> Result<()> {
+        let Some((index, exit_count)) = self.corrupt_node.filter(|&(index, _)| self.nodes.has_exited(index))
+        else {
+            return Ok(());
+        };
+        self.run
+            .clock
+            .print_event(format_args!("{} exited after its bits were flipped", self.nodes.get_name(index)));
+        self.corrupt_node = Some((index, exit_count + 1));
+        if exit_count + 1 < MAX_CORRUPT_EXIT_COUNT {
+            return self.nodes.start_node(index);
+        }
+        self.erase_disk(index).await?;
+        self.end_faults().await
+    }
+
+    /// A node that found the corruption has moved its old content aside, and no longer holds a flipped bit.
+    fn remove_quarantined_data(&mut self) -> Result<()> {
+        let Some((index, _)) = self.corrupt_node else { return Ok(()) };
+        for entry in std::fs::read_dir(self.nodes.get_data_directory(index))? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with("corrupt-") {
+                std::fs::remove_dir_all(entry.path())?;
+                self.run
+                    .clock
+                    .print_event(format_args!("{} replaced its corrupt data", self.nodes.get_name(index)));
+                self.corrupt_node = None;
+            }
+        }
+        Ok(())
+    }
+}

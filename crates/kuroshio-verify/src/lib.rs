@@ -1,0 +1,19 @@
+//! `kuroshio verify`: SDK clients load a real cluster while faults are injected, and every answer is checked.
+//!
+//! The `workload` runs in rounds, each on fresh databases. The `recorder` keeps the history of each database,
+//! and `kuroshio-checker` checks it while the next round runs, so memory does not grow with the duration. The
+//! `injector` runs one episode of faults at a time, and requires the cluster to recover after each.
+
+mod arguments;
+mod dev_cluster;
+mod disk;
+mod injector;
+mod nodes;
+mod recorder;
+mod run;
+mod workload;
+
+pub use arguments::VerifyArguments;
+pub use disk::{copy_directory, flip_bit, list_files, reset_directory};
+pub use recorder::{RecordedDatabase, RunClock};
+pub use run::run_verify;

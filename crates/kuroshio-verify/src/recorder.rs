@@ -1,0 +1,145 @@
+//! Sends operations through the SDK, and records them for the checker.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, bail};
+use futures::stream::{self, StreamExt};
+use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, Violation, check_history};
+use kuroshio_client::{Client, CommitOutcome, Database, NotCommitted};
+use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
+use kuroshio_proto::{ChangesRequest, Operation, OperationResult, Outcome, Response};
+use parking_lot::Mutex;
+
+const CLOSING_CONCURRENCY: usize = 10_000;
+/// The pause between feed pages, and between repetitions of a closing operation.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The clock of all histories and messages of one run.
+#[derive(Debug, Clone, Copy)]
+pub struct RunClock {
+    origin: Instant,
+    origin_unix_ms: u64,
+}
+
+impl RunClock {
+    /// Starts at 0.
+    pub fn start() -> Self {
+        let origin_unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { origin: Instant::now(), origin_unix_ms }
+    }
+
+    /// Returns the bounds of commit times that are at most `max_lead_ms` ahead and `max_lag_ms` behind.
+    pub fn build_bounds(&self, max_lead_ms: u64, max_lag_ms: Option<u64>) -> ClockBounds {
+        ClockBounds { origin_unix_ms: self.origin_unix_ms, max_lead_ms, max_lag_ms }
+    }
+
+    pub(crate) fn read_elapsed_us(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64
+    }
+
+    pub(crate) fn read_unix_ms(&self) -> u64 {
+        self.origin_unix_ms + self.read_elapsed_us() / 1000
+    }
+
+    pub(crate) fn print_event(&self, message: impl std::fmt::Display) {
+        println!("{:8.1} s  {message}", self.origin.elapsed().as_secs_f64());
+    }
+}
+
+/// A new database and the history of all calls to it.
+pub struct RecordedDatabase {
+    name: String,
+    clock: RunClock,
+    history: Mutex<History>,
+}
+
+impl RecordedDatabase {
+    /// Starts the history of the empty database `name`.
+    pub fn new(name: impl Into<String>, clock: RunClock, options: HistoryOptions) -> Self {
+        Self { name: name.into(), clock, history: Mutex::new(History::new(options)) }
+    }
+
+    /// Returns the name of the database.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Runs and records `operation`. The future of a commit or cancellation must not be dropped.
+    pub async fn run_operation(&self, client: &Client, operation: Operation) -> OperationResult {
+        let start_us = self.clock.read_elapsed_us();
+        let result = send_operation(client.get_database(&self.name), operation.clone()).await;
+        let call = Call { operation, start_us, end_us: self.clock.read_elapsed_us(), result: result.clone() };
+        self.history.lock().record_call(call);
+        result
+    }
+
+    /// Records each feed event as soon as it is visible, through each of `clients` in turn. It never returns.
+    pub async fn follow_feed(&self, clients: &[Client]) {
+        let mut request =
+            ChangesRequest { after: Some(0), limit: MAX_FEED_EVENT_COUNT, wait_ms: 1000, prefix: None };
+        for client in clients.iter().cycle() {
+            if let Ok(Response::Changes(page)) =
+                self.run_operation(client, Operation::Changes(request.clone())).await
+            {
+                request.after = Some(page.next_after);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Resolves every request id, and reads the final state and the rest of the feed. All other calls must
+    /// have ended. Fails if that takes longer than `timeout`.
+    pub async fn close_history(&self, client: &Client, timeout: Duration) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let operations = self.history.lock().plan_closing_operations();
+            let Some(operation) = operations.first().cloned() else { return Ok(()) };
+            let calls = stream::iter(operations).map(|operation| self.run_operation(client, operation));
+            let results: Vec<_> = calls.buffer_unordered(CLOSING_CONCURRENCY).collect().await;
+            if Instant::now() > deadline {
+                let error = results.into_iter().find_map(Result::err);
+                bail!(
+                    "database {} did not complete {operation:?} within {timeout:?}; last error: {error:?}",
+                    self.name
+                );
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Checks the closed history. It takes a few microseconds per call.
+    pub fn check_history(&self) -> Result<Summary, Violation> {
+        check_history(&self.history.lock())
+    }
+
+    /// Writes one line per call, in the order of completion.
+    pub(crate) fn write_history(&self, path: &Path) -> std::io::Result<()> {
+        let mut file = BufWriter::new(File::create(path)?);
+        for call in self.history.lock().get_calls() {
+            writeln!(file, "{call:?}")?;
+        }
+        file.flush()
+    }
+}
+
+async fn send_operation(database: Database, operation: Operation) -> OperationResult {
+    let outcome = match operation {
+        Operation::Commit { request_id, bundle, .. } => database.commit_with_id(request_id, bundle).await,
+        Operation::Cancel(request_id) => database.cancel(request_id).await,
+        Operation::Lookup(request_id) => database.lookup(request_id).await,
+        Operation::Read(request) => return database.read(request).await.map(Response::Read),
+        Operation::Changes(request) => return database.get_changes(request).await.map(Response::Changes),
+        _ => panic!("operation is {operation:?}, expected one that a history can hold"),
+    };
+    match outcome {
+        CommitOutcome::Committed(commit) => Ok(Response::Outcome(Outcome::Committed(commit))),
+        CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection)) => {
+            Ok(Response::Outcome(Outcome::NotCommitted(rejection)))
+        }
+        CommitOutcome::NotCommitted(NotCommitted::Invalid(error)) => Err(error.into()),
+        CommitOutcome::Unknown { cause, .. } => Err(cause.into()),
+    }
+}
