@@ -1,0 +1,199 @@
+//! Failures of a leader or of one of its stages, under load.
+
+use std::time::{Duration, Instant};
+
+use kuroshio_client::{Client, ClientConfig, generate_request_id};
+use kuroshio_node::{Faults, Stage};
+use kuroshio_proto::{Bundle, Consistency, Expiry, Mutation, Operation, Value, key};
+use rustix::process::Signal;
+use tokio::task::JoinSet;
+
+use crate::common::{TestCluster, WAIT_TIMEOUT, wait_until};
+use crate::ledger::{AMOUNT, DATABASE_NAME, Ledger};
+
+/// Bundles whose entries are on their way to the followers when a stage fails.
+const PROPOSED_COUNT: usize = 5000;
+/// Bundles that are evaluated but in no log when a stage fails. They are certain to be discarded.
+const UNPROPOSED_COUNT: usize = 40_000;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_counter_is_exact_through_repeated_failovers() {
+    let mut cluster = TestCluster::start(&["--regions=1", "--fsync-delay-ms=8"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    let load = ledger.start_load(30_000.0);
+    for signal in [Signal::KILL, Signal::STOP, Signal::KILL, Signal::TERM] {
+        ledger.wait_for_commits(20_000).await;
+        let leader = cluster.find_leader(DATABASE_NAME).await;
+        if signal == Signal::STOP {
+            cluster.signal_node(&leader, signal);
+            ledger.commit_additions(1).await;
+            ledger.wait_for_commits(20_000).await;
+            cluster.signal_node(&leader, Signal::CONT);
+        } else {
+            cluster.stop_node(&leader, signal).await;
+            ledger.commit_additions(1).await;
+            cluster.restart_node(&leader);
+        }
+        cluster.wait_until_ready().await;
+    }
+    load.finish_load().await;
+    let summary = ledger.check_ledger().await;
+    assert!(summary.term_change_count >= 4, "{summary:?}");
+}
+
+/// Returns whether `leader` reaches `count` speculated bundles. It does not if it loses its term meanwhile.
+async fn wait_for_speculation(cluster: &TestCluster, leader: &str, count: usize) -> bool {
+    let deadline = Instant::now() + WAIT_TIMEOUT / 6;
+    wait_until("the attempt has ended", async || {
+        let is_reached =
+            cluster.read_metric(leader, "kuroshio_pipeline_speculated_bundles").await >= count as f64;
+        (is_reached || Instant::now() > deadline).then_some(is_reached)
+    })
+    .await
+}
+
+async fn fail_stage_with_speculated_bundles(stage: Stage) {
+    let cluster = TestCluster::start(&["--regions=1", "--fsync-delay-ms=8"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    let _observers = ledger.start_observers(cluster.connect_each_gateway().await);
+    // On a loaded machine a spontaneous election can end the epoch before enough bundles are in flight.
+    for _ in 0..4 {
+        let [leader, followers @ ..] = cluster.list_roles().await;
+        let durable_commit = ledger.commit_additions(1).await.remove(0);
+        for follower in &followers {
+            cluster.inject_faults(follower, Faults { fsync_stall_ms: u32::MAX, ..Faults::default() }).await;
+        }
+        let (mut proposed, mut unproposed) = (JoinSet::new(), JoinSet::new());
+        ledger.spawn_additions(&mut proposed, PROPOSED_COUNT);
+        let mut is_in_flight = wait_for_speculation(&cluster, &leader, PROPOSED_COUNT).await;
+        cluster.inject_faults(&leader, Faults { is_writer_paused: true, ..Faults::default() }).await;
+        ledger.spawn_additions(&mut unproposed, UNPROPOSED_COUNT);
+        is_in_flight &= wait_for_speculation(&cluster, &leader, PROPOSED_COUNT + UNPROPOSED_COUNT).await;
+        assert_eq!(proposed.try_join_next().map(Result::unwrap), None, "a reply preceded a quorum's fsync");
+        let total = ledger.read_total(&ledger.client, Consistency::Eventual).await.unwrap();
+        let durable_total = AMOUNT * durable_commit.versionstamp.sequence as i64;
+        assert!(matches!(total, Value::Int(total) if total <= durable_total), "{total:?} is not durable");
+
+        cluster.inject_faults(&leader, Faults { failed_stage: Some(stage), ..Faults::default() }).await;
+        for follower in &followers {
+            cluster.inject_faults(follower, Faults::default()).await;
+        }
+        proposed.join_all().await;
+        let commits = unproposed.join_all().await;
+        cluster.inject_faults(&leader, Faults::default()).await;
+        cluster.wait_until_ready().await;
+        ledger.check_ledger().await;
+        if is_in_flight {
+            let discarded_term = durable_commit.versionstamp.term;
+            let reused_stamp = commits.iter().find(|commit| commit.versionstamp.term <= discarded_term);
+            return assert_eq!(reused_stamp, None, "a stamp of the discarded epoch was returned");
+        }
+    }
+    panic!("the leader never had {UNPROPOSED_COUNT} unproposed, speculated bundles");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sequencer_failure_exposes_none_of_40000_speculated_bundles() {
+    fail_stage_with_speculated_bundles(Stage::Sequencer).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writer_failure_exposes_none_of_40000_speculated_bundles() {
+    fail_stage_with_speculated_bundles(Stage::Writer).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_storm_applies_each_addition_once() {
+    let mut cluster = TestCluster::start(&["--regions=2", "--rtt-ms=150", "--loss-percent=3"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    let mut clients = Vec::new();
+    for url in cluster.file.get_gateway_urls(&cluster.file.regions[1]) {
+        let config = ClientConfig {
+            attempt_timeout: Duration::from_millis(40),
+            total_timeout: WAIT_TIMEOUT,
+            min_retries_per_s: u32::MAX,
+            ..ClientConfig::new([url], &cluster.file.admin_token)
+        };
+        clients.push(Client::connect(config).await.unwrap());
+    }
+    let (leader, addition_count) = (cluster.find_leader(DATABASE_NAME).await, 2000);
+    let mut calls = JoinSet::new();
+    for index in 0..addition_count {
+        let addition = ledger.build_addition();
+        for (client, delay_ms) in clients.iter().cloned().zip([0, 30, 100]) {
+            let (ledger, addition) = (ledger.clone(), addition.clone());
+            calls.spawn(async move {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                ledger.commit_operation(&client, addition).await
+            });
+        }
+        if index == addition_count / 2 {
+            // The first addition is answered, and the last ones are still in flight.
+            calls.join_next().await.unwrap().unwrap();
+            cluster.kill_node(&leader).await;
+        } else if index == addition_count * 3 / 4 {
+            cluster.restart_node(&leader);
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    calls.join_all().await;
+    let summary = ledger.check_ledger().await;
+    assert_eq!(
+        (summary.committed_count, summary.repeated_outcome_count),
+        (addition_count, 2 * addition_count)
+    );
+    assert!(summary.term_change_count >= 1, "{summary:?}");
+    let attempt_count: u64 = clients.iter().map(|client| client.get_metrics().attempt_count).sum();
+    assert!(
+        attempt_count > 4 * addition_count,
+        "attempt_count is {attempt_count}, expected retries on each gateway"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_leader_serves_no_stale_read() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    ledger.commit_additions(1).await;
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    let leader_client = cluster.connect_gateway(&leader, Duration::from_secs(2)).await;
+    cluster.signal_node(&leader, Signal::STOP);
+    // The old leader cannot learn of its successor.
+    for follower in &followers {
+        cluster.block_peer(follower, &leader).await;
+    }
+    ledger.commit_additions(1).await;
+    let resume_leader = async { cluster.signal_node(&leader, Signal::CONT) };
+    let (result, ()) = tokio::join!(ledger.read_total(&leader_client, Consistency::Strong), resume_leader);
+    assert!(result.is_err(), "the isolated node answered a strong read with {result:?}");
+    ledger.check_ledger().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_leader_clock_neither_expires_nor_retains_a_key() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    let database = ledger.client.get_database(DATABASE_NAME);
+    let set_key = async |key, ttl_ms| {
+        let mutations = vec![Mutation::Set { key, value: 1.into(), expiry: Some(Expiry::AfterMs(ttl_ms)) }];
+        let bundle = Bundle { checks: Vec::new(), mutations };
+        ledger.commit_operation(&ledger.client, Operation::new_commit(generate_request_id(), bundle)).await
+    };
+    set_key(key!["long"], 1_800_000).await;
+    let leader = cluster.find_leader(DATABASE_NAME).await;
+    for clock_offset_ms in [3_600_000, -3_600_000] {
+        cluster.inject_faults(&leader, Faults { clock_offset_ms, ..Faults::default() }).await;
+        let after = Some(set_key(key!["short"], 100).await.versionstamp.sequence);
+        let mut events = database.watch_changes(after, None);
+        let event = tokio::time::timeout(WAIT_TIMEOUT, futures::StreamExt::next(&mut events)).await;
+        let changes = event.expect("the feed shows the expiry").unwrap().unwrap().changes;
+        assert_eq!(
+            Vec::from_iter(changes.into_iter().map(|change| (change.key, change.value))),
+            [(key!["short"], None)]
+        );
+    }
+    cluster.kill_node(&leader).await;
+    assert_eq!(database.get_entry(key!["short"]).await, Ok(None));
+    assert!(database.get_entry(key!["long"]).await.unwrap().is_some());
+    ledger.check_ledger().await;
+}
