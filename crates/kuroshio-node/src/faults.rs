@@ -11,13 +11,13 @@ use crate::shard_task::ShardInput;
 /// The fsync delay of a failed writer, which outlasts any test.
 const FAILED_WRITER_DELAY: Duration = Duration::from_secs(24 * 3600);
 
-/// A stage of the commit pipeline that can be made to fail.
+/// A stage of the commit pipeline that can be made to fail. Its failure ends the epoch of each leader on the node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
-    /// Each leader on the node loses its sequencers once, and learns of it at once.
+    /// The sequencers fail once. The node can be elected again.
     Sequencer,
-    /// The node proposes no entry and completes no fsync. Its leaders learn of it only by their stall timeout.
+    /// The writer fails and stays down: the node completes no fsync, so other nodes must take over.
     Writer,
 }
 
@@ -47,21 +47,19 @@ impl Node {
         tracing::warn!(?faults, "injecting faults");
         self.get_transport().set_blocked_peers(blocked_peers.into_iter().collect());
         let Faults { is_writer_paused, failed_stage, .. } = *faults;
-        let has_writer_failed = failed_stage == Some(Stage::Writer);
+        let fsync_stall = match failed_stage {
+            Some(Stage::Writer) => FAILED_WRITER_DELAY,
+            _ => Duration::from_millis(faults.fsync_stall_ms.into()),
+        };
+        self.log_writer.set_fsync_delay(self.config.testing.get_fsync_delay() + fsync_stall);
         self.broadcast_shard_input(|| {
             ShardInput::Call(Box::new(move |replica, now| {
-                replica.set_writer_paused(is_writer_paused || has_writer_failed);
-                if failed_stage == Some(Stage::Sequencer) {
+                replica.set_writer_paused(is_writer_paused);
+                if failed_stage.is_some() {
                     replica.abort_epoch(now);
                 }
             }))
         });
-        let fsync_stall = if has_writer_failed {
-            FAILED_WRITER_DELAY
-        } else {
-            Duration::from_millis(faults.fsync_stall_ms.into())
-        };
-        self.log_writer.set_fsync_delay(self.config.testing.get_fsync_delay() + fsync_stall);
         self.clock.set_wall_offset_ms(faults.clock_offset_ms);
         Ok(())
     }

@@ -151,6 +151,22 @@ async fn retry_storm_applies_each_addition_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn leader_with_a_stalled_disk_is_replaced() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    let ledger = Ledger::create(&cluster).await;
+    let (load, leader) = (ledger.start_load(2000.0), cluster.find_leader(DATABASE_NAME).await);
+    ledger.wait_for_commits(100).await;
+    cluster.inject_faults(&leader, Faults { fsync_stall_ms: u32::MAX, ..Faults::default() }).await;
+    let has_successor = async || (cluster.find_leader(DATABASE_NAME).await != leader).then_some(());
+    wait_until("another node leads", has_successor).await;
+    ledger.commit_additions(100).await;
+    cluster.inject_faults(&leader, Faults::default()).await;
+    cluster.wait_until_ready().await;
+    load.finish_load().await;
+    ledger.check_ledger().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn resumed_leader_serves_no_stale_read() {
     let cluster = TestCluster::start(&["--regions=1"]).await;
     let ledger = Ledger::create(&cluster).await;
