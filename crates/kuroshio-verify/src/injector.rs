@@ -131,10 +131,12 @@ impl Injector {
             result.and(self.end_faults().await)?;
             let end_time = Instant::now();
             self.wait_until_ready().await?;
+            let ready_duration = end_time.elapsed();
             self.run.probe_regions().await?;
+            let duration = end_time.elapsed();
             self.run
                 .clock
-                .print_event(format_args!("recovered {:.1?} after the faults ended", end_time.elapsed()));
+                .print_event(format_args!("recovered in {duration:.1?} (ready in {ready_duration:.1?})"));
         }
         Ok(())
     }
