@@ -62,22 +62,23 @@ impl fmt::Display for CampaignReport {
 }
 
 /// Runs `seeds` on `thread_count` threads, and starts no further seed after `max_failure_count` failures.
-/// It calls `report_progress` after each seed.
+/// It calls `report_progress` with each seed, and with the message if the seed has failed.
 pub fn run_campaign(
     seeds: Range<u64>,
     thread_count: usize,
     max_failure_count: usize,
-    report_progress: impl Fn() + Sync,
+    report_progress: impl Fn(u64, Option<&String>) + Sync,
 ) -> CampaignReport {
     let (seeds, report) = (Mutex::new(seeds), Mutex::new(CampaignReport::default()));
     let take_seed = || seeds.lock().next().filter(|_| report.lock().failures.len() < max_failure_count);
     let run_seeds = || {
         while let Some(seed) = take_seed() {
-            match run_seed(seed) {
+            let result = run_seed(seed);
+            report_progress(seed, result.as_ref().err());
+            match result {
                 Ok(run) => report.lock().add_run(&run),
                 Err(message) => report.lock().failures.extend([(seed, message)]),
             }
-            report_progress();
         }
     };
     std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_seeds))));

@@ -49,6 +49,7 @@ pub enum RarePath {
     CheckFailed,
     BundleCancelled,
     MutationRejected,
+    QuotaExceeded,
     RequestIdConflict,
     RequestIdExpired,
     FeedTrimmed,
@@ -95,6 +96,7 @@ impl Coverage {
             Ok(Response::Outcome(Outcome::NotCommitted(rejection))) => match rejection.reason {
                 RejectionReason::CheckFailed => RarePath::CheckFailed,
                 RejectionReason::Cancelled => RarePath::BundleCancelled,
+                RejectionReason::QuotaExceeded => RarePath::QuotaExceeded,
                 _ => RarePath::MutationRejected,
             },
             Err(RequestError::Unknown(unknown)) => match unknown.reason {

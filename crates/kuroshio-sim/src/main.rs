@@ -43,9 +43,15 @@ fn main() -> ExitCode {
         ProgressBar::new(count)
     };
     let thread_count = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    let report_progress = |seed, failure: Option<&String>| {
+        progress.inc(1);
+        if failure.is_some() {
+            progress.suspend(|| eprintln!("failed: replay with --seed {seed} --trace"));
+        }
+    };
     let start = Instant::now();
     let report =
-        run_campaign(seed..seed.saturating_add(count), thread_count, max_failures.get(), || progress.inc(1));
+        run_campaign(seed..seed.saturating_add(count), thread_count, max_failures.get(), report_progress);
     progress.finish_and_clear();
     println!("{report}, in {:.1} s on {thread_count} threads", start.elapsed().as_secs_f64());
     if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

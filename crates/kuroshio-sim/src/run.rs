@@ -8,7 +8,7 @@ use kuroshio_proto::{DatabaseId, DatabaseSettings, Route, ShardId};
 use rand::{Rng, SeedableRng};
 
 use crate::random::{Draw, Random};
-use crate::workload::CatalogWorkload;
+use crate::workload::{CatalogWorkload, LifecycleWorkload};
 use crate::{Coverage, DatabaseClient, Load, LoadOptions, Simulation, SimulationConfig, trace};
 
 /// The first id of a database that the catalog does not know. The catalog's ids stay far below it.
@@ -50,9 +50,9 @@ fn simulate_seed(seed: u64) -> RunReport {
     let runs_catalog = config.runs_catalog;
     let mut simulation = Simulation::new(config, random.random());
 
-    let duration_s = random.choose_value(&[4, 10, 20]);
+    let duration_s = random.choose_value(&[4, 8, 16]);
     let database_count = random.random_range(shards.len()..=shards.len() + 1);
-    let operations_per_s = random.choose_value(&[100, 400, 1_000]) / (duration_s * database_count as u64);
+    let operations_per_s = random.choose_value(&[100, 300, 700]) / (duration_s * database_count as u64);
     let (mut creations, mut loads) = (Vec::new(), Vec::new());
     for (id, &shard) in (FIRST_DATABASE_ID..).zip(shards.iter().cycle()).take(database_count) {
         let route = Route { shard, database: DatabaseId(id) };
@@ -61,6 +61,10 @@ fn simulate_seed(seed: u64) -> RunReport {
         loads.push(Load::start(&mut simulation, client, draw_load_options(operations_per_s, &mut random)));
     }
     let catalog_workload = runs_catalog.then(|| CatalogWorkload::start(&mut simulation));
+
+    let lifecycle_route = Route { shard: shards[0], database: DatabaseId(FIRST_DATABASE_ID - 1) };
+    let lifecycle_workload =
+        random.random_ratio(1, 5).then(|| LifecycleWorkload::start(&mut simulation, lifecycle_route));
 
     // Some runs found the cluster under faults.
     simulation.run_for(Duration::from_millis(random.choose_value(&[0, 500, 500])));
@@ -72,6 +76,9 @@ fn simulate_seed(seed: u64) -> RunReport {
 
     creations.into_iter().for_each(|creation| simulation.wait_for_task(creation));
     simulation.wait_until("every SetMembers is acknowledged", Simulation::are_members_acknowledged);
+    if let Some(workload) = lifecycle_workload {
+        workload.finish_cycle(&mut simulation);
+    }
     let mut history = Summary::default();
     for load in loads {
         history.merge_counts(&load.check_history(&mut simulation));

@@ -9,7 +9,7 @@ const MAX_THREAD_COUNT: usize = 8;
 fn fixed_seeds_pass_and_reach_every_fault_and_rare_path() {
     let thread_count =
         std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREAD_COUNT));
-    let report = run_campaign(0..SEED_COUNT, thread_count, 1, || {});
+    let report = run_campaign(0..SEED_COUNT, thread_count, 1, |_, _| {});
     assert_eq!(report.passed_count, SEED_COUNT, "{report}");
     let missed: Vec<_> = report.counters.iter().filter(|(_, (seed_count, _))| *seed_count == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}\n{report}");

@@ -10,6 +10,7 @@
 //! | equal state | A store equals a reference that applies the committed entries one at a time |
 
 mod log;
+mod reference;
 mod shard;
 
 use std::collections::BTreeMap;

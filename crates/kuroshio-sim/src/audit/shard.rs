@@ -1,26 +1,18 @@
 //! The true history of one shard: its committed entries, its memberships, and its state after each entry.
 
-use std::ops::ControlFlow;
-use std::sync::Arc;
-
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_pipeline::{Applier, serve_eventual_read};
-use kuroshio_proto::{
-    Consistency, DatabaseId, NodeId, OperationResult, ReadRequest, Response, ShardId, ShardReply,
-};
+use kuroshio_proto::{DatabaseId, NodeId, OperationResult, Response, ShardId};
 use kuroshio_replica::{EntryContent, decode_log_entry};
-use kuroshio_routing::decode_result;
-use kuroshio_storage::{Direction, MemoryStore, ReadMode, StateStore, StoreSnapshot, Table, WriteBatch};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use kuroshio_storage::StoreSnapshot;
 
+use super::reference::{ReferenceState, compute_checksum};
 use crate::node::ProcessId;
 
 struct CommittedEntry {
     payload: Bytes,
-    state: Arc<dyn StoreSnapshot>,
-    /// The checksum of `state`, once a comparison has needed it.
-    checksum: Option<u64>,
+    /// The checksum of the state after the entry.
+    checksum: u64,
 }
 
 /// A membership entry that may still commit.
@@ -44,8 +36,7 @@ pub(crate) struct ShardAudit {
     durable_entries: HashMap<(u64, u64), (Bytes, Vec<NodeId>)>,
     /// The process that sequenced in each term, and the highest index that it has proposed.
     sequencers: HashMap<u64, (ProcessId, u64)>,
-    reference_store: MemoryStore,
-    applier: Applier,
+    reference: ReferenceState,
     /// A lower bound of the committed sequence number of each database.
     known_sequences: HashMap<DatabaseId, u64>,
 }
@@ -54,37 +45,18 @@ fn decode_entry(index: u64, payload: Bytes) -> (u64, EntryContent) {
     decode_log_entry(payload).unwrap_or_else(|| panic!("the log entry at index {index} is malformed"))
 }
 
-fn compute_checksum(shard: ShardId, state: &dyn StoreSnapshot) -> u64 {
-    let (start, end) = (shard.0.to_be_bytes(), (shard.0 + 1).to_be_bytes());
-    let mut checksum = 0;
-    for table in Table::ALL.into_iter().filter(|&table| table != Table::Replica) {
-        let mut add_item = |key: &[u8], value: &[u8]| {
-            checksum = xxh3_64_with_seed(value, xxh3_64_with_seed(key, checksum ^ table as u64));
-            ControlFlow::Continue(())
-        };
-        state
-            .scan_range(table, &start, &end, Direction::Forward, ReadMode::Blocking, &mut add_item)
-            .expect("the audit reads no store with an injected read error");
-    }
-    checksum
-}
-
 impl ShardAudit {
     pub fn new(shard: ShardId, founders: Vec<NodeId>) -> Self {
-        let reference_store = MemoryStore::new();
-        let origin =
-            CommittedEntry { payload: Bytes::new(), state: reference_store.take_snapshot(), checksum: None };
         Self {
             shard,
             sole_voters: if founders.len() == 1 { founders.clone() } else { Vec::new() },
             voters: founders.clone(),
             target: founders,
             proposals: Vec::new(),
-            committed_entries: vec![origin],
+            committed_entries: vec![CommittedEntry { payload: Bytes::new(), checksum: 0 }],
             durable_entries: HashMap::default(),
             sequencers: HashMap::default(),
-            reference_store,
-            applier: Applier::new(shard),
+            reference: ReferenceState::new(shard),
             known_sequences: HashMap::default(),
         }
     }
@@ -160,18 +132,12 @@ impl ShardAudit {
             EntryContent::Empty => {}
             EntryContent::Membership { voters, target } => (self.voters, self.target) = (voters, target),
             EntryContent::Data(data) => {
-                let (mut batch, state) = (WriteBatch::default(), self.reference_store.take_snapshot());
-                self.applier
-                    .build_write_batch(&*state, &[(term, data)], &mut batch)
-                    .and_then(|()| self.reference_store.write_batch(&batch))
+                self.reference
+                    .apply_entry(term, data)
                     .unwrap_or_else(|error| panic!("unique stamps: index {index} does not apply: {error}"));
             }
         }
-        self.committed_entries.push(CommittedEntry {
-            payload,
-            state: self.reference_store.take_snapshot(),
-            checksum: None,
-        });
+        self.committed_entries.push(CommittedEntry { payload, checksum: self.reference.checksum });
     }
 
     /// Checks that the reply of a replica about `database` depends on committed sequence numbers only.
@@ -184,7 +150,7 @@ impl ShardAudit {
             _ => 0,
         };
         if sequence > self.known_sequences.get(&database).copied().unwrap_or(0)
-            && let Some(committed_sequence) = self.read_committed_sequence(database)
+            && let Some(committed_sequence) = self.reference.read_sequence(database)
         {
             assert!(
                 sequence <= committed_sequence,
@@ -196,26 +162,13 @@ impl ShardAudit {
     }
 
     /// Checks the `state` of the replica on `node`, which reflects the entries up to `applied_index`.
-    pub fn check_state(&mut self, node: NodeId, applied_index: u64, state: &dyn StoreSnapshot) {
+    pub fn check_state(&self, node: NodeId, applied_index: u64, state: &dyn StoreSnapshot) {
         let shard = self.shard;
-        let entry = &mut self.committed_entries[applied_index as usize];
-        let expected_checksum = *entry.checksum.get_or_insert_with(|| compute_checksum(shard, &*entry.state));
+
         assert_eq!(
             compute_checksum(shard, state),
-            expected_checksum,
+            self.committed_entries[applied_index as usize].checksum,
             "equal state: shard {shard} on node {node} differs from the reference at index {applied_index}"
         );
-    }
-
-    /// Returns `None` unless `database` is active in the committed state.
-    fn read_committed_sequence(&self, database: DatabaseId) -> Option<u64> {
-        let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
-        let reply =
-            serve_eventual_read(self.shard, &*self.reference_store.take_snapshot(), database, &request);
-        let ShardReply::Done(result) = reply.expect("the reference store has no fault")? else { return None };
-        match decode_result(&result) {
-            Ok(Response::Read(read)) => Some(read.sequence),
-            _ => None,
-        }
     }
 }

@@ -2,8 +2,10 @@
 
 mod catalog;
 mod database;
+mod lifecycle;
 mod load;
 
 pub(crate) use self::catalog::CatalogWorkload;
 pub use self::database::DatabaseClient;
+pub(crate) use self::lifecycle::LifecycleWorkload;
 pub use self::load::{Load, LoadOptions};

@@ -1,0 +1,88 @@
+//! The state that results from applying a shard's committed entries one at a time.
+//!
+//! A checksum is the XOR of the hashes of all items, so the reference updates its own with each write.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use kuroshio_pipeline::{Applier, serve_eventual_read};
+use kuroshio_proto::{Consistency, DatabaseId, ReadRequest, Response, ShardId, ShardReply};
+use kuroshio_routing::decode_result;
+use kuroshio_storage::{
+    Direction, MemoryStore, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
+    WriteOperation,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+fn hash_item(table: Table, key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64_with_seed(key, table as u64))
+}
+
+/// Returns the checksum of the replicated tables of `shard` in `state`.
+pub(super) fn compute_checksum(shard: ShardId, state: &dyn StoreSnapshot) -> u64 {
+    let (start, end) = (shard.0.to_be_bytes(), (shard.0 + 1).to_be_bytes());
+    let mut checksum = 0;
+    for table in Table::ALL.into_iter().filter(|&table| table != Table::Replica) {
+        let mut add_item = |key: &[u8], value: &[u8]| {
+            checksum ^= hash_item(table, key, value);
+            ControlFlow::Continue(())
+        };
+        state
+            .scan_range(table, &start, &end, Direction::Forward, ReadMode::Blocking, &mut add_item)
+            .expect("the audit reads no store with an injected read error");
+    }
+    checksum
+}
+
+pub(super) struct ReferenceState {
+    pub checksum: u64,
+    shard: ShardId,
+    store: MemoryStore,
+    applier: Applier,
+    item_hashes: BTreeMap<(Table, Vec<u8>), u64>,
+}
+
+impl ReferenceState {
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            checksum: 0,
+            shard,
+            store: MemoryStore::new(),
+            applier: Applier::new(shard),
+            item_hashes: BTreeMap::new(),
+        }
+    }
+
+    pub fn apply_entry(&mut self, term: u64, data: Bytes) -> Result<(), StorageError> {
+        let mut batch = WriteBatch::default();
+        self.applier.build_write_batch(&*self.store.take_snapshot(), &[(term, data)], &mut batch)?;
+        for (table, operation) in batch.iter_operations() {
+            self.checksum ^= match operation {
+                WriteOperation::Put(key, value) => {
+                    let hash = hash_item(table, key, value);
+                    hash ^ self.item_hashes.insert((table, key.to_vec()), hash).unwrap_or(0)
+                }
+                WriteOperation::Delete(key) => self.item_hashes.remove(&(table, key.to_vec())).unwrap_or(0),
+                WriteOperation::DeleteRange(start, end) => {
+                    let removed = self
+                        .item_hashes
+                        .extract_if((table, start.to_vec())..(table, end.to_vec()), |_, _| true);
+                    removed.fold(0, |total, (_, hash)| total ^ hash)
+                }
+            };
+        }
+        self.store.write_batch(&batch)
+    }
+
+    /// Returns the sequence number of `database`, or `None` unless it is active.
+    pub fn read_sequence(&self, database: DatabaseId) -> Option<u64> {
+        let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
+        let reply = serve_eventual_read(self.shard, &*self.store.take_snapshot(), database, &request);
+        let ShardReply::Done(result) = reply.expect("the reference store has no fault")? else { return None };
+        match decode_result(&result) {
+            Ok(Response::Read(read)) => Some(read.sequence),
+            _ => None,
+        }
+    }
+}

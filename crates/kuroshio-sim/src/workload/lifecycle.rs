@@ -1,0 +1,129 @@
+//! Deletes and creates one database again and again, under load and at a small size quota.
+//!
+//! The history checker models neither deletion nor quotas. This workload checks that sequence numbers continue, that
+//! no key outlives a deletion, and that the outcome of a request never changes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use kuroshio_checker::{Generator, GeneratorOptions};
+use kuroshio_proto::{
+    Consistency, DatabaseSettings, Operation, OperationResult, Outcome, RequestId, Response, Route,
+};
+use rand::Rng;
+
+use crate::random::{Draw, Random};
+use crate::{ClusterHandle, DatabaseClient, Simulation, TaskResult};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_SIZE_BYTES: u64 = 600;
+
+pub(crate) struct LifecycleWorkload {
+    is_stopped: Rc<Cell<bool>>,
+    task: TaskResult<()>,
+}
+
+struct Lifecycle {
+    client: DatabaseClient,
+    handle: ClusterHandle,
+    random: RefCell<Random>,
+    generator: RefCell<Generator>,
+    /// The highest sequence number in any answer, and that of the last acknowledged deletion.
+    last_sequence: Cell<u64>,
+    deletion_sequence: Cell<u64>,
+    outcomes: RefCell<BTreeMap<RequestId, Outcome>>,
+}
+
+impl LifecycleWorkload {
+    pub fn start(simulation: &mut Simulation, route: Route) -> Self {
+        let (handle, is_stopped) = (simulation.get_handle(), Rc::new(Cell::new(false)));
+        let mut random = handle.fork_random();
+        let lifecycle = Lifecycle {
+            client: DatabaseClient::new(simulation, route, DatabaseSettings::default()),
+            generator: RefCell::new(Generator::new(random.random(), GeneratorOptions::default())),
+            random: RefCell::new(random),
+            handle,
+            last_sequence: Cell::new(0),
+            deletion_sequence: Cell::new(0),
+            outcomes: RefCell::default(),
+        };
+        Self { task: simulation.spawn_task(None, lifecycle.run_cycles(is_stopped.clone())), is_stopped }
+    }
+
+    /// Waits for the end of the current cycle, which liveness requires.
+    pub fn finish_cycle(self, simulation: &mut Simulation) {
+        self.is_stopped.set(true);
+        simulation.wait_for_task(self.task);
+    }
+}
+
+impl Lifecycle {
+    async fn run_cycles(self, is_stopped: Rc<Cell<bool>>) {
+        for revision in (1..).step_by(2).take_while(|_| !is_stopped.get()) {
+            let settings = DatabaseSettings { max_size_bytes: MAX_SIZE_BYTES, ..DatabaseSettings::default() };
+            join(self.change_state(Operation::Configure { revision, settings }), self.send_burst()).await;
+            for _ in 0..3 {
+                self.send_burst().await;
+                let delay_us = self.random.borrow_mut().draw_logarithmic(10_000..=1_000_000);
+                self.handle.sleep_for(Duration::from_micros(delay_us)).await;
+            }
+            join(self.send_burst(), self.change_state(Operation::Delete { revision: revision + 1 })).await;
+        }
+    }
+
+    async fn change_state(&self, operation: Operation) {
+        let min_sequence = self.last_sequence.get();
+        let result = self.client.clone().retry_operation(operation.clone(), ATTEMPT_TIMEOUT).await;
+        let Ok(Response::Database(status)) = result else {
+            panic!("lifecycle: {operation:?} returned {result:?}")
+        };
+        assert!(status.sequence >= min_sequence, "lifecycle: {status:?} precedes sequence {min_sequence}");
+        self.last_sequence.update(|sequence| sequence.max(status.sequence));
+        if matches!(operation, Operation::Delete { .. }) {
+            self.deletion_sequence.set(status.sequence);
+        }
+    }
+
+    async fn send_burst(&self) {
+        let operation_count = self.random.borrow_mut().random_range(1..=8);
+        join_all((0..operation_count).map(|_| self.send_operation())).await;
+    }
+
+    async fn send_operation(&self) {
+        let operation = self.generator.borrow_mut().generate_operation(self.handle.get_wall_ms());
+        let (min_sequence, deletion_sequence) = (self.last_sequence.get(), self.deletion_sequence.get());
+        let result = self.client.clone().attempt_operation(operation.clone(), ATTEMPT_TIMEOUT).await;
+        match (&operation, &result) {
+            (Operation::Read(request), Ok(Response::Read(read)))
+                if request.consistency == Consistency::Strong =>
+            {
+                let mut entries =
+                    read.entries.iter().flatten().chain(read.ranges.iter().flat_map(|range| &range.entries));
+                assert!(
+                    read.sequence >= min_sequence
+                        && entries.all(|entry| entry.versionstamp.sequence > deletion_sequence),
+                    "lifecycle: {read:?} follows sequence {min_sequence} and the deletion at {deletion_sequence}"
+                );
+            }
+            (Operation::Commit { request_id, .. } | Operation::Cancel(request_id), _) => {
+                self.check_outcome(request_id, &result)
+            }
+            _ => {}
+        }
+        self.generator.borrow_mut().observe_result(&result);
+    }
+
+    fn check_outcome(&self, request_id: &RequestId, result: &OperationResult) {
+        let Ok(Response::Outcome(outcome)) = result else { return };
+        self.last_sequence.update(|sequence| sequence.max(outcome.get_sequence()));
+        let previous = self.outcomes.borrow_mut().insert(request_id.clone(), outcome.clone());
+
+        assert!(
+            previous.as_ref().is_none_or(|previous| previous == outcome),
+            "lifecycle: request {request_id} returned {previous:?}, and then {outcome:?}"
+        );
+    }
+}
