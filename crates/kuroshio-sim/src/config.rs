@@ -1,7 +1,7 @@
 //! The parameters of a run. Each seed draws its own, mostly far smaller than in production, so that snapshots,
 //! evictions, trimming and refusals occur within seconds.
 
-use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, Survive, TokenHash};
+use kuroshio_control::{ClusterSpec, NodeSpec, PlacementConfig, RegionSpec, ShardSpec, Survive, TokenHash};
 use kuroshio_pipeline::PipelineConfig;
 use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
 use kuroshio_replica::ReplicaConfig;
@@ -20,6 +20,8 @@ pub struct SimulationConfig {
     pub spec: ClusterSpec,
     /// Whether every node runs the production `Catalog`, which needs `ShardId::CATALOG` in `spec`.
     pub runs_catalog: bool,
+    /// The settings with which every node runs the production controller, which needs the catalog.
+    pub placement: Option<PlacementConfig>,
     /// The limits of every replica. The host replaces the identity, the seed and the round-trip timeouts.
     pub replica: ReplicaConfig,
     /// The settings of every router.
@@ -75,6 +77,7 @@ impl SimulationConfig {
                 admin_token_hash: TokenHash::from_token("simulation"),
             },
             runs_catalog: false,
+            placement: None,
             replica: ReplicaConfig::new(ShardId::CATALOG, NodeId(0), DiskId(0), 0),
             router: RouterConfig::default(),
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },

@@ -1,5 +1,6 @@
 //! Everything outside the nodes, which each of them uses.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kuroshio_control::{ClusterSpec, Topology};
@@ -21,6 +22,10 @@ pub(crate) struct Environment {
     pub founding_topology: Arc<Topology>,
     /// The members that the operator has set, in order. They take precedence over the topology.
     pub announced_members: Vec<(ShardId, Vec<NodeId>)>,
+    /// The specification of each node that joined later.
+    pub joined_specs: BTreeMap<NodeId, Arc<ClusterSpec>>,
+    /// The nodes that never start again.
+    pub destroyed_nodes: BTreeSet<NodeId>,
     pub time_us: u64,
     pub random: Random,
     pub queue: EventQueue,
@@ -41,6 +46,8 @@ impl Environment {
             spec: Arc::new(config.spec.clone()),
             founding_topology: Arc::new(Topology::from_spec(&config.spec)),
             announced_members: Vec::new(),
+            joined_specs: BTreeMap::new(),
+            destroyed_nodes: BTreeSet::new(),
             time_us: 0,
             queue: EventQueue::default(),
             executor: Executor::default(),

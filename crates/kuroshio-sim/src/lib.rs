@@ -11,6 +11,7 @@
 //! | `fault` | Fault injection, the promised fault model, and the random schedule |
 //! | `audit` | The invariants that are checked after every turn of a replica |
 //! | `workload` | Clients, whose histories `kuroshio-checker` checks |
+//! | `placement` | Clusters that the production controllers manage |
 //! | `config`, `run`, `campaign`, `coverage` | The random run of one seed, and the report of many |
 //!
 //! [`run_seed`] performs a random run. A scripted scenario drives a [`Simulation`] itself.
@@ -26,6 +27,7 @@ mod fault;
 mod handle;
 mod network;
 mod node;
+mod placement;
 mod random;
 mod run;
 mod simulation;
@@ -39,6 +41,7 @@ pub use fault::{FaultKind, IoFault};
 pub use handle::ClusterHandle;
 pub use network::{LinkFault, NetworkConditions};
 pub use node::{DiskImage, JobFault, RollbackScope};
+pub use placement::build_fast_placement;
 pub use run::{RunReport, run_seed};
 pub use simulation::{LIVENESS_TIMEOUT, Simulation, TaskResult};
 pub use trace::enable_trace;

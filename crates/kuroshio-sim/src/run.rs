@@ -7,6 +7,7 @@ use kuroshio_checker::{GeneratorOptions, Summary};
 use kuroshio_proto::{DatabaseId, DatabaseSettings, Route, ShardId};
 use rand::{Rng, SeedableRng};
 
+use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
 use crate::workload::{CatalogWorkload, LifecycleWorkload};
 use crate::{Coverage, DatabaseClient, Load, LoadOptions, Simulation, SimulationConfig, trace};
@@ -15,6 +16,9 @@ use crate::{Coverage, DatabaseClient, Load, LoadOptions, Simulation, SimulationC
 const FIRST_DATABASE_ID: u64 = 1 << 40;
 /// A retention that no clock jump reaches.
 const LONG_RETENTION_MS: u64 = 24 * 3_600_000;
+
+/// One seed in this many runs a cluster with controllers, which takes several times as long as another.
+const MANAGED_SEED_INTERVAL: u64 = 32;
 
 /// What a run without a violation did.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,6 +47,11 @@ pub fn run_seed(seed: u64) -> Result<RunReport, String> {
 fn simulate_seed(seed: u64) -> RunReport {
     let mut random = Random::seed_from_u64(seed);
     let config = SimulationConfig::draw_config(&mut random);
+    if seed % MANAGED_SEED_INTERVAL == MANAGED_SEED_INTERVAL - 1 {
+        let mut simulation = Simulation::new(draw_managed_config(config, &mut random), random.random());
+        let history = simulate_managed_cluster(&mut simulation, &mut random);
+        return build_report(simulation, history);
+    }
     tracing::info!(shards = ?config.spec.shards, config.spec.regions = config.spec.regions.len(), ?config.network);
     tracing::info!(?config.replica.pipeline, ?config.replica.timing);
     let shards: Vec<_> =
@@ -87,7 +96,10 @@ fn simulate_seed(seed: u64) -> RunReport {
         workload.check_convergence(&mut simulation);
     }
     simulation.wait_until_settled();
+    build_report(simulation, history)
+}
 
+fn build_report(simulation: Simulation, history: Summary) -> RunReport {
     let (duration_us, (event_count, digest)) = (simulation.get_time_us(), simulation.get_digest());
     RunReport { duration_us, event_count, digest, coverage: simulation.finish_run(), history }
 }

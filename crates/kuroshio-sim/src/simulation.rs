@@ -71,9 +71,9 @@ impl Simulation {
         (self.event_count, self.digest)
     }
 
-    /// Returns the ids of all nodes, in order.
+    /// Returns the ids of all nodes that are not destroyed, in order.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        self.nodes.keys().copied().collect()
+        self.nodes.keys().copied().filter(|node| !self.environment.destroyed_nodes.contains(node)).collect()
     }
 
     /// Returns the status of the replica of `shard` on `node`, if a process hosts one.
@@ -191,7 +191,7 @@ impl Simulation {
     }
 
     pub(crate) fn get_process(&self, node: NodeId) -> Option<&Process> {
-        self.nodes[&node].process.as_ref()
+        self.nodes.get(&node)?.process.as_ref()
     }
 
     pub(crate) fn get_node(&mut self, node: NodeId) -> (&mut Node, &mut Environment) {
@@ -237,7 +237,10 @@ impl Simulation {
         match event {
             Event::Message { from, to, message } => {
                 self.digest = xxh3_64_with_seed(&message, self.digest);
-                self.send_input(to, ProcessInput::Message(from, message));
+                // A joining node is registered before it exists.
+                if self.nodes.contains_key(&to) {
+                    self.send_input(to, ProcessInput::Message(from, message));
+                }
             }
             Event::Process(process, input) => {
                 let (node, environment) = self.get_node(process.node);

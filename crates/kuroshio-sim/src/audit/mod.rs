@@ -13,9 +13,9 @@ mod log;
 mod reference;
 mod shard;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_control::ClusterSpec;
+use kuroshio_control::{ClusterSpec, ShardRecord, ShardState};
 use kuroshio_proto::ShardId;
 
 pub(crate) use self::log::LogAudit;
@@ -23,20 +23,33 @@ pub(crate) use self::shard::ShardAudit;
 
 pub(crate) struct Auditor {
     shards: BTreeMap<ShardId, ShardAudit>,
+    abandoned_shards: BTreeSet<ShardId>,
 }
 
 impl Auditor {
     pub fn new(spec: &ClusterSpec) -> Self {
         let audits =
             spec.shards.iter().map(|shard| (shard.id, ShardAudit::new(shard.id, shard.founders.clone())));
-        Self { shards: audits.collect() }
+        Self { shards: audits.collect(), abandoned_shards: BTreeSet::new() }
+    }
+
+    /// Records a shard that a controller may have founded or abandoned.
+    pub fn record_shard(&mut self, shard: &ShardRecord) {
+        let list_founders = || shard.founders.iter().map(|&(node, _)| node).collect();
+        self.shards.entry(shard.id).or_insert_with(|| ShardAudit::new(shard.id, list_founders()));
+        if shard.state == ShardState::Abandoned {
+            self.abandoned_shards.insert(shard.id);
+        }
     }
 
     pub fn get_shard(&mut self, shard: ShardId) -> &mut ShardAudit {
-        self.shards.get_mut(&shard).expect("every shard is founded by the specification")
+        self.shards.get_mut(&shard).expect("every shard is recorded before it is opened")
     }
 
     pub fn iter_shards(&self) -> impl Iterator<Item = (ShardId, &ShardAudit)> {
-        self.shards.iter().map(|(&shard, audit)| (shard, audit))
+        self.shards
+            .iter()
+            .filter(|(shard, _)| !self.abandoned_shards.contains(shard))
+            .map(|(&shard, audit)| (shard, audit))
     }
 }

@@ -343,8 +343,10 @@ impl Simulation {
     }
 
     fn inject_operator_action(&mut self, kind: FaultKind, Target { shard, node, .. }: Target) -> Option<()> {
-        let Environment { spec, random, fault_model, auditor, .. } = &mut self.environment;
+        let Environment { config, spec, random, fault_model, auditor, .. } = &mut self.environment;
         match kind {
+            // The controllers own the memberships.
+            FaultKind::MembershipChange if config.placement.is_some() => None,
             FaultKind::MembershipChange => {
                 let survive = spec.shards.iter().find(|founded| founded.id == shard)?.survive;
                 let nodes = draw_members(spec, shard.get_region(), survive, random);

@@ -3,6 +3,7 @@
 mod clock;
 mod disk;
 mod log_host;
+mod placement_host;
 mod process;
 mod replica_host;
 
@@ -87,7 +88,7 @@ impl Node {
 
     /// Starts a process unless one is running.
     pub fn start_process(&mut self, environment: &mut Environment) {
-        if self.process.is_some() {
+        if self.process.is_some() || environment.destroyed_nodes.contains(&self.id) {
             return;
         }
         trace::set_current_node(Some(self.id));

@@ -5,20 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::{FutureExt, StreamExt};
-use kuroshio_control::{Catalog, Survive, Topology};
+use kuroshio_control::{Catalog, DatabaseSample, NodeSample, ShardSample, ShardState, Topology};
 use kuroshio_pipeline::NodeBudget;
-use kuroshio_proto::{DiskId, NodeId, Now, RegionId, ShardId};
+use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
 use kuroshio_replica::{
-    Job, JobKind, JobResult, Replica, ReplicaConfig, ReplicaOutput, Timing, should_open_replica,
+    Job, JobKind, JobResult, Replica, ReplicaConfig, ReplicaOutput, Role, Timing, should_open_replica,
 };
 use kuroshio_routing::{ClusterClient, Router, RouterOutput, Submission, encode_replica_message};
-use kuroshio_storage::{Log, MemoryStore, RecoveredShard, StorageError};
+use kuroshio_storage::{Log, LogRecord, MemoryStore, RecoveredShard, StorageError};
 use parking_lot::Mutex;
 use rand::Rng;
 
 use super::disk::Disk;
 use super::log_host::LogHost;
+use super::placement_host::SimulatedPlacementHost;
 use super::replica_host::{ReplicaHost, ReplicaInput};
 use super::{Clock, ReplicaKey, StopCause};
 use crate::RarePath;
@@ -51,6 +53,7 @@ pub(crate) enum ProcessInput {
     FinishSync,
     RunMaintenance,
     ApplyTopology,
+    SampleNode(oneshot::Sender<NodeSample>),
 }
 
 /// What happens to jobs of one kind.
@@ -78,6 +81,7 @@ pub(crate) struct Process {
     disk: DiskId,
     store: Arc<MemoryStore>,
     topology: Arc<Topology>,
+    placement_host: Arc<SimulatedPlacementHost>,
     router: Router<Caller>,
     router_timer_us: u64,
     opened_count: u64,
@@ -94,9 +98,9 @@ impl Process {
         let (log, recovered_shards) = Log::open(Arc::new(disk.file_system.clone()), config.log.clone())?;
         let client: Arc<dyn ClusterClient> = environment.handle.connect_node(id.node, clock.clone());
         let catalog_storage = Arc::new(disk.catalog_storage.clone());
-        let catalog = config
-            .runs_catalog
-            .then(|| Catalog::new(environment.spec.clone(), client.clone(), catalog_storage));
+        let spec = environment.joined_specs.get(&id.node).unwrap_or(&environment.spec);
+        let catalog =
+            config.runs_catalog.then(|| Catalog::new(spec.clone(), client.clone(), catalog_storage));
         let mut process = Self {
             id,
             replicas: BTreeMap::new(),
@@ -110,6 +114,11 @@ impl Process {
             disk: disk.id,
             store: disk.store.clone(),
             topology: environment.founding_topology.clone(),
+            placement_host: Arc::new(SimulatedPlacementHost {
+                process: id,
+                handle: environment.handle.clone(),
+                led_shards: Mutex::default(),
+            }),
             router: Router::new(id.node, config.router.clone(), environment.random.random()),
             router_timer_us: u64::MAX,
             opened_count: 0,
@@ -184,6 +193,7 @@ impl Process {
                 }
             }
             ProcessInput::RunMaintenance => self.run_maintenance(environment),
+            ProcessInput::SampleNode(sender) => drop(sender.send(self.sample_node())),
             ProcessInput::ApplyTopology => {
                 self.load_topology(environment);
                 self.apply_topology(environment)?;
@@ -230,7 +240,9 @@ impl Process {
                     (request.route.shard, ReplicaInput::Request(address, request))
                 }
                 RouterOutput::ReplicaMessage(sender, shard, message) => {
-                    if should_open_replica(&message) {
+                    if should_open_replica(&message)
+                        && self.catalog.as_ref().is_none_or(|catalog| catalog.permits_replica(shard))
+                    {
                         self.open_replica(shard, None, Some(sender), environment)?;
                     }
                     (shard, ReplicaInput::Message(sender, message))
@@ -296,13 +308,14 @@ impl Process {
                 environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(key, job));
             }
             ReplicaOutput::GroupChanged { term, leader, members } => {
+                let mut led_shards = self.placement_host.led_shards.lock();
+                led_shards.remove(&key.shard);
+                led_shards.extend((leader == Some(self.id.node)).then_some(key.shard));
                 self.router.set_local_group(now, key.shard, term, leader, members);
             }
             ReplicaOutput::Removed => {
-                self.router.remove_local_group(key.shard);
-                self.replicas.remove(&key.shard).inspect(|host| host.record_coverage(environment));
+                self.close_replica(key.shard, environment);
                 environment.coverage.record_path(RarePath::ReplicaRemoved);
-                environment.fault_model.record_repair(key.shard, self.id);
             }
         }
         Ok(())
@@ -354,11 +367,11 @@ impl Process {
         if self.replicas.contains_key(&shard) {
             return Ok(());
         }
-        let spec = &environment.spec;
-        let founded_shard = spec.shards.iter().find(|founded| founded.id == shard);
-        let founders = founded_shard.map(|founded| spec.get_founder_disks(founded)).unwrap_or_default();
-        let mut peers =
-            self.topology.shards.get(&shard).map(|record| record.members.clone()).unwrap_or_default();
+        self.load_topology(environment);
+        let record = self.topology.shards.get(&shard);
+        record.inspect(|record| environment.auditor.record_shard(record));
+        let founders = record.map(|record| record.founders.clone()).unwrap_or_default();
+        let mut peers: Vec<_> = record.iter().flat_map(|record| record.iter_nodes()).collect();
         peers.extend(sender.filter(|sender| !peers.contains(sender)));
 
         let pairs = peers.iter().flat_map(|&from| peers.iter().map(move |&to| (from, to)));
@@ -401,23 +414,43 @@ impl Process {
     /// Tells the router about the nodes and shards, and opens each replica of which this node is a member.
     fn apply_topology(&mut self, environment: &mut Environment) -> Result<(), StorageError> {
         let (topology, node) = (self.topology.clone(), self.id.node);
-        let mut region_nodes: BTreeMap<RegionId, Vec<NodeId>> = BTreeMap::new();
-        for &id in topology.nodes.keys() {
-            region_nodes.entry(id.get_region()).or_default().push(id);
-        }
-        for (region, nodes) in region_nodes {
-            self.router.set_region(region, 2 * environment.network.get_one_way_us(node, nodes[0]), &nodes);
-        }
-        for (&shard, record) in &topology.shards {
-            let is_member = record.members.contains(&node);
-            if is_member || shard.get_region() == node.get_region() || record.survive == Survive::Region {
-                self.router.set_shard_members(shard, &record.members);
-            }
-            if is_member {
-                self.open_replica(shard, None, None, environment)?;
+        topology.configure_router(node, &mut self.router);
+        for record in topology.shards.values() {
+            if record.members.contains(&node) {
+                self.open_replica(record.id, None, None, environment)?;
+            } else if record.state == ShardState::Abandoned {
+                environment.auditor.record_shard(record);
+                if self.replicas.contains_key(&record.id) {
+                    self.close_replica(record.id, environment);
+                    self.log.submit_records(
+                        vec![LogRecord::Remove { shard: record.id }],
+                        None,
+                        environment,
+                    )?;
+                }
             }
         }
         Ok(())
+    }
+
+    fn close_replica(&mut self, shard: ShardId, environment: &mut Environment) {
+        self.router.remove_local_group(shard);
+        self.placement_host.led_shards.lock().remove(&shard);
+        self.replicas.remove(&shard).inspect(|host| host.record_coverage(environment));
+        environment.fault_model.record_repair(shard, self.id);
+    }
+
+    fn sample_node(&mut self) -> NodeSample {
+        let leaders = self.replicas.iter_mut().filter(|(_, host)| host.status.role == Role::Leader);
+        let shards = leaders.map(|(&shard, host)| {
+            let databases = host.replica.get_database_loads().into_iter().map(|load| DatabaseSample {
+                database: load.database,
+                request_count: load.request_count,
+                size_bytes: load.size_bytes,
+            });
+            ShardSample { shard, size_bytes: 0, databases: databases.collect() }
+        });
+        NodeSample { disk: self.disk, spare_bytes: u64::MAX, shards: shards.collect() }
     }
 
     fn spawn_catalog_tasks(&self, environment: &mut Environment) {
@@ -429,6 +462,11 @@ impl Process {
             std::future::ready(())
         });
         environment.executor.spawn_task(Some(id.node), follow_topology.boxed_local());
+        if let Some(config) = environment.config.placement.clone() {
+            let (catalog, host) = (catalog.clone(), self.placement_host.clone());
+            let placement = async move { catalog.run_placement(id.node, config, host).await };
+            environment.executor.spawn_task(Some(id.node), placement.boxed_local());
+        }
         environment
             .executor
             .spawn_task(Some(id.node), async move { catalog.run_replication().await }.boxed_local());

@@ -1,0 +1,278 @@
+//! Clusters that the production controllers manage: the operator's changes, the state that the controllers must
+//! reach, and the random run that combines both with faults.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kuroshio_checker::Summary;
+use kuroshio_control::{
+    Catalog, ClusterSpec, DatabaseDefinition, MembershipChange, NodeDefinition, PlacementConfig, ShardState,
+    Survive, Topology,
+};
+use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError};
+use rand::Rng;
+
+use crate::node::Node;
+use crate::random::{Draw, Random};
+use crate::{DatabaseClient, Load, LoadOptions, Simulation, SimulationConfig};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl SimulationConfig {
+    /// Replaces the shards with the production placement, and runs the catalog and the controllers.
+    pub fn add_placement(&mut self, placement: PlacementConfig) {
+        let ClusterSpec { regions, nodes, .. } = self.spec.clone();
+        self.spec = ClusterSpec::plan_cluster(regions, nodes, 1, "simulation").expect("the nodes are valid");
+        (self.runs_catalog, self.placement) = (true, Some(placement));
+    }
+}
+
+/// Returns delays with which a repair or a rebalancing takes seconds.
+pub fn build_fast_placement() -> PlacementConfig {
+    PlacementConfig {
+        interval_ms: 300,
+        repair_delay_ms: 2_000,
+        leader_delay_ms: 600,
+        balance_delay_ms: 1_000,
+        ..PlacementConfig::default()
+    }
+}
+
+impl Simulation {
+    /// Runs `call` on the catalog of random running nodes until it has a final result.
+    pub fn call_catalog<T: 'static, F: Future<Output = Result<T, RequestError>> + 'static>(
+        &mut self,
+        call: impl Fn(Arc<Catalog>) -> F,
+    ) -> Result<T, RequestError> {
+        let mut final_result = None;
+        self.poll_until(|simulation| {
+            let nodes = simulation.list_nodes();
+            let node = simulation.environment.random.choose_value(&nodes);
+            let catalog = simulation.get_catalog(node).ok_or("the node is stopped")?;
+            let (task, start_count) =
+                (simulation.spawn_task(Some(node), call(catalog)), simulation.nodes[&node].start_count);
+            let result = loop {
+                simulation.run_for(POLL_INTERVAL);
+                if let Some(result) = task.take_result() {
+                    break result;
+                }
+                if simulation.get_process(node).is_none_or(|process| process.id.start_count != start_count) {
+                    return Err("the node has stopped".into());
+                }
+            };
+            match result {
+                Err(RequestError::Unknown(error)) if error.reason.is_retryable() => Err(error.message),
+                result => {
+                    final_result = Some(result);
+                    Ok(())
+                }
+            }
+        });
+        final_result.expect("the poll ends with a result")
+    }
+
+    /// Makes `change`, and returns a topology that includes it.
+    pub fn change_membership(&mut self, change: MembershipChange) -> Result<Arc<Topology>, RequestError> {
+        tracing::info!(?change, "changing the membership");
+        self.call_catalog(|catalog| {
+            let change = change.clone();
+            async move { catalog.change_membership(&change).await }
+        })
+    }
+
+    /// Returns the current topology.
+    pub fn fetch_topology(&mut self) -> Arc<Topology> {
+        let result = self.call_catalog(|catalog| async move { Ok(catalog.fetch_topology().await?) });
+        result.expect("a read of the topology is valid")
+    }
+
+    /// Registers a new node, and starts it.
+    pub fn join_node(&mut self, region: RegionId, zone: &str) -> NodeId {
+        let name = format!("joined-{}", self.nodes.len());
+        let definition = NodeDefinition {
+            region: self.environment.spec.regions[usize::from(region.0)].name.clone(),
+            zone: zone.into(),
+            peer_address: format!("{name}:1"),
+            client_url: format!("http://{name}"),
+            disk: DiskId(self.environment.random.random()),
+            core_count: 1,
+            name: name.clone(),
+        };
+        let topology =
+            self.change_membership(MembershipChange::AddNode(definition)).expect("the node is new");
+        let node = Node::new(
+            &topology.find_node(&name).expect("the node is registered").spec,
+            &mut self.environment,
+        );
+        let spec = ClusterSpec {
+            later_topology: Some(Topology::clone(&topology)),
+            ..(*self.environment.spec).clone()
+        };
+        let id = node.id;
+        self.environment.joined_specs.insert(id, Arc::new(spec));
+        self.nodes.insert(id, node);
+        self.start_node(id);
+        id
+    }
+
+    /// Stops `node` for ever.
+    pub fn destroy_node(&mut self, node: NodeId) {
+        self.erase_disk(node);
+        self.environment.destroyed_nodes.insert(node);
+    }
+
+    /// Waits until the draining `node` has no replica, removes it and destroys it.
+    pub fn remove_node(&mut self, node: NodeId) {
+        let name = self.fetch_topology().get_node_name(node);
+        self.poll_until(|simulation| {
+            simulation
+                .change_membership(MembershipChange::RemoveNode(name.clone()))
+                .map(drop)
+                .map_err(|error| error.to_string())
+        });
+        for (shard, audit) in self.environment.auditor.iter_shards() {
+            assert!(!audit.voters.contains(&node), "removal: node {node} is still a voter of shard {shard}");
+        }
+        self.destroy_node(node);
+    }
+
+    /// Creates a database through the catalog.
+    pub fn create_database(&mut self, name: &str, home: RegionId, survive: Survive) -> DatabaseClient {
+        let home_region = &self.environment.spec.regions[usize::from(home.0)].name;
+        let definition =
+            DatabaseDefinition { survive: Some(survive), ..DatabaseDefinition::new(name, home_region) };
+        let result = self.call_catalog(|catalog| {
+            let definition = definition.clone();
+            async move {
+                catalog.create_databases(vec![definition.clone()]).await?;
+                catalog.resolve_database(&definition.name).await
+            }
+        });
+        let record = result.expect("the definition is valid");
+        DatabaseClient::new(self, record.route, record.settings.clone())
+    }
+
+    /// Waits until the controllers have finished, which liveness requires, and the replicas have equal states.
+    pub fn wait_until_placed(&mut self) -> Arc<Topology> {
+        self.poll_until(|simulation| {
+            let topology = simulation.fetch_topology();
+            simulation.check_placement(&topology)
+        });
+        self.wait_until_settled();
+        self.fetch_topology()
+    }
+
+    /// Fails unless every region has its shards, and each has 3 voters on live nodes that are not draining, in
+    /// as many failure domains as there are, with its preferred leader.
+    fn check_placement(&self, topology: &Topology) -> Result<(), String> {
+        let is_live = |node: &NodeId| !self.environment.destroyed_nodes.contains(node);
+        if let Some((id, _)) = topology.nodes.iter().find(|(id, node)| node.is_dead == is_live(id)) {
+            return Err(format!("is_dead of node {id} is outdated"));
+        }
+        let get_zone = |node: &NodeId| &topology.nodes[node].spec.zone;
+        let active_region_count = (topology.regions.keys())
+            .filter(|&&region| topology.iter_region_nodes(region).any(|node| node.is_active()))
+            .count();
+        for &region in topology.regions.keys() {
+            let nodes: Vec<_> = topology.iter_region_nodes(region).filter(|node| node.is_active()).collect();
+            let zone_count = nodes.iter().map(|node| &node.spec.zone).collect::<BTreeSet<_>>().len();
+            let shards: Vec<_> = topology
+                .iter_region_shards(region)
+                .filter(|shard| shard.state != ShardState::Abandoned)
+                .collect();
+            if shards.len() < nodes.len() {
+                return Err(format!(
+                    "region {region:?} has {} shards for {} nodes",
+                    shards.len(),
+                    nodes.len()
+                ));
+            }
+            for shard in shards {
+                let regions: BTreeSet<_> = shard.members.iter().map(|node| node.get_region()).collect();
+                let is_spread = match shard.survive {
+                    Survive::Region => regions.len() == active_region_count.min(3),
+                    Survive::Zone if regions.len() > 1 => true,
+                    Survive::Zone => {
+                        shard.members.iter().map(get_zone).collect::<BTreeSet<_>>().len() == zone_count.min(3)
+                    }
+                };
+                let leader_status = self.get_status(shard.id, shard.members[0]);
+                let is_placed = shard.state == ShardState::Stable
+                    && is_spread
+                    && shard.members.len() == 3
+                    && shard.members[0].get_region() == region
+                    && shard.members.iter().all(|node| topology.nodes[node].is_active())
+                    && leader_status.is_some_and(|status| {
+                        status.leader == Some(shard.members[0])
+                            && BTreeSet::from_iter(&status.voters) == BTreeSet::from_iter(&shard.members)
+                    });
+                if !is_placed {
+                    return Err(format!("{shard:?} is not placed"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Draws a cluster with controllers, and with the tuning of `config`.
+pub(crate) fn draw_managed_config(config: SimulationConfig, random: &mut Random) -> SimulationConfig {
+    let layouts: [&[u16]; 5] = [&[3], &[4], &[6], &[4, 3], &[4, 3, 3]];
+    let spec = SimulationConfig::new(random.choose_value(&layouts), random.choose_value(&[10.0, 100.0])).spec;
+    let defaults = SimulationConfig::new(&[1], 0.0);
+    // A limit that is smaller than one write of the topology would stop the controllers.
+    let mut config = SimulationConfig {
+        spec,
+        router: defaults.router,
+        max_in_flight_bytes: defaults.max_in_flight_bytes,
+        ..config
+    };
+    config.add_placement(build_fast_placement());
+    config
+}
+
+/// Joins, drains and resumes nodes under load and faults. Then it removes the draining nodes, may destroy another,
+/// and checks the histories and the placement.
+pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut Random) -> Summary {
+    let regions: Vec<_> = (0..simulation.environment.spec.regions.len() as u16).map(RegionId).collect();
+    let survivals = [Survive::Zone, if regions.len() >= 3 { Survive::Region } else { Survive::Zone }];
+    let loads = survivals.into_iter().enumerate().map(|(index, survive)| {
+        let client = simulation.create_database(&format!("database-{index}"), RegionId(0), survive);
+        Load::start(simulation, client, LoadOptions { operations_per_s: 15, ..LoadOptions::default() })
+    });
+    let loads: Vec<_> = loads.collect();
+
+    for _ in 0..random.random_range(1..=4) {
+        let node = random.choose_value(&simulation.list_nodes());
+        let name = simulation.fetch_topology().get_node_name(node);
+        let result = match random.random_range(0..5) {
+            0 | 1 => {
+                simulation.join_node(node.get_region(), &format!("zone-{}", random.random_range(0..4)));
+                None
+            }
+            2 | 3 => Some(simulation.change_membership(MembershipChange::DrainNode(name))),
+            _ => Some(simulation.change_membership(MembershipChange::ResumeNode(name))),
+        };
+        tracing::info!(error = ?result.and_then(Result::err), "the operator has acted");
+        simulation.start_fault_schedule();
+        simulation.run_for(Duration::from_millis(random.random_range(500..=5_000)));
+        simulation.end_faults();
+    }
+    let topology = simulation.wait_until_placed();
+    for node in topology.nodes.values().filter(|node| node.is_draining) {
+        simulation.remove_node(node.spec.id);
+    }
+    let victim = random.choose_value(&simulation.list_nodes());
+    if simulation.list_nodes().iter().filter(|node| node.get_region() == victim.get_region()).count() > 3 {
+        simulation.wait_until_placed();
+        simulation.destroy_node(victim);
+    }
+    simulation.wait_until_placed();
+    loads.iter().for_each(Load::stop_operations);
+    let mut history = Summary::default();
+    for load in loads {
+        history.merge_counts(&load.check_history(simulation));
+    }
+    history
+}

@@ -1,0 +1,235 @@
+//! The production controllers: a crash at every step of a change, a founding that cannot finish, and a large cluster.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use kuroshio_control::{
+    DatabaseDefinition, MembershipChange, PlacementConfig, ShardState, Survive, get_control_shard,
+};
+use kuroshio_proto::{NodeId, RegionId, ShardId};
+use kuroshio_sim::{
+    LinkFault, Load, LoadOptions, Simulation, SimulationConfig, build_fast_placement, enable_trace,
+};
+
+const HOME: RegionId = RegionId(0);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn start_cluster(node_counts: &[u16], placement: PlacementConfig) -> Simulation {
+    if let Ok(filter) = std::env::var("RUST_LOG") {
+        enable_trace(&filter);
+    }
+    let mut config = SimulationConfig::new(node_counts, 40.0);
+    config.add_placement(placement);
+    // A new replica then needs a snapshot of several chunks.
+    let replica = &mut config.replica;
+    (replica.flush_interval_us, replica.log_retention_bytes, replica.snapshot_chunk_bytes) =
+        (500_000, 0, 2048);
+    Simulation::new(config, 0)
+}
+
+fn start_load(simulation: &mut Simulation, name: &str, home: RegionId, survive: Survive) -> Load {
+    let client = simulation.create_database(name, home, survive);
+    Load::start(simulation, client, LoadOptions { operations_per_s: 20, ..LoadOptions::default() })
+}
+
+/// Returns a description of the region that changes with every step of a membership change: each write of the
+/// topology that reaches a node, and each change of a replica's role, members or install state.
+fn describe_progress(simulation: &Simulation) -> Vec<u64> {
+    let mut progress = Vec::new();
+    for node in simulation.list_nodes() {
+        let topology = simulation.get_catalog(node).expect("the node runs").get_topology();
+        progress.push(topology.placement_versions.get(&HOME).copied().unwrap_or(0));
+        for status in (0..8).filter_map(|index| simulation.get_status(ShardId::new(HOME, index), node)) {
+            let (voter_count, member_count) = (status.voters.len() as u64, status.members.len() as u64);
+            progress.extend([
+                status.role as u64,
+                voter_count,
+                member_count,
+                status.is_installing_snapshot.into(),
+            ]);
+        }
+    }
+    progress
+}
+
+/// Joins a node, which founds a shard, and drains the controller's node. At step `crash_step` of that, it cuts the
+/// power of the nodes that `choose_victims` returns. Returns false if the change has fewer steps.
+fn crash_during_replacement(
+    crash_step: usize,
+    choose_victims: fn(&Simulation, NodeId) -> Vec<NodeId>,
+) -> bool {
+    let mut simulation = start_cluster(&[3], build_fast_placement());
+    let load = start_load(&mut simulation, "game", HOME, Survive::Zone);
+    simulation.run_for(SECOND);
+    let (old_node, new_node) = (NodeId::new(HOME, 0), simulation.join_node(HOME, "zone-0"));
+    simulation.change_membership(MembershipChange::DrainNode(format!("node-{old_node}"))).unwrap();
+    for _ in 0..crash_step {
+        let previous = describe_progress(&simulation);
+        if !simulation.run_until(3 * SECOND, |simulation| describe_progress(simulation) != previous) {
+            return false;
+        }
+    }
+    let victims = choose_victims(&simulation, new_node);
+    victims.iter().for_each(|&node| simulation.cut_power(node));
+    simulation.run_for(SECOND / 2 * (1 + 2 * (crash_step as u32 % 3)));
+    victims.iter().for_each(|&node| simulation.start_node(node));
+    simulation.remove_node(old_node);
+    let topology = simulation.wait_until_placed();
+    assert!(topology.shards.values().all(|shard| shard.members.contains(&new_node) || !shard.is_founded()));
+    assert!(load.check_history(&mut simulation).committed_count > 0);
+    true
+}
+
+fn crash_at_every_step(choose_victims: fn(&Simulation, NodeId) -> Vec<NodeId>) {
+    let step_count = (0..).take_while(|&step| crash_during_replacement(step, choose_victims)).count();
+    assert!(step_count > 50, "the change has only {step_count} steps");
+}
+
+#[test]
+fn controller_crashes_at_every_step_of_a_replacement() {
+    crash_at_every_step(|simulation, _| {
+        simulation.find_leader(get_control_shard(HOME)).into_iter().collect()
+    });
+}
+
+#[test]
+fn joining_node_crashes_at_every_step_of_a_replacement() {
+    crash_at_every_step(|_, new_node| vec![new_node]);
+}
+
+#[test]
+fn remaining_node_crashes_at_every_step_of_a_replacement() {
+    crash_at_every_step(|_, _| vec![NodeId::new(HOME, 1)]);
+}
+
+#[test]
+fn every_node_crashes_at_every_step_of_a_replacement() {
+    crash_at_every_step(|simulation, _| simulation.list_nodes());
+}
+
+#[test]
+fn founding_whose_founder_is_destroyed_is_abandoned() {
+    let mut simulation = start_cluster(&[3], build_fast_placement());
+    simulation.wait_until_placed();
+    let (founder, shard) = (simulation.join_node(HOME, "zone-0"), ShardId::new(HOME, 4));
+    let controller = simulation.find_leader(get_control_shard(HOME)).unwrap();
+    simulation.wait_until("the shard is recorded", |simulation| {
+        simulation.get_catalog(controller).unwrap().get_topology().shards.contains_key(&shard)
+    });
+    simulation.destroy_node(founder);
+    let topology = simulation.wait_until_placed();
+    assert_eq!(topology.shards[&shard].state, ShardState::Abandoned);
+    assert!(simulation.list_nodes().into_iter().all(|node| simulation.get_status(shard, node).is_none()));
+    for index in 0..4 {
+        assert_ne!(
+            simulation.create_database(&format!("game-{index}"), HOME, Survive::Zone).get_route().shard,
+            shard
+        );
+    }
+}
+
+#[test]
+fn isolated_region_changes_no_placement_of_its_own_and_recovers() {
+    let mut simulation = start_cluster(&[3, 3, 3, 3], build_fast_placement());
+    let load = start_load(&mut simulation, "game", HOME, Survive::Region);
+    let before = simulation.wait_until_placed();
+    let home_nodes: Vec<_> = before.iter_region_nodes(HOME).map(|node| node.spec.id).collect();
+    simulation.partition_nodes(&home_nodes, LinkFault::Drop);
+    simulation.run_for(20 * SECOND);
+
+    // The other regions have moved their replicas out of the isolated one.
+    let during = simulation.get_catalog(NodeId::new(RegionId(1), 0)).unwrap().get_topology();
+    for shard in during.shards.values() {
+        match shard.id.get_region() {
+            HOME => assert_eq!(*shard, before.shards[&shard.id]),
+            _ => assert!(shard.iter_nodes().all(|node| node.get_region() != HOME), "{shard:?}"),
+        }
+    }
+    simulation.heal_network();
+    simulation.wait_until_placed();
+    assert!(load.check_history(&mut simulation).committed_count > 0);
+}
+
+#[test]
+fn steady_cluster_is_never_changed() {
+    for node_counts in [&[3][..], &[4], &[5, 3], &[3, 3, 3], &[12, 7, 3]] {
+        let mut simulation = start_cluster(node_counts, build_fast_placement());
+        simulation.run_for(15 * SECOND);
+        let settled = simulation.wait_until_placed();
+        simulation.run_for(15 * SECOND);
+        assert_eq!(simulation.fetch_topology(), settled, "{node_counts:?}");
+    }
+}
+
+/// Creates databases in 9 regions, then destroys a zone and adds nodes under load.
+fn run_large_cluster(nodes_per_region: u16, database_count: usize) {
+    let start = Instant::now();
+    let mut simulation = start_cluster(
+        &[nodes_per_region; 9],
+        PlacementConfig { repair_delay_ms: 10_000, ..Default::default() },
+    );
+    let print_step = |simulation: &Simulation, step: &str| {
+        let (virtual_s, event_count) = (simulation.get_time_us() as f64 / 1e6, simulation.get_digest().0);
+        println!(
+            "{step}: {virtual_s:.1} s of virtual time, {event_count} events, {:.0?} of real time",
+            start.elapsed()
+        );
+    };
+    simulation.wait_until_placed();
+    print_step(&simulation, "founded");
+
+    let definitions: Vec<_> = (0..database_count)
+        .map(|index| DatabaseDefinition::new(format!("tenant-{index}"), format!("region-{}", index % 9)))
+        .collect();
+    let creation = simulation.call_catalog(|catalog| {
+        let definitions = definitions.clone();
+        async move { catalog.create_databases(definitions).await }
+    });
+    assert_eq!(creation.unwrap().len(), database_count);
+    let last_name = &definitions[database_count - 1].name;
+    simulation.poll_until(|simulation| {
+        let has_database =
+            |&node: &NodeId| simulation.get_catalog(node).unwrap().get_cached_database(last_name).is_some();
+        simulation
+            .list_nodes()
+            .iter()
+            .all(has_database)
+            .then_some(())
+            .ok_or("a copy of the catalog is behind".into())
+    });
+    print_step(&simulation, "created the databases");
+
+    let loads: Vec<_> = [(0, Survive::Zone), (1, Survive::Zone), (1, Survive::Region)]
+        .map(|(home, survive)| {
+            start_load(&mut simulation, &format!("loaded-{home}-{survive}"), RegionId(home), survive)
+        })
+        .into();
+    for index in (0..nodes_per_region).step_by(3) {
+        simulation.destroy_node(NodeId::new(RegionId(1), index));
+    }
+    let new_node = simulation.join_node(HOME, "zone-0");
+    let topology = simulation.wait_until_placed();
+    print_step(&simulation, "replaced a zone");
+    assert!(topology.iter_node_shards(new_node).count() > 0);
+    let replica_counts: BTreeSet<_> = topology
+        .iter_region_nodes(RegionId(1))
+        .filter(|node| node.is_active())
+        .map(|node| topology.iter_node_shards(node.spec.id).count())
+        .collect();
+    assert!(replica_counts.last().unwrap() - replica_counts.first().unwrap() <= 2, "{replica_counts:?}");
+    loads.iter().for_each(Load::stop_operations);
+    for load in loads {
+        assert!(load.check_history(&mut simulation).committed_count > 0);
+    }
+}
+
+#[test]
+fn cluster_of_81_nodes_replaces_a_zone() {
+    run_large_cluster(9, 2_000);
+}
+
+#[test]
+#[ignore = "needs about 20 GB of memory and several minutes"]
+fn cluster_of_1000_nodes_with_60000_databases_replaces_a_zone() {
+    run_large_cluster(111, 60_000);
+}
