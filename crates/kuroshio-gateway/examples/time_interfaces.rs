@@ -18,8 +18,8 @@ use serde_json::{Value as Json, json};
 struct Arguments {
     #[arg(long, env = "KUROSHIO_TOKEN")]
     token: String,
-    /// The URL of the database.
-    url: String,
+    /// The URL of the database. `purchases` spreads its clients over several, separated by commas.
+    urls: String,
     /// Uses HTTP/2, as Deno does, instead of HTTP/1.1.
     #[arg(long)]
     http2: bool,
@@ -49,11 +49,12 @@ struct Database {
 }
 
 impl Database {
-    fn connect(arguments: &Arguments) -> Result<Self> {
+    fn connect(arguments: &Arguments, index: usize) -> Result<Self> {
         let builder = Client::builder().no_proxy();
         let client = if arguments.http2 { builder.http2_prior_knowledge() } else { builder }.build()?;
         let duration = Duration::from_secs_f64(arguments.duration_s);
-        Ok(Self { client, url: arguments.url.clone(), token: arguments.token.clone(), duration })
+        let url = arguments.urls.split(',').cycle().nth(index).unwrap_or_default().into();
+        Ok(Self { client, url, token: arguments.token.clone(), duration })
     }
 
     fn is_native(&self) -> bool {
@@ -253,8 +254,9 @@ fn build_set(key: &Key, data: Vec<u8>) -> kv::Mutation {
 
 /// Runs `client_count` closed-loop clients, of which 64 share a connection pool.
 async fn time_purchases(arguments: &Arguments, client_count: u32) -> Result<()> {
-    let pools =
-        (0..client_count.div_ceil(64)).map(|_| Database::connect(arguments)).collect::<Result<Vec<_>>>()?;
+    let pools = (0..client_count.div_ceil(64))
+        .map(|index| Database::connect(arguments, index as usize))
+        .collect::<Result<Vec<_>>>()?;
     let started_at = Instant::now();
     let clients = (0..client_count).map(|player| {
         let database = pools[player as usize / 64].clone();
@@ -272,14 +274,14 @@ async fn time_purchases(arguments: &Arguments, client_count: u32) -> Result<()> 
     Ok(())
 }
 
-#[tokio::main(worker_threads = 6)]
+#[tokio::main(worker_threads = 12)]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     match arguments.command {
-        Command::Latency => Database::connect(&arguments)?.time_requests().await,
+        Command::Latency => Database::connect(&arguments, 0)?.time_requests().await,
         Command::Purchases { client_count } => time_purchases(&arguments, client_count).await,
         Command::Feed { subscriber_count } => {
-            Database::connect(&arguments)?.time_feed(subscriber_count).await
+            Database::connect(&arguments, 0)?.time_feed(subscriber_count).await
         }
     }
 }
