@@ -93,6 +93,10 @@ pub struct TuningConfig {
     pub speculation: Option<bool>,
     /// The time for which committed entries accumulate before they are applied together.
     pub apply_interval_ms: Option<u16>,
+    /// The interval at which a busy event loop runs. 0 handles every event at once.
+    pub event_window_us: Option<u16>,
+    /// The longest interval at which a busy shard takes new requests. 0 takes each at once.
+    pub max_request_interval_us: Option<u16>,
     /// The number of log fsyncs that may overlap.
     pub max_concurrent_syncs: Option<NonZeroUsize>,
 }

@@ -12,6 +12,7 @@
 
 mod admin;
 mod clock;
+mod coalescing;
 mod config;
 mod control;
 mod data_directory;
@@ -22,6 +23,7 @@ mod inspector;
 mod maintenance;
 mod metrics;
 mod node;
+mod scheduling;
 mod server;
 mod shard_task;
 

@@ -25,6 +25,7 @@ use crate::config::NodeConfig;
 use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::dispatch::RouterState;
 use crate::files::read_json_file;
+use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shard_task::{ShardHandle, ShardInput, ShardReport, spawn_shard_task};
 
 /// The percentages of `memory_mib` for each consumer. The rest is left for network buffers and the allocator.
@@ -43,6 +44,8 @@ pub(crate) struct Node {
     pub directory: DataDirectory,
     pub store: Arc<RocksStore>,
     pub log_writer: LogWriter,
+    /// Runs the jobs for which no request waits. Only its blocking pool is used.
+    pub background_pool: tokio::runtime::Runtime,
     pub budget: Arc<NodeBudget>,
     pub router_state: Mutex<RouterState>,
     /// Wakes the router's timer task for an earlier deadline.
@@ -80,6 +83,8 @@ impl Node {
             .id;
         let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
         let mut directory = DataDirectory::open(&config.data_directory, owner)?;
+        // RocksDB's threads and the log writers inherit the class of this thread.
+        set_thread_class(ThreadClass::Throughput);
         let (log, recovered_shards, store) = match open_storage(&config, &directory) {
             Err(StorageError::Corruption(cause)) => {
                 directory.reset_directory(&cause)?;
@@ -87,6 +92,7 @@ impl Node {
             }
             result => result?,
         };
+        set_thread_class(ThreadClass::Latency);
         let mut log_options =
             LogWriterOptions { fsync_delay: config.testing.get_fsync_delay(), ..Default::default() };
         log_options.max_concurrent_syncs =
@@ -96,6 +102,10 @@ impl Node {
             ..config.routing
         };
         let router = Router::new(id, router_config, rand::random());
+        let background_pool = tokio::runtime::Builder::new_current_thread()
+            .thread_name("background")
+            .on_thread_start(|| set_thread_class(ThreadClass::Throughput))
+            .build()?;
         let node = Arc::new_cyclic(|self_reference| Self {
             id,
             spec,
@@ -103,6 +113,7 @@ impl Node {
             directory,
             store: Arc::new(store),
             log_writer: LogWriter::start(log, log_options),
+            background_pool,
             budget: NodeBudget::new(config.get_memory_share(PIPELINE_MEMORY_PERCENT)),
             router_state: Mutex::new(RouterState { router, timer_deadline_us: u64::MAX }),
             router_timer: Notify::new(),

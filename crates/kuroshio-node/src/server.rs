@@ -11,15 +11,20 @@ use kuroshio_replica::ReplicaStatus;
 use kuroshio_transport::{Transport, TransportConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::build_admin_routes;
+use crate::coalescing::wait_for_window;
 use crate::config::{ClientTlsConfig, NodeConfig};
 use crate::node::{GATEWAY_MEMORY_PERCENT, Node, exit_process};
+use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shard_task::ShardInput;
 
 /// The threads for jobs. Cold reads wait for the disk, so there are more threads than cores.
 const MAX_JOB_THREAD_COUNT: usize = 64;
+/// Each of the about eight steps of a remote commit waits half of this on average.
+const DEFAULT_EVENT_WINDOW_US: u16 = 500;
 /// The time for which a stopping node waits for other nodes to take over its shards.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -30,8 +35,17 @@ pub fn run_node(config_path: &Path) -> Result<()> {
     let config = NodeConfig::load_file(config_path)?;
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
+    let window =
+        Duration::from_micros(config.tuning.event_window_us.unwrap_or(DEFAULT_EVENT_WINDOW_US).into());
+    // A worker of the multi-threaded runtime that another thread has woken skips one poll of the sockets.
+    let (mut builder, min_park_count) = match config.worker_thread_count.get() {
+        1 => (Builder::new_current_thread(), 1),
+        _ => (Builder::new_multi_thread(), 2),
+    };
+    let runtime = builder
         .worker_threads(config.worker_thread_count.get())
+        .on_thread_start(|| set_thread_class(ThreadClass::Latency))
+        .on_thread_park(move || wait_for_window(window, min_park_count))
         .max_blocking_threads(MAX_JOB_THREAD_COUNT)
         .enable_all()
         .build()?;

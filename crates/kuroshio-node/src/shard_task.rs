@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardRequest};
-use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaOutput, ReplicaStatus, is_bulk_message};
+use kuroshio_replica::{
+    JobKind, JobResult, Replica, ReplicaMetrics, ReplicaOutput, ReplicaStatus, is_bulk_message,
+};
 use kuroshio_routing::encode_replica_message;
 use kuroshio_storage::{DurableCallback, LogRecord, StorageError};
 use kuroshio_transport::Priority;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::dispatch::push_to_group;
@@ -17,6 +20,9 @@ use crate::node::Node;
 
 /// The number of inputs after which the replica advances even if more are waiting.
 const MAX_INPUT_COUNT: usize = 256;
+/// This many requests fill an entry well enough, so they do not wait for more.
+const MAX_HELD_REQUEST_COUNT: usize = 512;
+const DEFAULT_MAX_REQUEST_INTERVAL_US: u16 = 1500;
 const REPORT_INTERVAL_US: u64 = 20_000;
 
 pub(crate) type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now) + Send>;
@@ -70,6 +76,9 @@ struct ShardTask {
     handle: ShardHandle,
     is_removed: bool,
     is_discarded: bool,
+    /// The requests that arrived before `next_release_us`.
+    held_requests: Vec<(ReplyAddress, ShardRequest)>,
+    next_release_us: u64,
 }
 
 pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica) -> ShardHandle {
@@ -83,6 +92,8 @@ pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica
         handle: handle.clone(),
         is_removed: false,
         is_discarded: false,
+        held_requests: Vec::new(),
+        next_release_us: 0,
     };
     tokio::spawn(async move {
         if let Err(error) = task.run_loop(inbox).await {
@@ -108,6 +119,7 @@ impl ShardTask {
                 self.node.log_writer.submit_records(vec![LogRecord::Remove { shard: self.shard }], None);
                 return Ok(());
             }
+            self.release_requests(now);
             self.replica.advance(now, &mut outputs)?;
             self.perform_outputs(&mut outputs);
             if self.is_removed {
@@ -117,8 +129,10 @@ impl ShardTask {
                 next_report_us = now.monotonic_us + REPORT_INTERVAL_US;
                 *self.handle.report.lock() = ShardReport::from_replica(&self.replica);
             }
+            let release_us = if self.held_requests.is_empty() { u64::MAX } else { self.next_release_us };
             // A timer that fires early costs one iteration, which is cheaper than moving it on every iteration.
-            let deadline = self.node.clock.convert_deadline(now, self.replica.get_next_deadline_us());
+            let deadline =
+                self.node.clock.convert_deadline(now, self.replica.get_next_deadline_us().min(release_us));
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }
@@ -130,13 +144,27 @@ impl ShardTask {
         }
     }
 
+    /// Gives the held requests to the replica, at most once per overlapped fsync. Entries at a higher rate
+    /// would only wait for the same fsync, after costing their own messages and wake-ups on every replica.
+    fn release_requests(&mut self, now: Now) {
+        let is_due =
+            now.monotonic_us >= self.next_release_us || self.held_requests.len() >= MAX_HELD_REQUEST_COUNT;
+        if !is_due || self.held_requests.is_empty() {
+            return;
+        }
+        let max_interval_us =
+            self.node.config.tuning.max_request_interval_us.unwrap_or(DEFAULT_MAX_REQUEST_INTERVAL_US);
+        let interval_us =
+            (self.node.log_writer.get_sync_interval().as_micros() as u64).min(max_interval_us.into());
+        self.next_release_us = now.monotonic_us + interval_us;
+        for (address, request) in self.held_requests.drain(..) {
+            self.replica.handle_request(now, address, request);
+        }
+    }
+
     fn handle_input(&mut self, now: Now, input: ShardInput) -> Result<(), StorageError> {
         match input {
-            ShardInput::Requests(requests) => {
-                for (address, request) in requests {
-                    self.replica.handle_request(now, address, request);
-                }
-            }
+            ShardInput::Requests(requests) => self.held_requests.extend(requests),
             ShardInput::Message(sender, message) => self.replica.handle_message(now, sender, message),
             ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
             ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
@@ -170,9 +198,9 @@ impl ShardTask {
                 }),
                 ReplicaOutput::RunJob(job) => {
                     let handle = self.handle.clone();
-                    tokio::task::spawn_blocking(move || {
-                        handle.send_input(ShardInput::JobFinished(job.run()))
-                    });
+                    let is_awaited = matches!(job.get_kind(), JobKind::Evaluate | JobKind::Read);
+                    let pool = if is_awaited { &Handle::current() } else { node.background_pool.handle() };
+                    pool.spawn_blocking(move || handle.send_input(ShardInput::JobFinished(job.run())));
                 }
                 ReplicaOutput::GroupChanged { term, leader, members } => {
                     node.update_router(|router, now| {

@@ -87,12 +87,16 @@ struct Queue {
 }
 
 impl Queue {
+    fn get_sync_interval(&self) -> Duration {
+        MIN_SYNC_INTERVAL.max(self.mean_sync_time / self.max_concurrent_syncs as u32).min(self.mean_sync_time)
+    }
+
     /// Returns the earliest start of a group, or `None` if a running sync must finish first.
     fn get_start_time(&self) -> Option<Instant> {
         if self.running_sync_count == 0 {
             return Some(self.last_start_time);
         }
-        let interval = MIN_SYNC_INTERVAL.max(self.mean_sync_time / self.max_concurrent_syncs as u32);
+        let interval = self.get_sync_interval();
         let can_overlap =
             self.running_sync_count < self.max_concurrent_syncs && interval < self.mean_sync_time;
         can_overlap.then(|| self.last_start_time + interval)
@@ -196,6 +200,11 @@ impl LogWriter {
     /// Returns a handle that reads the log and reports its size and its pinning shards.
     pub fn get_reader(&self) -> LogReader {
         self.reader.clone()
+    }
+
+    /// Returns the current interval between the starts of syncs on a busy log.
+    pub fn get_sync_interval(&self) -> Duration {
+        self.shared.queue.lock().get_sync_interval()
     }
 
     /// Returns the current counters.

@@ -71,7 +71,7 @@ impl Default for RedundancyConfig {
             copy_delays_ms: [3, 22, 55],
             piggyback_window_ms: 7,
             fragment_parity: true,
-            coalescing_window_us: 500,
+            coalescing_window_us: 0,
             max_packet_bytes: 1350,
         }
     }

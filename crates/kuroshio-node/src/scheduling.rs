@@ -1,0 +1,33 @@
+//! Tells the Linux scheduler which threads a commit waits for. A thread with a shorter time slice preempts one
+//! with a longer slice when it wakes, and gets no larger share of the CPU, so this needs no privilege and
+//! starves nothing. Kernels before 6.12 ignore the slice.
+
+/// The class of a thread. New threads inherit it.
+#[derive(Clone, Copy)]
+pub(crate) enum ThreadClass {
+    /// Event loops, evaluators and log writers.
+    Latency,
+    /// Apply, flush, compaction and snapshots.
+    Throughput,
+}
+
+pub(crate) fn set_thread_class(class: ThreadClass) {
+    let (policy, slice_ns) = match class {
+        ThreadClass::Latency => (libc::SCHED_OTHER, 500_000),
+        ThreadClass::Throughput => (libc::SCHED_BATCH, 3_000_000),
+    };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: policy as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: slice_ns,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: `attributes` is valid for the call, and its `size` field is its size.
+    if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
+        tracing::debug!(error = %std::io::Error::last_os_error(), "cannot set the time slice");
+    }
+}
