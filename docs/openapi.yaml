@@ -559,11 +559,12 @@ components:
                   cursor: {type: [string, "null"]}
                   range_token: {type: string}
               - additionalProperties: false
-                required: [count, exact]
+                required: [count, exact, range_token]
                 properties:
                   count: {type: integer}
                   exact: {type: boolean}
                   cursor: {type: string}
+                  range_token: {type: string}
 
     FeedEvent:
       type: object

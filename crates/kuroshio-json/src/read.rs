@@ -125,7 +125,7 @@ fn write_range_result((read, result): (&RangeRead, &RangeResult), output: &mut V
         } else {
             object.add_field("entries", &result.entries);
             object.add_field("cursor", &cursor);
-            object.add_field("range_token", &format_opaque(&result.token));
         }
+        object.add_field("range_token", &format_opaque(&result.token));
     });
 }

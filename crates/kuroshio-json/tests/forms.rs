@@ -161,7 +161,10 @@ fn cursor_and_range_token_return_to_the_server_unchanged() {
     let reply = convert_to_document(&ReadReply { ranges: &request.ranges, response: &response });
     assert_eq!(
         (&reply["entries"], &reply["ranges"][1]),
-        (&json!([null]), &json!({"count": 1, "exact": true}))
+        (
+            &json!([null]),
+            &json!({"count": 1, "exact": true, "range_token": reply["ranges"][0]["range_token"]})
+        )
     );
 
     let continue_read = |prefix: &str, reverse: bool| {

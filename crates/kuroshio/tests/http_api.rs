@@ -238,7 +238,10 @@ async fn check_reads(client: &ValidatingClient) {
     let reply = client.read_entries(json!({"keys": [["absent"]], "ranges": ranges})).await;
     assert_eq!(
         (&reply["entries"], &reply["ranges"][1]),
-        (&json!([null]), &json!({"count": 5, "exact": true}))
+        (
+            &json!([null]),
+            &json!({"count": 5, "exact": true, "range_token": reply["ranges"][0]["range_token"]})
+        )
     );
     assert_eq!(reply["ranges"][2]["exact"], false);
     for expected_status in ["committed", "not_committed"] {
