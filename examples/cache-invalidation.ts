@@ -1,0 +1,46 @@
+/**
+ * Cache invalidation from the feed: 0 round trips for a hit and 1 for a miss. A cached value lags by the feed's delay,
+ * which is half a round trip, or the length of an outage. It holds one item per name that was asked for.
+ */
+
+import { RequestError, type Database, type Value } from "@kuroshio/client";
+
+export class SettingsCache {
+  readonly #values = new Map<string, Value | null>();
+  /** The last event that was applied; `undefined` while the feed is not followed. */
+  #sequence?: bigint;
+
+  constructor(private readonly game: Database) {}
+
+  getSequence(): bigint | undefined {
+    return this.#sequence;
+  }
+
+  async getSetting(name: string): Promise<Value | null> {
+    const cachedValue = this.#values.get(name);
+    if (cachedValue !== undefined) return cachedValue;
+    const { entries, sequence } = await this.game.read({ keys: [["settings", name]] });
+    const value = entries[0]?.value ?? null;
+    // If the feed has overtaken this read, the event that invalidates the value may already have passed.
+    if (this.#sequence !== undefined && sequence >= this.#sequence) this.#values.set(name, value);
+    return value;
+  }
+
+  /** Runs until `signal` aborts. The iterator resumes by itself, so only a trimmed feed needs a new start. */
+  async followFeed(signal: AbortSignal): Promise<void> {
+    while (!signal.aborted) {
+      try {
+        this.#sequence = (await this.game.getChanges({ after: "now" })).nextAfter;
+        for await (const event of this.game.watchChanges({ after: this.#sequence, prefix: ["settings"], signal })) {
+          for (const { key } of event.changes) this.#values.delete(key[1] as string);
+          this.#sequence = event.sequence;
+        }
+      } catch (error) {
+        if (!(error instanceof RequestError && (error.retryable || error.reason === "feed_trimmed"))) throw error;
+      } finally {
+        this.#sequence = undefined;
+        this.#values.clear();
+      }
+    }
+  }
+}

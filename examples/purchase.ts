@@ -1,0 +1,18 @@
+/** Purchase: 1 round trip. The checks run in the database, so nothing is read first and nothing conflicts. */
+
+import { BundleBuilder, requireCommitted, type Database } from "@kuroshio/client";
+
+/** Calling it again with the same `orderId` (from `generateRequestId`) returns the same result and charges once. */
+export async function buyItem(game: Database, orderId: string, player: string, item: string, price: bigint) {
+  if (price < 0n) throw new RangeError(`price is ${price}, expected at least 0`);
+  const bundle = new BundleBuilder()
+    .checkAbsent(["item", player, item])
+    .checkAtLeast(["gold", player], price)
+    .addToCounter(["gold", player], -price)
+    .setValue(["item", player, item], { json: { level: 1 } });
+  const outcome = await game.commit(bundle, orderId);
+  if (outcome.status === "not_committed" && outcome.reason === "check_failed") {
+    return { status: outcome.failedChecks[0]?.index === 0 ? "already_owned" : "insufficient_gold" } as const;
+  }
+  return { status: "bought", balance: requireCommitted(outcome).results[0].value } as const;
+}

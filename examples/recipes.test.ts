@@ -1,0 +1,201 @@
+/** Runs each recipe on a real cluster: alone to count its round trips, then concurrently while replies are lost. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { BundleBuilder, generateRequestId, requireCommitted, type MutationResult } from "@kuroshio/client";
+
+import { collectItems, createRange, useCluster, waitUntil } from "../sdk/typescript/test/harness.js";
+import { SettingsCache } from "./cache-invalidation.js";
+import { getRank, listTopPlayers, submitScore } from "./leaderboard.js";
+import { cancelTicket, endMatch, formMatch, joinQueue } from "./matchmaking.js";
+import { buyItem } from "./purchase.js";
+import { takePermit } from "./rate-limiter.js";
+import { addPoints, deleteSeason, endSeason } from "./season-reset.js";
+import { acquireLock, releaseLock, renewLock, saveProfile } from "./session-lock.js";
+import { tradeItems } from "./trade.js";
+
+const HOUR_MS = 3_600_000;
+const cluster = await useCluster(["--regions=1"]);
+
+async function createGame() {
+  const { database: game, expectTrips, network } = await cluster.createDatabase();
+  return { game, expectTrips, network, connectLossy: () => cluster.connectLossy(game.name) };
+}
+
+test("purchase", async () => {
+  const { game, expectTrips, connectLossy } = await createGame();
+  await game.commit(new BundleBuilder().setValue(["gold", "ann"], 1100n));
+  const orderId = generateRequestId();
+  const buySword = (id: string) => expectTrips(1, () => buyItem(game, id, "ann", "sword", 100n));
+  assert.deepEqual(await buySword(orderId), { status: "bought", balance: 1000n });
+  assert.deepEqual(await buySword(orderId), { status: "bought", balance: 1000n });
+  assert.deepEqual(await buySword(generateRequestId()), { status: "already_owned" });
+
+  const results = await Promise.all(
+    createRange(30).map((index) => buyItem(connectLossy(), generateRequestId(), "ann", `gem-${index}`, 100n)),
+  );
+  assert.equal(results.filter(({ status }) => status === "bought").length, 10);
+  assert.equal(results.filter(({ status }) => status === "insufficient_gold").length, 20);
+  assert.equal((await game.getEntry(["gold", "ann"]))?.value, 0n);
+  assert.equal((await collectItems(game.listEntries({ prefix: ["item", "ann"] }))).length, 11);
+});
+
+test("trade", async () => {
+  const { game, expectTrips, connectLossy } = await createGame();
+  const setup = new BundleBuilder().setValue(["item", "ann", "sword"], "sword").setValue(["item", "bob", "bow"], "bow");
+  for (const index of createRange(10)) setup.setValue(["item", `rival-${index}`, "gem"], `gem-${index}`);
+  await connectLossy().commit(setup);
+  const swapItems = (annItem: string, bobItem: string) =>
+    tradeItems(game, { player: "ann", item: annItem }, { player: "bob", item: bobItem });
+  assert.equal(await expectTrips(2, () => swapItems("sword", "bow")), true);
+  assert.equal(await expectTrips(1, () => swapItems("bow", "sword")), true);
+  assert.equal(await expectTrips(1, () => swapItems("bow", "sword")), false);
+
+  const results = await Promise.all(
+    createRange(10).map((index) =>
+      tradeItems(connectLossy(), { player: "ann", item: "sword" }, { player: `rival-${index}`, item: "gem" }),
+    ),
+  );
+  assert.equal(results.filter(Boolean).length, 1);
+  assert.equal((await game.getEntry(["item", `rival-${results.indexOf(true)}`, "sword"]))?.value, "sword");
+  const items = (await collectItems(game.listEntries({ prefix: ["item"] }))).map(({ value }) => value as string);
+  assert.deepEqual(items.sort(), ["bow", ...createRange(10).map((index) => `gem-${index}`), "sword"]);
+});
+
+test("rate limiter", async () => {
+  const { game, expectTrips, connectLossy } = await createGame();
+  assert.equal(await expectTrips(1, () => takePermit(game, "ann", 1, HOUR_MS)), 0);
+  assert.equal(await expectTrips(1, () => takePermit(game, "ann", 1, HOUR_MS)), null);
+
+  const results = await Promise.all(createRange(30).map(() => takePermit(connectLossy(), "bob", 10, HOUR_MS)));
+  assert.deepEqual(results.filter((result) => result !== null).sort(), createRange(10));
+
+  assert.equal(await takePermit(game, "cy", 1, 200), 0);
+  await waitUntil("a new window begins", async () => (await takePermit(game, "cy", 1, 200)) === 0);
+});
+
+test("matchmaking with cancel", async () => {
+  const { game, expectTrips, connectLossy } = await createGame();
+  const joinAs = (player: string) => expectTrips(1, () => joinQueue(game, player));
+  const [annTicket, bobTicket] = [(await joinAs("ann"))!, (await joinAs("bob"))!];
+  assert.equal(await joinAs("ann"), null);
+  assert.equal(await expectTrips(1, () => cancelTicket(game, bobTicket)), true);
+  assert.equal(await expectTrips(1, () => formMatch(game, generateRequestId(), 2)), null);
+  await joinAs("bob");
+  assert.equal(await cancelTicket(game, bobTicket), false);
+  const matchId = generateRequestId();
+  assert.deepEqual(await expectTrips(1, () => formMatch(game, matchId, 2)), ["ann", "bob"]);
+  assert.equal(await cancelTicket(game, annTicket), false);
+  await expectTrips(1, () => endMatch(game, matchId, ["ann", "bob"]));
+  await joinAs("ann");
+  await endMatch(game, matchId, ["ann", "bob"]);
+  assert.equal(await joinAs("ann"), null);
+
+  const players = createRange(40).map((index) => `player-${index}`);
+  const tickets = await Promise.all(players.map((player) => joinQueue(connectLossy(), player)));
+  const [matches, cancelled] = await Promise.all([
+    Promise.all(createRange(8).map(() => formMatch(connectLossy(), generateRequestId(), 4))),
+    Promise.all(
+      tickets
+        .slice(0, 20)
+        .map(async (ticket) => ((await cancelTicket(connectLossy(), ticket!)) ? [ticket!.player] : [])),
+    ),
+  ]);
+  const matched = matches.flatMap((match) => match ?? []);
+  const listPlayers = async (prefix: string) =>
+    (await collectItems(game.listEntries({ prefix: [prefix] }))).map(({ value }) => value as string);
+  assert.ok(matched.length >= 20);
+  assert.deepEqual((await listPlayers("match")).sort(), matched.sort());
+  assert.deepEqual(
+    [...matched, ...cancelled.flat(), ...(await listPlayers("queue"))].sort(),
+    ["ann", ...players].sort(),
+  );
+});
+
+test("leaderboard with rank", async () => {
+  const { game, expectTrips, connectLossy } = await createGame();
+  assert.equal(await expectTrips(2, () => submitScore(game, "ann", 10n)), 10n);
+  assert.equal(await expectTrips(1, () => submitScore(game, "ann", 205n)), 205n);
+  assert.equal(await expectTrips(1, () => submitScore(game, "ann", 5n)), 205n);
+
+  await Promise.all(
+    createRange(18).map((index) => submitScore(connectLossy(), `p${index % 3}`, BigInt(100 * (index % 3) + index))),
+  );
+  assert.deepEqual(await expectTrips(1, () => listTopPlayers(game, 10)), [
+    { player: "p2", score: 217n },
+    { player: "ann", score: 205n },
+    { player: "p1", score: 116n },
+    { player: "p0", score: 15n },
+  ]);
+  assert.deepEqual(await expectTrips(1, () => getRank(game, 116n)), { rank: 3, isExact: true });
+  assert.deepEqual(await getRank(game, 217n), { rank: 1, isExact: true });
+});
+
+test("session lock", async () => {
+  const { game, expectTrips, connectLossy } = await createGame();
+  const first = (await expectTrips(1, () => acquireLock(game, "ann", HOUR_MS)))!;
+  assert.equal(await expectTrips(1, () => acquireLock(game, "ann", HOUR_MS)), null);
+  assert.equal(await expectTrips(1, () => saveProfile(game, first, "first")), true);
+  assert.equal(await expectTrips(1, () => renewLock(game, first, 1)), true);
+  await waitUntil("the lock expires", async () => (await game.getEntry(["lock", "ann"])) === null);
+
+  const sessions = await Promise.all(createRange(20).map(() => acquireLock(connectLossy(), "ann", HOUR_MS)));
+  const holders = sessions.filter((session) => session !== null);
+  assert.equal(holders.length, 1);
+  assert.equal(await saveProfile(game, holders[0]!, "second"), true);
+  assert.equal(await saveProfile(game, first, "late"), false);
+  assert.equal(await renewLock(game, first, HOUR_MS), false);
+  assert.equal(await releaseLock(game, first), false);
+  assert.equal((await game.getEntry(["profile", "ann"]))?.value, "second");
+  assert.equal(await expectTrips(1, () => releaseLock(game, holders[0]!)), true);
+  assert.notEqual(await acquireLock(game, "ann", HOUR_MS), null);
+});
+
+test("season reset", async () => {
+  const { game, expectTrips, connectLossy } = await createGame();
+  assert.deepEqual(await expectTrips(1, () => addPoints(game, 0n, "ann", 5n)), { total: 5n });
+  const [results, resets] = await Promise.all([
+    Promise.all(createRange(20).map(() => addPoints(connectLossy(), 0n, "ann", 1n))),
+    Promise.all(createRange(5).map(() => endSeason(connectLossy(), 0n))),
+  ]);
+  assert.equal(resets.filter(Boolean).length, 1);
+  const acceptedCount = results.filter(({ total }) => total !== undefined).length;
+  assert.equal((await game.getEntry(["points", 0n, "ann"]))?.value, BigInt(5 + acceptedCount));
+  assert.deepEqual(await expectTrips(1, () => addPoints(game, 0n, "ann", 1n)), { currentSeason: 1n });
+
+  for (const batchIndex of createRange(11)) {
+    const bundle = new BundleBuilder<MutationResult[]>();
+    for (const index of createRange(1000)) bundle.setValue(["points", 1n, `${batchIndex}-${index}`], 1n);
+    requireCommitted(await game.commit(bundle));
+  }
+  await assert.rejects(deleteSeason(game, 1n), /check_failed/);
+  assert.equal(await expectTrips(1, () => endSeason(game, 1n)), true);
+  await expectTrips(12, () => deleteSeason(game, 1n));
+  assert.deepEqual(await collectItems(game.listEntries({ prefix: ["points", 1n] })), []);
+});
+
+test("cache invalidation from the feed", async (context) => {
+  const { game, expectTrips, network, connectLossy } = await createGame();
+  const [cache, controller] = [new SettingsCache(game), new AbortController()];
+  const following = cache.followFeed(controller.signal);
+  context.after(() => (controller.abort(), following));
+  const raisePrice = async () => {
+    const { sequence } = requireCommitted(
+      await connectLossy().commit(new BundleBuilder().addToCounter(["settings", "price"], 1)),
+    );
+    await waitUntil("the cache has seen the commit", () => (cache.getSequence() ?? 0n) >= sequence);
+  };
+  await raisePrice();
+  assert.equal(await expectTrips(1, () => cache.getSetting("price")), 1n);
+  assert.equal(await expectTrips(0, () => cache.getSetting("price")), 1n);
+  await raisePrice();
+
+  // The reply to a read arrives after the event that invalidates it.
+  network.afterNextReply("/read", raisePrice);
+  assert.equal(await cache.getSetting("price"), 2n);
+  assert.equal(await expectTrips(1, () => cache.getSetting("price")), 3n);
+
+  await Promise.all(createRange(20).map(() => raisePrice().then(() => cache.getSetting("price"))));
+  assert.equal(await cache.getSetting("price"), 23n);
+});

@@ -1,0 +1,127 @@
+/** Databases and tokens as the administration calls describe them, and their JSON forms. */
+
+import { rejectUnknownOptions } from "./bundle.js";
+import { encodeOptionalInteger, type Integer, type WireInteger } from "./value.js";
+
+export interface DatabaseSettings {
+  /** `region` spreads the replicas over regions, for one more round trip per commit. */
+  survive: "zone" | "region";
+  maxSizeBytes: number;
+  maxCommitsPerS: number | null;
+  requestRetentionMs: number;
+  feedRetentionMs: number;
+  maxFeedBytes: number;
+}
+
+/** An omitted setting takes its default, or stays as it is in an existing database. */
+export interface DatabaseDefinition extends Partial<DatabaseSettings> {
+  name: string;
+  homeRegion: string;
+  /** The sequence number before the first bundle. It applies only on creation. */
+  initialSequence?: Integer;
+}
+
+export interface DatabaseRecord extends DatabaseSettings {
+  name: string;
+  homeRegion: string;
+}
+
+/** `leader`, `sequence` and `sizeBytes` are `null` while no leader answers. */
+export interface DatabaseDescription extends DatabaseRecord {
+  leader: string | null;
+  replicas: string[];
+  sequence: bigint | null;
+  sizeBytes: number | null;
+}
+
+export interface TokenDefinition {
+  /** Database names, or prefixes that end in `*`. */
+  databases: readonly string[];
+  access: "read" | "write" | "admin";
+  description?: string;
+}
+
+export interface TokenRecord extends Required<TokenDefinition> {
+  id: string;
+  issuedAtMs: number;
+}
+
+export interface IssuedToken extends TokenRecord {
+  /** The only copy of the bearer token. */
+  token: string;
+}
+
+export interface WireDatabaseRecord {
+  name: string;
+  home_region: string;
+  survive: DatabaseSettings["survive"];
+  max_size_bytes: WireInteger;
+  max_commits_per_s: number | null;
+  request_retention_ms: WireInteger;
+  feed_retention_ms: WireInteger;
+  max_feed_bytes: WireInteger;
+}
+
+interface WireDatabaseDescription extends WireDatabaseRecord {
+  leader: string | null;
+  replicas: string[];
+  sequence: WireInteger | null;
+  size_bytes: WireInteger | null;
+}
+
+export type WireToken = Omit<TokenRecord, "issuedAtMs"> & { issued_at_ms: number };
+
+export function encodeDefinition(definition: DatabaseDefinition): object {
+  const { name, homeRegion, survive, maxSizeBytes, maxCommitsPerS, ...otherFields } = definition;
+  const { requestRetentionMs, feedRetentionMs, maxFeedBytes, initialSequence, ...unknownFields } = otherFields;
+  rejectUnknownOptions(unknownFields);
+  return {
+    name,
+    home_region: homeRegion,
+    survive,
+    max_size_bytes: encodeOptionalInteger("maxSizeBytes", maxSizeBytes),
+    max_commits_per_s: maxCommitsPerS === null ? null : encodeOptionalInteger("maxCommitsPerS", maxCommitsPerS),
+    request_retention_ms: encodeOptionalInteger("requestRetentionMs", requestRetentionMs),
+    feed_retention_ms: encodeOptionalInteger("feedRetentionMs", feedRetentionMs),
+    max_feed_bytes: encodeOptionalInteger("maxFeedBytes", maxFeedBytes),
+    initial_sequence: encodeOptionalInteger("initialSequence", initialSequence),
+  };
+}
+
+export function decodeDatabaseRecord(reply: WireDatabaseRecord): DatabaseRecord {
+  return {
+    name: reply.name,
+    homeRegion: reply.home_region,
+    survive: reply.survive,
+    maxSizeBytes: Number(reply.max_size_bytes),
+    maxCommitsPerS: reply.max_commits_per_s,
+    requestRetentionMs: Number(reply.request_retention_ms),
+    feedRetentionMs: Number(reply.feed_retention_ms),
+    maxFeedBytes: Number(reply.max_feed_bytes),
+  };
+}
+
+export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescription {
+  return {
+    ...decodeDatabaseRecord(reply),
+    leader: reply.leader,
+    replicas: [...reply.replicas],
+    sequence: reply.sequence === null ? null : BigInt(reply.sequence),
+    sizeBytes: reply.size_bytes === null ? null : Number(reply.size_bytes),
+  };
+}
+
+export function decodeTokenRecord({ id, databases, access, description, issued_at_ms }: WireToken): TokenRecord {
+  return { id, databases: [...databases], access, description, issuedAtMs: issued_at_ms };
+}
+
+export function decodeIssuedToken(reply: WireToken & { token: string }): IssuedToken {
+  return { ...decodeTokenRecord(reply), token: reply.token };
+}
+
+/** Returns a decoder for a reply whose only content is that it has `field`. */
+export function requireField(field: string): (reply: object) => void {
+  return (reply) => {
+    if (!(field in reply)) throw new TypeError(`the reply lacks the field ${field}`);
+  };
+}

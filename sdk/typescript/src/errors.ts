@@ -1,0 +1,45 @@
+/** The failure of a call. `commit`, `cancel` and `lookup` return it as an outcome, and the other calls throw it. */
+
+/** A reason of the HTTP API, or `unexpected_response` for a reply that is not one of a Kuroshio node. */
+export type ErrorReason =
+  | "invalid_request"
+  | "unauthenticated"
+  | "permission_denied"
+  | "database_not_found"
+  | "not_seen"
+  | "token_not_found"
+  | "route_not_found"
+  | "method_not_allowed"
+  | "request_id_conflict"
+  | "conflict"
+  | "request_id_expired"
+  | "feed_trimmed"
+  | "overloaded"
+  | "rate_limited"
+  | "disk_full"
+  | "unavailable"
+  | "timeout"
+  | "unexpected_response";
+
+export class RequestError extends Error {
+  override readonly name = "RequestError";
+  readonly reason: ErrorReason;
+  /** Whether the same request can succeed later. */
+  readonly retryable: boolean;
+  /** `not_committed` only if a node found the complete request invalid. */
+  readonly status: "unknown" | "not_committed";
+  /** With `feed_trimmed`, the first sequence number that the feed still has. */
+  readonly oldestSequence?: bigint;
+
+  constructor(
+    reason: ErrorReason,
+    message: string,
+    details: Partial<Pick<RequestError, "retryable" | "status" | "oldestSequence">> = {},
+  ) {
+    super(message);
+    this.reason = reason;
+    this.retryable = details.retryable ?? false;
+    this.status = details.status ?? "unknown";
+    this.oldestSequence = details.oldestSequence;
+  }
+}

@@ -1,0 +1,35 @@
+/** The TypeScript SDK of Kuroshio (docs/typescript-sdk.md). */
+
+export type {
+  DatabaseDefinition,
+  DatabaseDescription,
+  DatabaseRecord,
+  DatabaseSettings,
+  IssuedToken,
+  TokenDefinition,
+  TokenRecord,
+} from "./admin.js";
+export { BundleBuilder, type AddOptions, type PopOptions, type TtlOptions } from "./bundle.js";
+export { Client } from "./client.js";
+export type { ClientConfig } from "./config.js";
+export type { ChangesOptions, Database, ListOptions, WatchOptions } from "./database.js";
+export type { ClientMetrics } from "./dispatcher.js";
+export { RequestError, type ErrorReason } from "./errors.js";
+export type { JsonValue } from "./json.js";
+export { compareKeys, type Key, type KeyPart, type KeyRange } from "./key.js";
+export { CommitError, requireCommitted } from "./outcome.js";
+export type { CommitOutcome, Committed, Invalid, MutationResult, Rejected, Unknown } from "./outcome.js";
+export type {
+  Change,
+  Consistency,
+  FeedEvent,
+  FeedPage,
+  RangePage,
+  RangeRead,
+  ReadRequest,
+  ReadResult,
+} from "./read.js";
+export { generateRequestId } from "./request-id.js";
+export { TooManyConflictsError, type TransactionFunction, type TransactionOutput } from "./transaction/run.js";
+export type { Transaction } from "./transaction/transaction.js";
+export type { Entry, Integer, Value } from "./value.js";

@@ -1,0 +1,121 @@
+/** The three outcomes of a commit. */
+
+import type { ErrorReason, RequestError } from "./errors.js";
+import { decodeKey, type Key, type WireKey } from "./key.js";
+import { decodeEntry, decodeValue, type Entry, type WireEntry, type WireInteger, type WireValue } from "./value.js";
+
+/** What one mutation returned: `value` for a counter, `key` for a push, and `entries` for a pop. */
+export interface MutationResult {
+  value?: bigint;
+  key?: Key;
+  entries?: Entry[];
+}
+
+/** The mutations applied once, and are durable. */
+export interface Committed<Results = MutationResult[]> {
+  status: "committed";
+  requestId: string;
+  sequence: bigint;
+  versionstamp: string;
+  timeMs: number;
+  /** One element per mutation. */
+  results: Results;
+}
+
+/** The bundle took a sequence number, and its rejection is recorded. */
+export interface Rejected {
+  status: "not_committed";
+  requestId: string;
+  reason:
+    | "check_failed"
+    | "cancelled"
+    | "type_mismatch"
+    | "overflow"
+    | "out_of_bounds"
+    | "too_few_entries"
+    | "quota_exceeded"
+    | "result_too_large";
+  sequence: bigint;
+  timeMs: number;
+  /** Every failed check, with the key's current entry; `null` for an absent key or a range. */
+  failedChecks: { index: number; entry: Entry | null }[];
+  mutationIndex?: number;
+}
+
+/** The bundle violates a constant of the protocol. */
+export interface Invalid {
+  status: "not_committed";
+  requestId: string;
+  reason: "invalid_request";
+  message: string;
+}
+
+/** The bundle may have committed, or may still commit. Commit it again under `requestId`, or cancel that id. */
+export interface Unknown {
+  status: "unknown";
+  requestId: string;
+  reason: ErrorReason;
+  retryable: boolean;
+  message: string;
+}
+
+/** `not_committed` is final: no copy of the request can ever commit. */
+export type CommitOutcome<Results = MutationResult[]> = Committed<Results> | Rejected | Invalid | Unknown;
+
+export type WireOutcome = { sequence: WireInteger; time_ms: number } & (
+  | {
+      status: "committed";
+      versionstamp: string;
+      results: { value?: WireValue; key?: WireKey; entries?: WireEntry[] }[];
+    }
+  | {
+      status: "not_committed";
+      reason: Rejected["reason"];
+      mutation_index?: number;
+      failed_checks: { index: number; entry: WireEntry | null }[];
+    }
+);
+
+/** Throws if `reply` is not a recorded outcome. */
+export function decodeOutcome(requestId: string, reply: WireOutcome): Committed | Rejected {
+  const common = { requestId, sequence: BigInt(reply.sequence), timeMs: reply.time_ms };
+  switch (reply.status) {
+    case "committed": {
+      const results = reply.results.map(({ value, key, entries }): MutationResult => {
+        if (value) return { value: decodeValue(value) as bigint };
+        return key ? { key: decodeKey(key) } : entries ? { entries: entries.map(decodeEntry) } : {};
+      });
+      return { status: reply.status, ...common, versionstamp: reply.versionstamp, results };
+    }
+    case "not_committed": {
+      const failedChecks = reply.failed_checks.map(({ index, entry }) => ({
+        index,
+        entry: entry && decodeEntry(entry),
+      }));
+      const mutationIndex = reply.mutation_index;
+      return { status: reply.status, reason: reply.reason, ...common, failedChecks, mutationIndex };
+    }
+    default:
+      throw new TypeError("status is neither committed nor not_committed");
+  }
+}
+
+export function convertToUnknown(requestId: string, { reason, retryable, message }: RequestError): Unknown {
+  return { status: "unknown", requestId, reason, retryable, message };
+}
+
+/** Returns `outcome` if it is a commit, and otherwise throws a {@link CommitError}. */
+export function requireCommitted<Results>(outcome: CommitOutcome<Results>): Committed<Results> {
+  if (outcome.status !== "committed") throw new CommitError(outcome);
+  return outcome;
+}
+
+/** An outcome other than a commit, as an exception. The writes can have applied only if it is `unknown`. */
+export class CommitError extends Error {
+  override readonly name = "CommitError";
+
+  constructor(readonly outcome: Rejected | Invalid | Unknown) {
+    const detail = "message" in outcome ? `: ${outcome.message}` : "";
+    super(`request ${outcome.requestId} is ${outcome.status} with reason ${outcome.reason}${detail}`);
+  }
+}

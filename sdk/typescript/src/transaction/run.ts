@@ -1,0 +1,84 @@
+/**
+ * Optimistic read-then-write transactions on top of one-shot bundles.
+ *
+ * A run of the caller's function reads from the client's cache where it can, and buffers its writes. It then commits
+ * once, with a check for everything that it read. A failed check carries the key's current value, so the next run
+ * needs no read. A run that has nothing to commit validates its reads instead. Hence every result that the caller
+ * sees, exceptions included, comes from a run whose reads were one snapshot that was current during the call.
+ */
+
+import type { Database } from "../database.js";
+import { CommitError, type Committed } from "../outcome.js";
+import { drawBackoffMs, sleepFor } from "../retry.js";
+import type { ValueCache } from "./cache.js";
+import { ReadSet } from "./read-set.js";
+import { TransactionRun, type Transaction } from "./transaction.js";
+
+/** A stale cache explains the first conflict. Later ones mean contention, which a random delay reduces. */
+const UNDELAYED_RUN_COUNT = 3;
+
+export type TransactionFunction<T> = (transaction: Transaction) => T | Promise<T>;
+
+export interface TransactionOutput<T> {
+  /** What the last run returned. */
+  value: T;
+  /** The commit of its writes, or `null` if it wrote nothing. */
+  commit: Committed | null;
+}
+
+/** Every run met a conflict. Nothing was committed. */
+export class TooManyConflictsError extends Error {
+  override readonly name = "TooManyConflictsError";
+
+  constructor(readonly runCount: number) {
+    super(`the transaction met a conflict in each of its ${runCount} runs`);
+  }
+}
+
+export async function runTransaction<T>(
+  database: Database,
+  cache: ValueCache,
+  maxRunCount: number,
+  transactionFunction: TransactionFunction<T>,
+): Promise<TransactionOutput<T>> {
+  const reads = new ReadSet(database, cache);
+  for (let runIndex = 0; runIndex < maxRunCount; runIndex++) {
+    if (runIndex >= UNDELAYED_RUN_COUNT) {
+      await sleepFor(drawBackoffMs(runIndex - UNDELAYED_RUN_COUNT));
+      // What the last rejection carried is stale after the delay.
+      await reads.refreshReads();
+    }
+    const run = new TransactionRun(reads);
+    let result: { value: T } | { error: unknown };
+    try {
+      result = { value: await transactionFunction(run) };
+    } catch (error) {
+      result = { error };
+    }
+    const bundle = await run.finishRun();
+    if (run.readError) {
+      // A stale value can lead to an invalid key, so only that error needs validation.
+      if (run.readError.reason !== "invalid_request") throw run.readError;
+      result = { error: run.readError };
+    } else if (bundle && "value" in result) {
+      const outcome = await database.commit(bundle);
+      if (outcome.status === "committed") {
+        run.recordCommit(outcome);
+        return { value: result.value, commit: outcome };
+      }
+      if (outcome.status === "not_committed" && outcome.reason === "check_failed") {
+        reads.applyRejection(outcome);
+        continue;
+      }
+      // A mutation is evaluated only after all checks have held.
+      const hadCurrentReads = "mutationIndex" in outcome && outcome.mutationIndex !== undefined;
+      if (outcome.status === "unknown" || hadCurrentReads) throw new CommitError(outcome);
+      result = { error: new CommitError(outcome) };
+    }
+    if (await reads.validateReads()) {
+      if ("error" in result) throw result.error;
+      return { value: result.value, commit: null };
+    }
+  }
+  throw new TooManyConflictsError(maxRunCount);
+}

@@ -1,0 +1,159 @@
+/** One run of a transaction function. */
+
+import { BundleBuilder, type TtlOptions } from "../bundle.js";
+import { RequestError } from "../errors.js";
+import { compareKeys, containsKey, type Key, type KeyRange } from "../key.js";
+import type { Committed, MutationResult } from "../outcome.js";
+import type { Integer, Value } from "../value.js";
+import type { ReadSet } from "./read-set.js";
+import { copyRange, formatKey, formatStoredValue, formatValue, parseKey, parseValue, type KeyText } from "./text.js";
+import { applyWrite, isReplacement, WriteSet } from "./write-set.js";
+
+const MAX_PAGE_ENTRY_COUNT = 10_000;
+
+/** A read sees the writes that the run made before it, except those of `pushValue`. Writes are buffered. */
+export interface Transaction {
+  /** Returns the value of `key`, or `null` if it is absent. */
+  getValue(key: Key): Promise<Value | null>;
+  /** Returns the values of `keys`, in at most one round trip. */
+  getValues<const Keys extends readonly Key[]>(keys: Keys): Promise<{ -readonly [Index in keyof Keys]: Value | null }>;
+  /**
+   * Returns the first `limit` entries of `range`, or the last ones in descending order if `reverse`. A concurrent
+   * insertion, change or removal in the part that was read is a conflict.
+   */
+  listValues(range: KeyRange, options: { limit: number; reverse?: boolean }): Promise<{ key: Key; value: Value }[]>;
+  setValue(key: Key, value: Value, options?: TtlOptions): void;
+  deleteKey(key: Key): void;
+  deleteRange(range: KeyRange): void;
+  /** Adds `amount` to a counter. This causes no conflict unless the run also reads the counter. */
+  addToCounter(key: Key, amount: Integer): void;
+  /** Appends `value` to the queue under `prefix`. The commit generates its key, so the run cannot read it. */
+  pushValue(prefix: Key, value: Value, options?: TtlOptions): void;
+}
+
+export class TransactionRun implements Transaction {
+  /** Ends the transaction even if the function ignores the error. */
+  readError?: RequestError;
+  readonly #bundle = new BundleBuilder<MutationResult[]>();
+  readonly #writes = new WriteSet();
+  /** One element per mutation: the key of a counter, whose result is its new value. */
+  readonly #counterKeys: (KeyText | undefined)[] = [];
+  readonly #readCompletions: Promise<unknown>[] = [];
+  readonly #reads: ReadSet;
+  #isFinished = false;
+
+  constructor(reads: ReadSet) {
+    this.#reads = reads;
+    reads.startRun();
+  }
+
+  async getValue(key: Key): Promise<Value | null> {
+    return (await this.getValues([key]))[0];
+  }
+
+  async getValues<const Keys extends readonly Key[]>(keys: Keys) {
+    const keyTexts = keys.map(formatKey);
+    const writes = keyTexts.map((key) => this.#writes.findWrite(key));
+    await this.#trackRead(() => this.#reads.loadKeys(keyTexts.filter((_, index) => !isReplacement(writes[index]))));
+    const values = keyTexts.map((key, index) => applyWrite(writes[index], this.#reads.getValue(key)));
+    return values.map((text) => (text === null ? null : parseValue(text))) as {
+      -readonly [Index in keyof Keys]: Value | null;
+    };
+  }
+
+  listValues(range: KeyRange, { limit, reverse = false }: { limit: number; reverse?: boolean }) {
+    return this.#trackRead(() => this.#readPages(copyRange(range), limit, reverse, this.#writes.takeSnapshot()));
+  }
+
+  async #readPages(range: KeyRange, limit: number, reverse: boolean, writes: WriteSet) {
+    if (!(limit >= 0)) throw new RangeError(`limit is ${limit}, expected at least 0`);
+    const isBeyond = (key: Key, bound: Key) => compareKeys(key, bound) * (reverse ? -1 : 1) > 0;
+    const deletedCount = writes.countDeletedKeys(range);
+    const values = [];
+    let cursor: string | null | undefined;
+    let previousLastKey: Key | undefined;
+    while (cursor !== null && values.length < limit) {
+      const pageLimit = Math.min(limit - values.length + deletedCount, MAX_PAGE_ENTRY_COUNT);
+      const page = await this.#reads.loadPage({ ...range, limit: pageLimit, reverse, cursor });
+      // A page with a cursor covers the range up to its last key.
+      const lastKey = page.cursor === null ? undefined : parseKey(page.values.at(-1)![0]);
+      const isCovered = (key: Key) =>
+        containsKey(range, key) &&
+        (!previousLastKey || isBeyond(key, previousLastKey)) &&
+        (!lastKey || !isBeyond(key, lastKey));
+      const view = writes.applyToPage(isCovered, page.values);
+      values.push(...(reverse ? view.reverse() : view));
+      [cursor, previousLastKey] = [page.cursor, lastKey];
+    }
+    return values.slice(0, limit).map(({ key, value }) => ({ key, value: parseValue(value) }));
+  }
+
+  setValue(key: Key, value: Value, options?: TtlOptions): void {
+    this.#appendMutation((bundle) => bundle.setValue(key, value, options));
+    this.#writes.replaceValue(formatKey(key), formatStoredValue(value));
+  }
+
+  deleteKey(key: Key): void {
+    this.#appendMutation((bundle) => bundle.deleteKey(key));
+    this.#writes.replaceValue(formatKey(key), null);
+  }
+
+  deleteRange(range: KeyRange): void {
+    this.#appendMutation((bundle) => bundle.deleteRange(range));
+    this.#writes.deleteRange(copyRange(range));
+  }
+
+  addToCounter(key: Key, amount: Integer): void {
+    this.#appendMutation((bundle) => bundle.addToCounter(key, amount), formatKey(key));
+    this.#writes.addToCounter(formatKey(key), BigInt(amount));
+  }
+
+  pushValue(prefix: Key, value: Value, options?: TtlOptions): void {
+    this.#appendMutation((bundle) => bundle.pushValue(prefix, value, options));
+  }
+
+  /**
+   * Ends the run, after the reads that the function did not await. Returns its bundle with a check for each read, or
+   * `undefined` if it wrote nothing.
+   */
+  async finishRun(): Promise<BundleBuilder<MutationResult[]> | undefined> {
+    this.#isFinished = true;
+    await Promise.all(this.#readCompletions);
+    if (this.#counterKeys.length === 0) return undefined;
+    this.#reads.appendChecks(this.#bundle);
+    return this.#bundle;
+  }
+
+  /** Caches the state in which `commit` left the keys that the run read or wrote. */
+  recordCommit({ results, versionstamp, sequence }: Committed): void {
+    const counterValues = new Map(this.#counterKeys.map((key, index) => [key, results[index]?.value]));
+    const readStates = new Map(this.#reads.listUsedStates());
+    for (const key of new Set([...readStates.keys(), ...this.#writes.listWrittenKeys()])) {
+      const write = this.#writes.findWrite(key);
+      let state = readStates.get(key) ?? null;
+      if (write) {
+        const value = isReplacement(write) ? write.replacement : formatValue(counterValues.get(key)!);
+        state = value === null ? null : { value, versionstamp };
+      }
+      this.#reads.recordState(key, state, sequence);
+    }
+  }
+
+  #appendMutation(appendTo: (bundle: BundleBuilder<MutationResult[]>) => void, counterKey?: KeyText): void {
+    this.#requireUnfinished();
+    appendTo(this.#bundle);
+    this.#counterKeys.push(counterKey);
+  }
+
+  #trackRead<T>(startRead: () => Promise<T>): Promise<T> {
+    this.#requireUnfinished();
+    const result = startRead();
+    const recordError = (error: unknown) => error instanceof RequestError && (this.readError = error);
+    this.#readCompletions.push(result.catch(recordError));
+    return result;
+  }
+
+  #requireUnfinished(): void {
+    if (this.#isFinished) throw new Error("the transaction was used after its function returned, expected an await");
+  }
+}

@@ -1,0 +1,96 @@
+/** An index of a run's mutations that lets the run read its own writes. */
+
+import { compareKeys, containsKey, type Key, type KeyRange } from "../key.js";
+import { formatValue, parseKey, parseValue, type KeyText, type ValueText } from "./text.js";
+
+/** The combined effect of a run's mutations on one key. An `amount` depends on the stored value. */
+export type PendingWrite = { readonly replacement: ValueText | null } | { readonly amount: bigint };
+
+/** Returns whether the run's view of a key is independent of the stored value. */
+export function isReplacement(write: PendingWrite | undefined): write is { readonly replacement: ValueText | null } {
+  return write !== undefined && "replacement" in write;
+}
+
+/** Returns the run's view of a key. An overflow or a value of another type rejects the bundle at its commit. */
+export function applyWrite(write: PendingWrite | undefined, storedValue: ValueText | null): ValueText | null {
+  if (write === undefined) return storedValue;
+  if (isReplacement(write)) return write.replacement;
+  const value = storedValue === null ? 0n : parseValue(storedValue);
+  return typeof value === "bigint" ? formatValue(value + write.amount) : storedValue;
+}
+
+export class WriteSet {
+  constructor(
+    /** Takes precedence over `deletedRanges`. */
+    private readonly writes = new Map<KeyText, PendingWrite>(),
+    private readonly deletedRanges: KeyRange[] = [],
+  ) {}
+
+  takeSnapshot(): WriteSet {
+    return new WriteSet(new Map(this.writes), [...this.deletedRanges]);
+  }
+
+  replaceValue(key: KeyText, replacement: ValueText | null): void {
+    this.writes.set(key, { replacement });
+  }
+
+  deleteRange(range: KeyRange): void {
+    for (const key of this.#listKeysIn(range)) this.replaceValue(key, null);
+    this.deletedRanges.push(range);
+  }
+
+  addToCounter(key: KeyText, amount: bigint): void {
+    const write = this.findWrite(key);
+    if (isReplacement(write)) this.replaceValue(key, applyWrite({ amount }, write.replacement));
+    else this.writes.set(key, { amount: (write?.amount ?? 0n) + amount });
+  }
+
+  findWrite(key: KeyText): PendingWrite | undefined {
+    const isDeleted = () => this.deletedRanges.some((range) => containsKey(range, parseKey(key)));
+    return this.writes.get(key) ?? (isDeleted() ? { replacement: null } : undefined);
+  }
+
+  listWrittenKeys(): KeyText[] {
+    return [...this.writes.keys()];
+  }
+
+  #listKeysIn(range: KeyRange): KeyText[] {
+    return this.listWrittenKeys().filter((key) => containsKey(range, parseKey(key)));
+  }
+
+  /** Returns the run's view, in ascending order, of the keys that `isCovered`, given all their `storedValues`. */
+  applyToPage(
+    isCovered: (key: Key) => boolean,
+    storedValues: readonly (readonly [KeyText, ValueText])[],
+  ): { key: Key; value: ValueText }[] {
+    const writtenKeys = this.listWrittenKeys().filter((key) => isCovered(parseKey(key)));
+    const values = new Map<KeyText, ValueText | null>([
+      ...writtenKeys.map((key) => [key, null] as const),
+      ...storedValues,
+    ]);
+    const view = [...values].flatMap(([key, storedValue]) => {
+      const value = applyWrite(this.findWrite(key), storedValue);
+      return value === null ? [] : [{ key: parseKey(key), value }];
+    });
+    return view.sort((left, right) => compareKeys(left.key, right.key));
+  }
+
+  /** Returns the number of keys in `range` that the run has deleted, or infinity if a range deletion overlaps it. */
+  countDeletedKeys(range: KeyRange): number {
+    if (this.deletedRanges.some((deletedRange) => canOverlap(deletedRange, range))) return Infinity;
+    return this.#listKeysIn(range).filter((key) => applyWrite(this.findWrite(key), formatValue(0n)) === null).length;
+  }
+}
+
+/** Returns false only if no key lies in both ranges. */
+function canOverlap(left: KeyRange, right: KeyRange): boolean {
+  // The empty bytes part is the smallest part, so this is the first key under a prefix.
+  const getFirstKey = (prefix?: Key) => prefix && [...prefix, new Uint8Array()];
+  const lowerBounds = [left.start, right.start, getFirstKey(left.prefix), getFirstKey(right.prefix)];
+  const firstCommonKey =
+    lowerBounds
+      .filter((key) => key !== undefined)
+      .sort(compareKeys)
+      .at(-1) ?? [];
+  return containsKey(left, firstCommonKey) && containsKey(right, firstCommonKey);
+}

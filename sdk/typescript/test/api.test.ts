@@ -1,0 +1,196 @@
+/** The data and administration calls on a real cluster. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { BundleBuilder, compareKeys, generateRequestId, requireCommitted } from "@kuroshio/client";
+import type { Key, KeyPart, MutationResult, Value } from "@kuroshio/client";
+
+import { collectItems, createRange, useCluster, waitUntil } from "./harness.js";
+
+const cluster = await useCluster(["--regions=1"]);
+const { homeRegion } = cluster;
+
+test("every type of value is read as it was written, with all 64 bits", async () => {
+  const { database, otherDatabase } = await cluster.createDatabase();
+  const document = {
+    id: 76561198000000042n,
+    list: [-(2n ** 63n), 1.5, 1e300, null],
+    text: '\\",12345678901234567890]',
+  };
+  const bytes = Uint8Array.from(createRange(65_536));
+  const values: Value[] = [2n ** 63n - 1n, -(2n ** 63n), 0n, "", "é😀\0".repeat(9000), bytes, { v8: bytes }];
+  values.push({ json: document }, { json: null }, { json: 2n ** 64n - 1n });
+  const bundle = new BundleBuilder<MutationResult[]>();
+  values.forEach((value, index) => bundle.setValue([index], value));
+  requireCommitted(await otherDatabase.commit(bundle));
+  for (const reader of [database, otherDatabase]) {
+    assert.deepEqual(
+      (await collectItems(reader.listEntries({ prefix: [] }))).map(({ value }) => value),
+      values,
+    );
+  }
+});
+
+test("compareKeys is the server's order, and every key is read as it was written", async () => {
+  const { database } = await cluster.createDatabase();
+  const parts: KeyPart[] = [new Uint8Array(), Uint8Array.of(0), Uint8Array.of(0, 0), Uint8Array.of(255)];
+  parts.push("", "a", "a\0", "\uffff", "😀", -(2n ** 70n), -1n, 0n, 2n ** 64n, { number: "-Infinity" }, -2, -0.5);
+  parts.push({ number: "-0.0" }, 0, 2 ** 53 - 1, { number: "1e300" }, { number: "NaN" }, false, true);
+  const keys: Key[] = parts.flatMap((part) => [[part], ...parts.map((secondPart) => [part, secondPart])]);
+  const bundle = new BundleBuilder<MutationResult[]>();
+  for (const key of keys) bundle.setValue(key, "");
+  requireCommitted(await database.commit(bundle));
+  assert.deepEqual(
+    (await collectItems(database.listEntries({ prefix: [] }))).map(({ key }) => key),
+    keys,
+  );
+  assert.deepEqual(keys.toReversed().sort(compareKeys), keys);
+});
+
+test("the builder refuses arguments that would change their meaning in JSON", () => {
+  const bundle = new BundleBuilder();
+  assert.throws(() => bundle.deleteKey(["player", 2 ** 53]), /key\[1\] is 9007199254740992/);
+  assert.throws(() => bundle.addToCounter(["gold"], 0.5), /amount is 0.5/);
+  assert.throws(() => bundle.setValue(["key"], "", { ttlMs: NaN }), /ttlMs is NaN/);
+  assert.throws(() => bundle.setValue(["key"], 5 as never), /value has the type number/);
+  assert.throws(() => bundle.addToCounter(["gold"], 1, { maximum: 5 } as never), /unknown field maximum/);
+});
+
+test("each mutation returns its typed result, and each failed check its entry", async () => {
+  const { database } = await cluster.createDatabase();
+  const bundle = new BundleBuilder()
+    .addToCounter(["counter"], 2n ** 62n, { max: 2n ** 60n + 1n, clamp: true })
+    .keepMinimum(["counter"], 7)
+    .keepMaximum(["counter"], 9)
+    .pushValue(["queue"], "first", { ttlMs: 3_600_000 })
+    .pushValue(["queue"], "second")
+    .popEntries(["queue"], 1, { into: ["taken"] })
+    .deleteRange({ prefix: ["queue"] });
+  const { results, versionstamp, timeMs } = requireCommitted(await database.commit(bundle));
+  assert.deepEqual([results[0].value, results[1].value, results[2].value], [2n ** 60n + 1n, 7n, 9n]);
+  assert.deepEqual(results[5].entries, [
+    { key: results[3].key, value: "first", versionstamp, expiresAtMs: timeMs + 3_600_000 },
+  ]);
+
+  const { rangeToken } = (await database.read({ ranges: [{ prefix: ["taken"], count: true }] })).ranges[0]!;
+  const checks = new BundleBuilder()
+    .checkRangeUnchanged(rangeToken)
+    .checkAtMost(["counter"], 8)
+    .checkVersionstamp(["counter"], versionstamp)
+    .checkCountAtMost({ prefix: ["queue"] }, 0)
+    .checkCountAtMost({ prefix: ["taken"] }, 0);
+  const outcome = await database.commit(checks);
+  assert.ok(outcome.status === "not_committed" && outcome.reason === "check_failed");
+  const entry = { key: ["counter"], value: 9n, versionstamp };
+  assert.deepEqual(outcome.failedChecks, [
+    { index: 1, entry },
+    { index: 4, entry: null },
+  ]);
+});
+
+test("lookup and cancel return the recorded outcome, and only an invalid commit is final", async () => {
+  const { database } = await cluster.createDatabase();
+  const [bundle, requestId] = [new BundleBuilder().addToCounter(["gold"], 1), "quest 17/é?%#"];
+  assert.equal(((await database.lookup(requestId)) as { reason: string }).reason, "not_seen");
+  const commit = requireCommitted(await database.commit(bundle, requestId));
+  assert.deepEqual(await database.lookup(requestId), commit);
+  assert.deepEqual(await database.cancel(requestId), commit);
+
+  const describeOutcome = (outcome: { status: string; reason?: string }) => `${outcome.status} ${outcome.reason}`;
+  const cancelledId = generateRequestId();
+  const outcomes = [
+    await database.cancel(cancelledId),
+    await database.commit(bundle, cancelledId),
+    await database.commit(new BundleBuilder(), requestId),
+    await database.commit(new BundleBuilder().setValue(["large"], "x".repeat(70_000))),
+    await database.cancel("x".repeat(200)),
+    await cluster.connectClient({ token: "wrong" }).getDatabase(database.name).commit(bundle),
+    await cluster.connectClient().getDatabase("missing").commit(bundle),
+  ];
+  assert.deepEqual(outcomes.map(describeOutcome), [
+    "not_committed cancelled",
+    "not_committed cancelled",
+    "unknown request_id_conflict",
+    "not_committed invalid_request",
+    "unknown invalid_request",
+    "unknown unauthenticated",
+    "unknown database_not_found",
+  ]);
+});
+
+test("a generated id is a UUIDv7 with the current time", () => {
+  const [startMs, requestId, endMs] = [Date.now(), generateRequestId(), Date.now()];
+  assert.match(requestId, /^[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/);
+  const timeMs = parseInt(requestId.replace("-", "").slice(0, 12), 16);
+  assert.ok(startMs <= timeMs && timeMs <= endMs);
+});
+
+test("listEntries follows cursors in both directions", async () => {
+  const { database, expectTrips } = await cluster.createDatabase();
+  for (const offset of [0, 800, 1600]) {
+    const bundle = new BundleBuilder<MutationResult[]>();
+    for (const index of createRange(800)) bundle.setValue(["row", offset + index], "");
+    requireCommitted(await database.commit(bundle));
+  }
+  const listIndexes = async (options: object) =>
+    (await collectItems(database.listEntries({ prefix: ["row"] }, options))).map(({ key }) => key[1]);
+  assert.deepEqual(await expectTrips(3, () => listIndexes({})), createRange(2400));
+  const lastIndexes = await expectTrips(2, () => listIndexes({ reverse: true, limit: 1001 }));
+  assert.deepEqual(lastIndexes, createRange(2400).reverse().slice(0, 1001));
+});
+
+test("the feed keeps 64-bit sequence numbers, filters by prefix, and ends on abort or when trimmed", async () => {
+  const initialSequence = 2n ** 60n + 1n;
+  const database = await cluster.connectClient().createDatabase({ name: "feed", homeRegion, initialSequence });
+  await database.commit(new BundleBuilder().setValue(["a&b", 1], "x").setValue(["other"], "y"));
+  await database.commit(new BundleBuilder().deleteKey(["a&b", 1]));
+  const [events, controller] = [[] as unknown[], new AbortController()];
+  for await (const event of database.watchChanges({
+    after: initialSequence,
+    prefix: ["a&b"],
+    signal: controller.signal,
+  })) {
+    if (events.push([event.sequence, event.changes]) === 2) setTimeout(() => controller.abort(), 50);
+  }
+  assert.deepEqual(events, [
+    [initialSequence + 1n, [{ key: ["a&b", 1], value: "x" }]],
+    [initialSequence + 2n, [{ key: ["a&b", 1], value: null }]],
+  ]);
+  const expectedError = { reason: "feed_trimmed", oldestSequence: initialSequence + 1n };
+  await assert.rejects(database.watchChanges({ after: 0 }).next(), expectedError);
+});
+
+test("databases are created, configured, listed and deleted", async () => {
+  const client = cluster.connectClient();
+  const names = createRange(5).map((index) => `zone-${index}`);
+  await client.createDatabase({ name: "zone-1", homeRegion, maxCommitsPerS: 50 });
+  const definitions = names.map((name) => ({ name, homeRegion, feedRetentionMs: 120_000 }));
+  assert.deepEqual(await client.createDatabases(definitions), [true, false, true, true, true]);
+  const { maxCommitsPerS, feedRetentionMs, replicas } = await client.describeDatabase("zone-1");
+  assert.deepEqual([maxCommitsPerS, feedRetentionMs, replicas.length], [50, 120_000, 3]);
+  assert.equal(await client.deleteDatabase("zone-4"), true);
+  assert.equal(await client.deleteDatabase("never-created"), false);
+  await waitUntil("the list lacks only the deleted database", async () => {
+    const records = await collectItems(client.listDatabases({ after: "zone", pageSize: 3 }));
+    return records.map(({ name }) => name).join() === names.slice(0, 4).join();
+  });
+});
+
+test("tokens are issued, listed, rotated and revoked", async () => {
+  const [client, { database }] = [cluster.connectClient(), await cluster.createDatabase()];
+  const { token, ...record } = await client.createToken({ databases: [database.name], access: "read" });
+  assert.deepEqual(await client.listTokens(), [record]);
+  const commitWith = async (token: string) =>
+    (
+      (await cluster.connectClient({ token }).getDatabase(database.name).commit(new BundleBuilder())) as {
+        reason?: string;
+      }
+    ).reason;
+  assert.equal(await commitWith(token), "permission_denied");
+  const rotated = await client.rotateToken(record.id);
+  assert.equal(await commitWith(rotated.token), "permission_denied");
+  await waitUntil("the old token is invalid", async () => (await commitWith(token)) === "unauthenticated");
+  assert.deepEqual([await client.revokeToken(record.id), await client.revokeToken(record.id)], [true, false]);
+  await waitUntil("the new token is invalid", async () => (await commitWith(rotated.token)) === "unauthenticated");
+});

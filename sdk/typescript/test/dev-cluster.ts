@@ -1,0 +1,69 @@
+/** Starts `kuroshio dev`. `KUROSHIO_PROGRAM` is the path of the program. */
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer, type Server } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleepFor } from "node:timers/promises";
+
+/** Generous, because tests share the machine. */
+export const WAIT_TIMEOUT_MS = 120_000;
+/** The client ports of one cluster. Its peer ports are 1,000 higher. */
+const PORT_BLOCK_SIZE = 50;
+
+export interface DevCluster {
+  admin_token: string;
+  regions: string[];
+  nodes: { name: string; region: string; url: string; pid: number }[];
+  stopNodes: () => Promise<void>;
+}
+
+export async function waitUntil(description: string, condition: () => boolean | Promise<boolean>): Promise<void> {
+  const deadlineMs = Date.now() + WAIT_TIMEOUT_MS;
+  while (!(await condition())) {
+    assert.ok(Date.now() < deadlineMs, `timed out waiting until ${description}`);
+    await sleepFor(20);
+  }
+}
+
+function listenOnPort(port: number): Promise<Server | undefined> {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(undefined));
+    server.unref().listen(port, "127.0.0.1", () => resolve(server));
+  });
+}
+
+/** Reserves a block of ports for the life of this process, by listening on its last port. */
+async function reserveBasePort(): Promise<number> {
+  for (let basePort = 23_000; basePort < 24_000; basePort += PORT_BLOCK_SIZE) {
+    if (!(await listenOnPort(basePort + PORT_BLOCK_SIZE - 1))) continue;
+    const server = await listenOnPort(basePort);
+    if (!server) continue;
+    await once(server.close(), "close");
+    return basePort;
+  }
+  throw new Error("no block of ports from 23000 to 23999 is free");
+}
+
+export async function startDevCluster(flags: string[]): Promise<DevCluster> {
+  const program = process.env.KUROSHIO_PROGRAM ?? assert.fail("KUROSHIO_PROGRAM is not set, expected a path");
+  const directory = mkdtempSync(join(tmpdir(), "kuroshio-"));
+  const allFlags = [`--data-dir=${directory}`, `--base-port=${await reserveBasePort()}`, ...flags];
+  const dev = spawn(program, ["dev", ...allFlags], { stdio: ["ignore", "ignore", "inherit"] });
+  const exit = once(dev, "exit");
+  process.once("exit", () => dev.kill());
+  const clusterPath = join(directory, "cluster.json");
+  await waitUntil("cluster.json exists", () => {
+    assert.equal(dev.exitCode, null, "`kuroshio dev` ended");
+    return existsSync(clusterPath);
+  });
+  const stopNodes = async () => {
+    dev.kill();
+    await exit;
+    rmSync(directory, { recursive: true });
+  };
+  return { ...(JSON.parse(readFileSync(clusterPath, "utf8")) as DevCluster), stopNodes };
+}

@@ -1,0 +1,107 @@
+/** Retries and the interpretation of replies, against scripted HTTP servers, through both senders. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+
+import { BundleBuilder, Client, type ClientConfig } from "@kuroshio/client";
+
+const COMMIT = JSON.stringify({
+  status: "committed",
+  sequence: 1,
+  versionstamp: "0".repeat(20),
+  time_ms: 0,
+  results: [],
+});
+const REFUSAL = JSON.stringify({ status: "unknown", retryable: true, reason: "overloaded", message: "" });
+
+for (const [senderName, sender] of [
+  ["node:http", undefined],
+  ["fetch", fetch],
+] as const) {
+  const startServer = async (
+    context: TestContext,
+    handleRequest: (response: ServerResponse, requestIndex: number) => void,
+    config?: Partial<ClientConfig>,
+  ) => {
+    const bodies: string[] = [];
+    const server = createServer((request, response) => {
+      void text(request).then((body) => handleRequest(response, bodies.push(body) - 1));
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close().closeAllConnections());
+    const gatewayUrls = [`http://127.0.0.1:${(server.address() as AddressInfo).port}/`];
+    const client = new Client({ gatewayUrls, token: "token", fetch: sender, attemptTimeoutMs: 60_000, ...config });
+    return { bodies, client, commitBundle: () => client.getDatabase("game").commit(new BundleBuilder()) };
+  };
+
+  test(`${senderName}: a reply that is not from a node is never an outcome`, async (context) => {
+    const replies = [
+      [400, "<html>Bad Request</html>"],
+      [413, '{"message": "too large"}'],
+      [400, '{"status": "not_committed"}'],
+      [403, '{"status": "not_committed", "reason": "invalid_request", "message": ""}'],
+      [200, "<html>Sign in</html>"],
+      [200, '{"status": "not_committed"}'],
+      [200, "null"],
+      [307, ""],
+    ] as const;
+    const { commitBundle } = await startServer(context, (response, index) => {
+      response.writeHead(replies[index]![0], { location: "/" }).end(replies[index]![1]);
+    });
+    for (const [statusCode] of replies) {
+      const outcome = await commitBundle();
+      assert.ok(outcome.status === "unknown" && outcome.reason === "unexpected_response");
+      assert.match(outcome.message, new RegExp(`HTTP ${statusCode}`));
+    }
+  });
+
+  test(`${senderName}: each type of transient failure is retried with the same bytes`, async (context) => {
+    const { commitBundle, bodies } = await startServer(context, (response, index) => {
+      if (index === 0) response.destroy();
+      else if (index === 1) response.writeHead(429).end(REFUSAL);
+      else if (index === 2) response.writeHead(502).end("Bad Gateway");
+      else if (index === 3) response.write(COMMIT.slice(0, 30), () => response.destroy());
+      else response.end(COMMIT);
+    });
+    assert.equal((await commitBundle()).status, "committed");
+    assert.deepEqual(bodies, Array(5).fill(bodies[0]));
+  });
+
+  test(`${senderName}: an attempt that has timed out can still complete the call`, async (context) => {
+    const responses: ServerResponse[] = [];
+    const answerFirstRequest = (response: ServerResponse) =>
+      responses.push(response) === 2 && responses[0]!.end(COMMIT);
+    const { commitBundle } = await startServer(context, answerFirstRequest, { attemptTimeoutMs: 20 });
+    assert.equal((await commitBundle()).status, "committed");
+  });
+
+  test(`${senderName}: the total timeout and the call limit give unknown outcomes`, async (context) => {
+    const { commitBundle, client } = await startServer(context, () => {}, {
+      totalTimeoutMs: 100,
+      maxPendingCallCount: 1,
+    });
+    const outcomes = await Promise.all([commitBundle(), commitBundle()]);
+    assert.deepEqual(
+      outcomes.map((outcome) => outcome.status === "unknown" && outcome.reason),
+      ["timeout", "overloaded"],
+    );
+    assert.deepEqual(client.getMetrics(), { callCount: 1, retryCount: 0, pendingCallCount: 0 });
+  });
+
+  test(`${senderName}: a token request is sent once`, async (context) => {
+    const { client, bodies } = await startServer(context, (response) => response.writeHead(429).end(REFUSAL));
+    await assert.rejects(client.createToken({ databases: ["*"], access: "read" }), { reason: "overloaded" });
+    assert.equal(bodies.length, 1);
+  });
+}
+
+test("an invalid configuration names the field", () => {
+  const config = { gatewayUrls: ["http://127.0.0.1:4500"], token: "token" };
+  assert.throws(() => new Client({ ...config, gatewayUrls: ["localhost:4500"] }), /gatewayUrls\[0\] is localhost:4500/);
+  assert.throws(() => new Client({ ...config, token: undefined as never }), /token is empty/);
+  assert.throws(() => new Client({ ...config, totalTimeoutMs: NaN }), /totalTimeoutMs is NaN/);
+});
