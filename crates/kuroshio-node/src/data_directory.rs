@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_proto::DiskId;
+use kuroshio_proto::{DiskId, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files::{read_json_file, write_json_file, write_private_file};
 
@@ -37,6 +38,28 @@ struct Identity {
     format_version: u32,
     owner: DiskOwner,
     disk: DiskId,
+    /// Tells a damaged file from one that belongs to another node or format version. Its computation is the
+    /// same in every format version.
+    checksum: u32,
+}
+
+impl Identity {
+    fn new(format_version: u32, owner: DiskOwner, disk: DiskId) -> Self {
+        let checksum = xxh3_64(&codec::encode(&(format_version, &owner, disk))) as u32;
+        Self { format_version, owner, disk, checksum }
+    }
+
+    fn read_file(path: &Path) -> Result<Self> {
+        let Self { format_version, owner, disk, checksum } = read_json_file(path)?;
+        let identity = Self::new(format_version, owner, disk);
+        ensure!(
+            checksum == identity.checksum,
+            "{} has checksum {checksum}, expected {}",
+            path.display(),
+            identity.checksum
+        );
+        Ok(identity)
+    }
 }
 
 /// An open data directory, locked against other processes.
@@ -49,7 +72,7 @@ pub struct DataDirectory {
 impl DataDirectory {
     /// Creates the data directory of a founding node, with the `disk` id that the cluster specification names.
     pub fn initialize_directory(path: &Path, owner: DiskOwner, disk: DiskId) -> Result<()> {
-        write_json_file(&path.join(IDENTITY_FILE), &Identity { format_version: FORMAT_VERSION, owner, disk })
+        write_json_file(&path.join(IDENTITY_FILE), &Identity::new(FORMAT_VERSION, owner, disk))
     }
 
     /// Returns the disk id of the data directory of a joining node, which it creates unless it exists.
@@ -64,10 +87,10 @@ impl DataDirectory {
         lock_file
             .try_lock()
             .with_context(|| format!("another process uses data_directory {}", path.display()))?;
-        let identity = Identity { format_version: FORMAT_VERSION, owner, disk: DiskId(0) };
+        let identity = Identity::new(FORMAT_VERSION, owner, DiskId(0));
         let mut directory = Self { path: path.to_owned(), identity, _lock_file: lock_file };
-        match read_json_file::<Identity>(&path.join(IDENTITY_FILE)) {
-            Ok(Identity { format_version, owner, disk }) => {
+        match Identity::read_file(&path.join(IDENTITY_FILE)) {
+            Ok(Identity { format_version, owner, disk, .. }) => {
                 ensure!(
                     format_version == FORMAT_VERSION,
                     "data_directory {} has format_version {format_version}, expected {FORMAT_VERSION}",
@@ -83,7 +106,7 @@ impl DataDirectory {
                     expected_owner.node_name,
                     expected_owner.cluster_id
                 );
-                directory.identity.disk = disk;
+                directory.identity = Identity::new(format_version, owner, disk);
             }
             // A file that exists but cannot be read, for lack of permission perhaps, says nothing about the data.
             Err(error) if error.downcast_ref::<std::io::Error>().is_some_and(is_access_error) => {
@@ -113,7 +136,7 @@ impl DataDirectory {
         if quarantine_path.exists() {
             tracing::error!(cause, moved_to = %quarantine_path.display(), "the data directory is corrupt");
         }
-        self.identity.disk = DiskId(rand::random());
+        self.identity = Identity::new(FORMAT_VERSION, self.identity.owner.clone(), DiskId(rand::random()));
         tracing::info!("starting with an empty data directory; replicas join as learners");
         write_json_file(&self.path.join(IDENTITY_FILE), &self.identity)
     }
