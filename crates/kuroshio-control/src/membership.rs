@@ -187,3 +187,108 @@ impl Catalog {
         Err(build_contention_error().into())
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::MembershipChange::*;
+    use super::*;
+    use crate::ClusterSpec;
+
+    /// Returns a founded cluster with three zones per region. Regions with closer indexes are nearer.
+    pub(crate) fn build_topology(node_counts: &[u16]) -> Topology {
+        let region_count = node_counts.len();
+        let regions = (0..region_count).map(|region| RegionSpec {
+            name: format!("region-{region}"),
+            rtt_ms: (0..region_count).map(|other| 50.0 * region.abs_diff(other) as f64).collect(),
+        });
+        let ids = (0..)
+            .zip(node_counts)
+            .flat_map(|(region, &count)| (0..count).map(move |index| NodeId::new(RegionId(region), index)));
+        let nodes = ids.map(|id| NodeSpec {
+            id,
+            name: format!("node-{id}"),
+            zone: format!("zone-{}", id.get_index() % 3),
+            peer_address: format!("node-{id}:1"),
+            client_url: String::new(),
+            disk: DiskId(id.0.into()),
+            core_count: 1,
+        });
+        Topology::from_spec(
+            &ClusterSpec::plan_cluster(regions.collect(), nodes.collect(), 1, "token").unwrap(),
+        )
+    }
+
+    fn define_node(name: &str, region: &str) -> NodeDefinition {
+        let (name, region, peer_address) = (name.into(), region.into(), format!("{name}:1"));
+        NodeDefinition {
+            name,
+            region,
+            zone: "a".into(),
+            peer_address,
+            client_url: String::new(),
+            disk: DiskId(7),
+            core_count: 1,
+        }
+    }
+
+    /// Applies `change`, and checks that repeating it has no effect.
+    fn apply_change(topology: &mut Topology, change: &MembershipChange) {
+        let records = change.plan_records(topology).unwrap();
+        assert!(!records.is_empty());
+        records.iter().for_each(|record| topology.apply_record(record));
+        assert_eq!(change.plan_records(topology), Ok(Vec::new()));
+    }
+
+    #[test]
+    fn id_of_a_removed_node_is_not_used_again() {
+        let mut topology = build_topology(&[1]);
+        let add_node = AddNode(define_node("new", "region-0"));
+        for change in [&add_node, &DrainNode("new".into()), &RemoveNode("new".into()), &add_node] {
+            apply_change(&mut topology, change);
+        }
+        assert_eq!(
+            (topology.find_node("new").unwrap().spec.id, topology.removed_nodes),
+            (NodeId(2), [NodeId(1)].into())
+        );
+    }
+
+    #[test]
+    fn first_node_of_a_region_founds_its_control_shard() {
+        let mut topology = build_topology(&[1, 1]);
+        apply_change(&mut topology, &AddRegion(RegionSpec { name: "new".into(), rtt_ms: vec![7.0, 9.0] }));
+        assert_eq!(
+            [(1, 2), (2, 0)].map(|(from, to)| topology.get_rtt_ms(RegionId(from), RegionId(to))),
+            [9.0, 7.0]
+        );
+        apply_change(&mut topology, &AddNode(define_node("first", "new")));
+        apply_change(&mut topology, &AddNode(define_node("second", "new")));
+        let founders = &topology.shards[&get_control_shard(RegionId(2))].founders;
+        assert_eq!(*founders, [(NodeId::new(RegionId(2), 0), DiskId(7))]);
+        assert_eq!(topology.list_open_shards(RegionId(2), Survive::Zone), []);
+    }
+
+    #[test]
+    fn refusals_name_their_cause() {
+        let mut topology = build_topology(&[4]);
+        apply_change(&mut topology, &DrainNode("node-0.0".into()));
+        let taken_address =
+            NodeDefinition { peer_address: "node-0.1:1".into(), ..define_node("new", "region-0") };
+        for (change, expected) in [
+            (DrainNode("node-0.1".into()), "has 2 active nodes besides"),
+            (DrainNode("absent".into()), r#"name is "absent""#),
+            (RemoveNode("node-0.1".into()), "is not draining"),
+            (RemoveNode("node-0.0".into()), "still has replicas of shards 0."),
+            (AddNode(define_node("node-0.1", "region-0")), "exists with another disk"),
+            (AddNode(define_node("new", "mars")), r#"region is "mars""#),
+            (AddNode(taken_address), "occurs twice"),
+            (AddRegion(RegionSpec { name: "new".into(), rtt_ms: vec![-1.0] }), "contains -1"),
+            (
+                AddRegion(RegionSpec { name: "region-0".into(), rtt_ms: vec![5.0] }),
+                "exists with other values",
+            ),
+        ] {
+            let error = change.plan_records(&topology).unwrap_err().to_string();
+            assert!(error.contains(expected), "{change:?}: {error}");
+        }
+    }
+}

@@ -228,6 +228,8 @@ pub(crate) fn draw_managed_config(config: SimulationConfig, random: &mut Random)
         max_in_flight_bytes: defaults.max_in_flight_bytes,
         ..config
     };
+    // With a small bound on the log, a snapshot never catches up with the continuous load.
+    config.replica.max_log_bytes = defaults.replica.max_log_bytes;
     config.add_placement(build_fast_placement());
     config
 }

@@ -10,6 +10,7 @@ use kuroshio_proto::{
 
 use super::Placement;
 use super::hysteresis::Hysteresis;
+use super::liveness::Liveness;
 use super::planner::{Observation, Plan, plan_round, requires_remote_reports};
 use crate::fence::commit_fenced_records;
 use crate::regional::RegionalDatabase;
@@ -17,6 +18,12 @@ use crate::{ShardState, Topology, get_control_shard};
 
 /// The timeout of a request to a shard. It covers an election and a round trip to any region.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The liveness of the region's nodes, and that of the other regions' while the planner needs it.
+struct Observer {
+    local: Liveness,
+    remote: Option<Liveness>,
+}
 
 impl Placement<'_> {
     fn is_controller(&self) -> bool {
@@ -41,40 +48,60 @@ impl Placement<'_> {
         RegionalDatabase::Reports.create_database(&self.catalog.client, region, SHARD_TIMEOUT).await?;
         tracing::info!("controlling the placement of the region");
         let mut hysteresis = Hysteresis::default();
-        loop {
-            // The first interval lets every node report to the new leader.
-            cluster.sleep_for(self.config.get_interval()).await;
-            if !self.is_controller() {
-                return Ok(());
-            }
+        let mut observer = Observer { local: Liveness::new(self.config.interval_ms), remote: None };
+        while self.is_controller() {
             let topology = self.catalog.get_topology();
-            let observation = self.observe_region(&topology, region).await?;
-            hysteresis.begin_round(cluster.read_clock().monotonic_us / 1000);
-            let shards_per_node = self.catalog.spec.shards_per_node;
-            let plan =
-                plan_round(&topology, region, shards_per_node, &self.config, &observation, &mut hysteresis);
-            if let Err(error) = self.execute_plan(&topology, region, plan).await {
-                tracing::warn!(%error, "the controller cannot record its plan");
+            if let Some(observation) = self.observe_region(&topology, region, &mut observer).await? {
+                hysteresis.begin_round(self.read_time_ms());
+                let shards_per_node = self.catalog.spec.shards_per_node;
+                let plan = plan_round(
+                    &topology,
+                    region,
+                    shards_per_node,
+                    &self.config,
+                    &observation,
+                    &mut hysteresis,
+                );
+                if let Err(error) = self.execute_plan(&topology, region, plan).await {
+                    tracing::warn!(%error, "the controller cannot record its plan");
+                }
             }
+            cluster.sleep_for(self.config.get_interval()).await;
         }
+        Ok(())
     }
 
+    fn read_time_ms(&self) -> u64 {
+        self.catalog.client.cluster.read_clock().monotonic_us / 1000
+    }
+
+    /// Returns `None` until the region has been observed for long enough to tell which nodes are alive.
     async fn observe_region(
         &self,
         topology: &Topology,
         region: RegionId,
-    ) -> Result<Observation, RequestError> {
+        observer: &mut Observer,
+    ) -> Result<Option<Observation>, RequestError> {
         let shards = topology.iter_region_shards(region).filter(|shard| shard.state != ShardState::Abandoned);
         let statuses = self.call_shards(shards.map(|shard| (shard.id, ShardOperation::Describe))).await;
-        let mut reports = self.read_reports(region, SHARD_TIMEOUT).await?;
-        let has_remote_reports = requires_remote_reports(topology, region, &statuses);
-        if has_remote_reports {
+        let local_reports = self.read_reports(region, SHARD_TIMEOUT).await?;
+        let Some(mut reports) = observer.local.select_live_reports(self.read_time_ms(), local_reports) else {
+            return Ok(None);
+        };
+        let mut remote_reports = None;
+        if requires_remote_reports(topology, region, &statuses) {
             let other_regions = topology.regions.keys().filter(|&&other| other != region);
             let reads = other_regions.map(|&other| self.read_reports(other, SHARD_TIMEOUT));
             // The nodes of a region that does not answer are silent.
-            reports.extend(future::join_all(reads).await.into_iter().flatten().flatten());
+            let stored_reports = future::join_all(reads).await.into_iter().flatten().flatten().collect();
+            let liveness = observer.remote.get_or_insert_with(|| Liveness::new(self.config.interval_ms));
+            remote_reports = liveness.select_live_reports(self.read_time_ms(), stored_reports);
+        } else {
+            observer.remote = None;
         }
-        Ok(Observation { reports, has_remote_reports, statuses })
+        let has_remote_reports = remote_reports.is_some();
+        reports.extend(remote_reports.into_iter().flatten());
+        Ok(Some(Observation { reports, has_remote_reports, statuses }))
     }
 
     /// Returns the status of each shard that performed its operation.

@@ -9,6 +9,7 @@
 
 mod controller;
 mod hysteresis;
+mod liveness;
 mod planner;
 mod report;
 

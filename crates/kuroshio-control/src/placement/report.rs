@@ -1,7 +1,6 @@
 //! The reports through which a controller learns the health and the load of nodes.
 //!
-//! A report is one key of a regional system database. It expires after a few intervals, so a single read shows
-//! which nodes are alive, and no clock of one node is compared with that of another.
+//! A report is one key of a regional system database. Each node rewrites its own once per interval.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,7 +9,7 @@ use std::time::Duration;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
     Bundle, DatabaseId, DiskId, Expiry, Key, KeyPart, KeyRange, Mutation, NodeId, Operation, RangeRead,
-    ReadRequest, RegionId, RequestError, Response, ShardId, Value, codec, key,
+    ReadRequest, RegionId, RequestError, Response, ShardId, Value, Versionstamp, codec, key,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +18,8 @@ use crate::catalog_client::build_response_type_error;
 use crate::regional::RegionalDatabase;
 
 const FORMAT_VERSION: u8 = 1;
-/// The number of intervals after which a report expires.
-const LIFETIME_INTERVAL_COUNT: u32 = 3;
+/// The time after which the report of a removed node disappears.
+const RETENTION_MS: u64 = 24 * 3_600_000;
 /// The databases per shard in a report.
 const MAX_DATABASE_COUNT: usize = 16;
 /// The databases in a report. With its shards, they fit in one value.
@@ -50,6 +49,8 @@ pub(super) struct NodeReport {
     /// The shards that the node leads.
     pub shards: BTreeMap<ShardId, ShardReport>,
 }
+
+pub(super) type StoredReports = BTreeMap<NodeId, (Versionstamp, NodeReport)>;
 
 /// Converts the request counts of `elapsed` into rates, and smooths those of shards with `previous`.
 fn build_report(
@@ -87,7 +88,6 @@ impl Placement<'_> {
     pub(super) async fn run_reporting(&self) {
         let (client, interval) = (&self.catalog.client, self.config.get_interval());
         let key = Key::from_parts(&["node".into(), KeyPart::Bytes(self.node.0.to_be_bytes().into())]);
-        let lifetime = interval * LIFETIME_INTERVAL_COUNT;
         let (mut previous_report, mut previous_us) = (None, client.cluster.read_clock().monotonic_us);
         loop {
             // The jitter keeps nodes that started together from reporting together.
@@ -100,11 +100,11 @@ impl Placement<'_> {
             // A node without a copy of the catalog could not learn that it is a founder.
             if self.catalog.is_ready() {
                 let value = Value::Bytes(codec::encode(&(FORMAT_VERSION, self.node, &report)));
-                let expiry = Some(Expiry::AfterMs(lifetime.as_millis() as u64));
+                let expiry = Some(Expiry::AfterMs(RETENTION_MS));
                 let mutations = vec![Mutation::Set { key: key.clone(), value, expiry }];
                 let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
                 let route = RegionalDatabase::Reports.get_route(self.node.get_region());
-                if let Err(error) = client.cluster.call_operation(route, &commit, lifetime).await {
+                if let Err(error) = client.cluster.call_operation(route, &commit, 2 * interval).await {
                     tracing::debug!(%error, "cannot write the node's report");
                 }
             }
@@ -112,12 +112,12 @@ impl Placement<'_> {
         }
     }
 
-    /// Returns the reports of the live nodes of `region`.
+    /// Returns the latest report of each node of `region`.
     pub(super) async fn read_reports(
         &self,
         region: RegionId,
         timeout: Duration,
-    ) -> Result<BTreeMap<NodeId, NodeReport>, RequestError> {
+    ) -> Result<StoredReports, RequestError> {
         let route = RegionalDatabase::Reports.get_route(region);
         let (mut reports, mut remainder) = (BTreeMap::new(), Some(KeyRange::from_prefix(&key!["node"])));
         while let Some(range) = remainder {
@@ -138,7 +138,7 @@ impl Placement<'_> {
                 let Some((FORMAT_VERSION, node, report)) = decoded else {
                     return Err(build_response_type_error().into());
                 };
-                reports.insert(node, report);
+                reports.insert(node, (entry.versionstamp, report));
             }
             remainder = page.remainder;
         }

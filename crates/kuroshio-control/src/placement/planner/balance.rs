@@ -27,21 +27,29 @@ impl Planner<'_> {
 
     /// Moves replicas off the nodes with the most load, or with no spare disk space.
     pub(super) fn balance_replicas(&mut self) {
+        // No move leaves its new node with less than this. The bound spares a balanced region every search.
+        let nodes = self.topology.iter_region_nodes(self.region).map(|node| node.spec.id);
+        let target_loads = nodes
+            .filter(|&node| self.is_available(node))
+            .map(|node| self.divide_by_cores(node, self.loads[&node].replica_weight + 1.0));
+        let min_target_load = target_loads.fold(f64::INFINITY, f64::min);
         for (shard, status) in self.list_changeable_shards() {
             let weights = self.get_weights(shard.id);
             let mut sources: Vec<_> =
                 shard.members.iter().copied().filter(|node| node.get_region() == self.region).collect();
             let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight);
+            let is_full =
+                |node| self.observation.reports.get(&node).is_some_and(|report| report.spare_bytes == 0);
+            sources.retain(|&node| is_full(node) || min_target_load < MAX_LOAD_RATIO * get_load(node));
             sources.sort_by(|&a, &b| {
                 get_load(b).total_cmp(&get_load(a)).then((a == status.leader).cmp(&(b == status.leader)))
             });
             for source in sources.into_iter().filter(|_| Self::is_fully_healthy(shard, status)) {
                 let other_members = list_other_members(shard, Some(source));
                 let Some(mut candidates) = self.find_candidates(shard, &other_members) else { continue };
-                let is_full =
-                    self.observation.reports.get(&source).is_some_and(|report| report.spare_bytes == 0);
                 candidates.nodes.retain(|&target| {
-                    is_full || self.improves_balance(source, target, weights, |load| load.replica_weight)
+                    is_full(source)
+                        || self.improves_balance(source, target, weights, |load| load.replica_weight)
                 });
                 if !candidates.nodes.is_empty()
                     && candidates.cost <= self.compute_domain_cost(source, &other_members)

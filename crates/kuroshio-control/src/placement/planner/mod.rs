@@ -7,6 +7,8 @@
 
 mod balance;
 mod replicas;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 

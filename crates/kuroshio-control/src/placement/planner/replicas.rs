@@ -10,7 +10,7 @@ use crate::plan::REPLICA_COUNT;
 use crate::{ShardPurpose, ShardRecord, ShardState, Survive};
 
 /// How poorly a node complements the other members of a shard. Lower is better.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct DomainCost {
     same_region_count: usize,
     same_zone_count: usize,
@@ -91,6 +91,7 @@ impl Planner<'_> {
     /// go first.
     pub(super) fn repair_shards(&mut self) {
         let mut shards = self.list_changeable_shards();
+        shards.retain(|(shard, _)| !shard.spans_regions() || self.observation.has_remote_reports);
         shards.sort_by_key(|(_, status)| status.healthy_nodes.len());
         for (shard, status) in shards {
             let failed_members = shard.members.iter().filter(|&&node| self.has_failed(status, node));
@@ -119,9 +120,10 @@ impl Planner<'_> {
             // The last members come first, so that the leader stays.
             let improvement = shard.members.iter().rev().find_map(|&member| {
                 let other_members = list_other_members(shard, Some(member));
+                let cost = Some(self.compute_domain_cost(member, &other_members))
+                    .filter(|&cost| cost > DomainCost::default())?;
                 let candidates = self.find_candidates(shard, &other_members)?;
-                (candidates.cost < self.compute_domain_cost(member, &other_members))
-                    .then_some((member, candidates))
+                (candidates.cost < cost).then_some((member, candidates))
             });
             if let Some((member, candidates)) = improvement.filter(|_| Self::is_fully_healthy(shard, status))
             {

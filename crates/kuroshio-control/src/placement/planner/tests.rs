@@ -1,0 +1,306 @@
+//! Runs the planner against a model of a cluster, in which every operation takes one round.
+
+use kuroshio_proto::DiskId;
+
+use super::*;
+use crate::membership::tests::build_topology;
+use crate::{MembershipChange, NodeDefinition};
+
+const HOME: RegionId = RegionId(0);
+const ROUND_MS: u64 = 2_000;
+
+struct Model {
+    topology: Topology,
+    config: PlacementConfig,
+    hysteresis: Hysteresis,
+    now_ms: u64,
+    statuses: BTreeMap<ShardId, ShardStatus>,
+    stopped_nodes: BTreeSet<NodeId>,
+    full_nodes: BTreeSet<NodeId>,
+    shard_reports: BTreeMap<ShardId, ShardReport>,
+    /// The number of replicas that have been copied.
+    transfer_count: usize,
+}
+
+impl Model {
+    fn new(node_counts: &[u16]) -> Self {
+        let mut model = Self {
+            topology: build_topology(node_counts),
+            config: PlacementConfig::default(),
+            hysteresis: Hysteresis::default(),
+            now_ms: 0,
+            statuses: BTreeMap::new(),
+            stopped_nodes: BTreeSet::new(),
+            full_nodes: BTreeSet::new(),
+            shard_reports: BTreeMap::new(),
+            transfer_count: 0,
+        };
+        model.run_until_quiet();
+        model.transfer_count = 0;
+        model
+    }
+
+    fn change_membership(&mut self, change: &MembershipChange) {
+        change
+            .plan_records(&self.topology)
+            .unwrap()
+            .iter()
+            .for_each(|record| self.topology.apply_record(record));
+    }
+
+    fn add_node(&mut self, zone: &str, core_count: usize) -> NodeId {
+        let name = format!("joined-{}", self.topology.nodes.len());
+        let (region, zone, disk) = ("region-0".into(), zone.into(), DiskId(0));
+        let (peer_address, client_url) = (name.clone(), name.clone());
+        let definition =
+            NodeDefinition { name: name.clone(), region, zone, peer_address, client_url, disk, core_count };
+        self.change_membership(&MembershipChange::AddNode(definition));
+        self.topology.find_node(&name).unwrap().spec.id
+    }
+
+    fn observe_cluster(&mut self) -> Observation {
+        let mut observation = Observation::default();
+        for shard in self.topology.iter_region_shards(HOME).filter(|shard| !shard.members.is_empty()) {
+            let voters = shard.members.clone();
+            let initial = ShardStatus {
+                leader: voters[0],
+                term: 1,
+                revision: 0,
+                voters,
+                learners: vec![],
+                healthy_nodes: vec![],
+            };
+            let status = self.statuses.entry(shard.id).or_insert(initial);
+            status.healthy_nodes =
+                status.voters.iter().copied().filter(|node| !self.stopped_nodes.contains(node)).collect();
+            if 2 * status.healthy_nodes.len() > status.voters.len() {
+                if !status.healthy_nodes.contains(&status.leader) {
+                    status.leader = *status.healthy_nodes.last().unwrap();
+                }
+                observation.statuses.insert(shard.id, status.clone());
+            }
+        }
+        observation.has_remote_reports = requires_remote_reports(&self.topology, HOME, &observation.statuses);
+        let is_visible = |node: &&NodeId| node.get_region() == HOME || observation.has_remote_reports;
+        for &node in
+            self.topology.nodes.keys().filter(is_visible).filter(|node| !self.stopped_nodes.contains(node))
+        {
+            let led_shards = observation.statuses.iter().filter(|(_, status)| status.leader == node);
+            let shards = led_shards
+                .map(|(id, _)| (*id, self.shard_reports.get(id).cloned().unwrap_or_default()))
+                .collect();
+            let spare_bytes = if self.full_nodes.contains(&node) { 0 } else { 1 << 40 };
+            observation
+                .reports
+                .insert(node, NodeReport { disk: DiskId(u64::from(node.0) + 1000), spare_bytes, shards });
+        }
+        observation
+    }
+
+    /// Plans and performs one round, and returns whether it did anything.
+    fn run_round(&mut self) -> bool {
+        let observation = self.observe_cluster();
+        self.now_ms += ROUND_MS;
+        self.hysteresis.begin_round(self.now_ms);
+        let plan = plan_round(&self.topology, HOME, 1, &self.config, &observation, &mut self.hysteresis);
+        let (mut senders, mut receivers) = (BTreeSet::new(), BTreeSet::new());
+        for (shard, operation) in &plan.operations {
+            let status = self.statuses.get_mut(shard).unwrap();
+            match operation {
+                ShardOperation::SetMembers { revision, nodes } => {
+                    let added_nodes: Vec<_> =
+                        nodes.iter().filter(|node| !status.voters.contains(node)).collect();
+                    assert!(
+                        added_nodes.len() <= 1 && nodes.len() >= status.voters.len(),
+                        "{nodes:?} follows {status:?}"
+                    );
+                    for node in added_nodes {
+                        assert!(
+                            senders.insert(status.leader) && receivers.insert(*node),
+                            "two transfers share a node"
+                        );
+                        self.transfer_count += 1;
+                    }
+                    (status.revision, status.voters) = (*revision, nodes.clone());
+                }
+                ShardOperation::TransferLeadership(node) => status.leader = *node,
+                ShardOperation::Describe => panic!("a plan needs no description"),
+            }
+        }
+        let keys: BTreeSet<_> = plan.records.iter().map(Record::build_key).collect();
+        assert_eq!(keys.len(), plan.records.len(), "a round writes a record twice");
+        plan.records.iter().for_each(|record| self.topology.apply_record(record));
+        plan != Plan::default()
+    }
+
+    /// Runs for `duration_ms`, and returns whether anything was done.
+    fn run_for(&mut self, duration_ms: u64) -> bool {
+        (0..duration_ms / ROUND_MS).filter(|_| self.run_round()).count() > 0
+    }
+
+    fn run_until_quiet(&mut self) {
+        assert!((0..20).any(|_| !self.run_for(150_000)), "the planner does not reach a fixed point");
+    }
+
+    fn count_replicas(&self, node: NodeId) -> usize {
+        self.topology.iter_node_shards(node).count()
+    }
+
+    fn count_leaders(&self, node: NodeId) -> usize {
+        self.statuses.values().filter(|status| status.leader == node).count()
+    }
+
+    fn count_min_zones(&self) -> usize {
+        let get_zone = |node| &self.topology.nodes[node].spec.zone;
+        let zone_counts = self
+            .topology
+            .shards
+            .values()
+            .map(|shard| shard.members.iter().map(get_zone).collect::<BTreeSet<_>>().len());
+        zone_counts.min().unwrap()
+    }
+}
+
+#[test]
+fn founding_placement_is_a_fixed_point() {
+    for node_counts in [&[1][..], &[2], &[3], &[9], &[3, 3], &[3, 3, 3], &[30, 30, 30, 30]] {
+        assert_eq!(Model::new(node_counts).topology, build_topology(node_counts), "{node_counts:?}");
+    }
+}
+
+#[test]
+fn silent_node_is_replaced_in_its_zone_only_after_the_delay() {
+    let (mut model, victim) = (Model::new(&[9]), NodeId(4));
+    let replica_count = model.count_replicas(victim);
+    for _ in 0..3 {
+        model.stopped_nodes.insert(victim);
+        model.run_for(28_000);
+        model.stopped_nodes.clear();
+        model.run_for(2_000);
+    }
+    assert_eq!(model.transfer_count, 0);
+    model.stopped_nodes.insert(victim);
+    model.run_for(50_000);
+    assert!(model.topology.nodes[&victim].is_dead);
+    assert_eq!(
+        (model.count_replicas(victim), model.transfer_count, model.count_min_zones()),
+        (0, replica_count, 3)
+    );
+}
+
+#[test]
+fn member_that_its_leader_hears_is_kept_without_reports() {
+    let mut model = Model::new(&[6]);
+    let mut observation = model.observe_cluster();
+    observation.reports.remove(&NodeId(1));
+    model.topology.nodes.get_mut(&NodeId(1)).unwrap().is_dead = true;
+    let plan = plan_round(&model.topology, HOME, 1, &model.config, &observation, &mut model.hysteresis);
+    assert_eq!(plan, Plan::default());
+}
+
+#[test]
+fn lost_zone_is_replaced_and_used_again_when_it_returns() {
+    let mut model = Model::new(&[111]);
+    model.stopped_nodes.extend((0..111).step_by(3).map(NodeId));
+    model.run_for(50_000);
+    assert!(model.stopped_nodes.iter().all(|&node| model.count_replicas(node) == 0));
+    assert!(model.statuses.values().all(|status| status.healthy_nodes.len() == 3));
+    assert_eq!(model.count_min_zones(), 2);
+    model.stopped_nodes.clear();
+    model.run_until_quiet();
+    assert_eq!(model.count_min_zones(), 3);
+    assert!(
+        model
+            .topology
+            .nodes
+            .iter()
+            .all(|(&id, node)| !node.is_dead && (2..=4).contains(&model.count_replicas(id)))
+    );
+}
+
+#[test]
+fn shard_without_a_leader_or_a_spare_node_is_left_alone() {
+    for (node_count, stopped_count) in [(3, 1), (4, 3)] {
+        let mut model = Model::new(&[node_count]);
+        model.stopped_nodes.extend((0..stopped_count).map(NodeId));
+        let shards = model.topology.shards.clone();
+        model.run_until_quiet();
+        assert_eq!(model.topology.shards, shards);
+    }
+}
+
+#[test]
+fn single_node_grows_to_three_replicas_and_founders_have_their_reported_disks() {
+    let mut model = Model::new(&[1]);
+    let nodes = [NodeId(0), model.add_node("zone-1", 1), model.add_node("zone-2", 1)];
+    model.run_until_quiet();
+    assert_eq!(nodes.map(|node| model.count_replicas(node)), [4; 3]);
+    assert!(nodes.iter().all(|&node| model.count_leaders(node) >= 1));
+    let founders = &model.topology.shards[&ShardId::new(HOME, 3)].founders;
+    assert!(founders.len() == 3 && founders.iter().all(|(node, disk)| disk.0 == u64::from(node.0) + 1000));
+}
+
+#[test]
+fn larger_node_gets_more_replicas() {
+    let mut model = Model::new(&[9]);
+    let large_node = model.add_node("zone-0", 4);
+    model.run_until_quiet();
+    assert!(model.count_replicas(large_node) >= 2 * model.count_replicas(NodeId(0)));
+    assert_eq!(model.count_min_zones(), 3);
+}
+
+#[test]
+fn draining_and_full_nodes_lose_their_replicas() {
+    let mut model = Model::new(&[9]);
+    model.change_membership(&MembershipChange::DrainNode("node-0.0".into()));
+    model.full_nodes.insert(NodeId(1));
+    model.run_until_quiet();
+    assert_eq!([NodeId(0), NodeId(1)].map(|node| model.count_replicas(node)), [0, 0]);
+    assert_eq!(model.count_min_zones(), 3);
+}
+
+#[test]
+fn two_hot_or_large_shards_end_on_different_nodes() {
+    let hot = ShardReport { requests_per_s: 100_000.0, ..Default::default() };
+    for report in [hot, ShardReport { size_bytes: 50 << 30, ..Default::default() }] {
+        let mut model = Model::new(&[9]);
+        let shards: Vec<_> =
+            model.topology.iter_node_shards(NodeId(1)).map(|shard| shard.id).take(2).collect();
+        model.shard_reports.extend(shards.iter().map(|&shard| (shard, report.clone())));
+        assert!(!model.run_for(58_000));
+        model.run_until_quiet();
+        let [first, second] = [0, 1].map(|index| &model.topology.shards[&shards[index]].members);
+        assert!(first.iter().all(|node| !second.contains(node)), "{first:?} and {second:?}");
+    }
+}
+
+#[test]
+fn fluctuating_even_load_moves_nothing() {
+    let mut model = Model::new(&[9]);
+    for round_index in 0..300u32 {
+        for &shard in model.topology.shards.keys().filter(|&&shard| shard != ShardId::CATALOG) {
+            let requests_per_s = f64::from(10_000 + (round_index * 7 + shard.0 * 13) % 10 * 1_000);
+            model.shard_reports.insert(shard, ShardReport { requests_per_s, ..Default::default() });
+        }
+        assert!(!model.run_round(), "round {round_index}");
+    }
+}
+
+#[test]
+fn region_survivable_shard_keeps_three_regions_and_its_leader_at_home() {
+    let mut model = Model::new(&[3, 3, 3, 3]);
+    let list_regions = |model: &Model| -> BTreeSet<u16> {
+        model.topology.shards[&ShardId::new(HOME, 4)].members.iter().map(|node| node.get_region().0).collect()
+    };
+    model.stopped_nodes.extend((0..3).map(|index| NodeId::new(RegionId(1), index)));
+    model.run_until_quiet();
+    assert_eq!(list_regions(&model), [0, 2, 3].into());
+
+    model.stopped_nodes = [model.statuses[&ShardId::new(HOME, 4)].leader].into();
+    model.run_until_quiet();
+    assert_eq!(list_regions(&model), [0, 1, 2].into());
+    assert_eq!(model.statuses[&ShardId::new(HOME, 4)].leader.get_region(), HOME);
+    model.stopped_nodes.clear();
+    model.run_until_quiet();
+    assert!(!model.observe_cluster().has_remote_reports);
+}
