@@ -32,7 +32,7 @@ pub trait NodeInspector: Send + Sync {
 /// The resource limits of one gateway.
 #[derive(Debug, Clone)]
 pub struct GatewayLimits {
-    /// The size of the requests in flight above which new ones are refused with `overloaded`.
+    /// The size of the requests in flight and unsent read results above which requests are refused with `overloaded`.
     pub max_in_flight_bytes: usize,
     /// The time after which a request that no shard has answered is `unknown`.
     pub request_timeout: Duration,

@@ -13,12 +13,12 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
-use kuroshio_json::{ErrorReply, ToJson, parse_json, write_array};
+use kuroshio_json::{ErrorReply, ToJson, parse_json, write_array, write_object};
 use kuroshio_proto::{ChangesRequest, InvalidRequest, Key, RequestError};
 use serde::Deserialize;
 
 use super::extract::{PathParameters, QueryParameters};
-use super::reply::{HttpResult, reply_with_object};
+use super::reply::{HttpResult, reply_within_budget};
 use crate::service::{FeedPage, Service, Session, Subscription};
 
 const DEFAULT_EVENT_LIMIT: u32 = 1000;
@@ -58,12 +58,14 @@ pub async fn get_changes(
         request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);
     }
     let page = service.poll_changes(session, &name, request).await?;
-    Ok(reply_with_object(|object| {
+    let mut json_text = Vec::new();
+    write_object(&mut json_text, |object| {
         write_array(object.begin_field("events"), &page.events, |event, output| {
             output.extend_from_slice(event.get_json_text());
         });
         object.add_field("next_after", &page.next_after);
-    }))
+    });
+    reply_within_budget(json_text, service.reserve_bytes(0)?)
 }
 
 /// Returns `None` for `now`.

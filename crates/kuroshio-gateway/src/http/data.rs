@@ -5,11 +5,11 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use kuroshio_control::Access;
-use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply};
+use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply, format_json};
 use kuroshio_proto::{InvalidRequest, Operation, ReadRequest};
 
 use super::extract::{PathParameters, read_json};
-use super::reply::{HttpError, HttpResult, reply_with_json};
+use super::reply::{HttpError, HttpResult, reply_with_json, reply_within_budget};
 use crate::service::{Service, Session};
 
 pub async fn commit_bundle(
@@ -63,10 +63,8 @@ pub async fn read_entries(
     body: Body,
 ) -> HttpResult {
     let route = service.resolve_route(&session, &name, Access::Read).await?;
-    let (request, _reservation) = read_json::<ReadRequest>(&service, body).await?;
+    let (request, reservation) = read_json::<ReadRequest>(&service, body).await?;
     let ranges = request.ranges.clone();
-    Ok(reply_with_json(&ReadReply {
-        ranges: &ranges,
-        response: &service.read_entries(route, request).await?,
-    }))
+    let response = service.read_entries(route, request).await?;
+    reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
 }

@@ -1,10 +1,13 @@
 //! JSON responses and error responses.
 
+use axum::body::Body;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use kuroshio_json::{ErrorReply, ObjectWriter, ToJson, format_json, write_object};
 use kuroshio_proto::RequestError;
+
+use crate::service::Reservation;
 
 /// The result of a handler.
 pub type HttpResult = Result<Response, HttpError>;
@@ -60,9 +63,19 @@ pub fn reply_with_object(write_fields: impl FnOnce(&mut ObjectWriter)) -> Respon
     reply_with_text(json_text)
 }
 
+/// Answers 200 with the `json_text` of a read, which counts toward `reservation` until it has been sent.
+pub fn reply_within_budget(mut json_text: Vec<u8>, reservation: Reservation) -> HttpResult {
+    json_text.push(b'\n');
+    Ok(reply_with_body(reservation.hold_reply(json_text)?.into()))
+}
+
 fn reply_with_text(mut json_text: Vec<u8>) -> Response {
     json_text.push(b'\n');
-    let mut response = Response::new(json_text.into());
+    reply_with_body(json_text.into())
+}
+
+fn reply_with_body(body: Body) -> Response {
+    let mut response = Response::new(body);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response
 }

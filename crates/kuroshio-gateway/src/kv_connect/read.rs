@@ -23,7 +23,7 @@ pub(super) async fn read_snapshot(
     consistency: Consistency,
     request: Request,
 ) -> Result<Response, KvError> {
-    let AdmittedRequest { route, message: SnapshotRead { ranges }, reservation: _reservation, .. } =
+    let AdmittedRequest { route, message: SnapshotRead { ranges }, reservation, .. } =
         admit_request(&service, &name, Access::Read, request).await?;
     validate_limits(&ranges)?;
     let is_point_read: Vec<bool> = ranges.iter().map(covers_one_key).collect();
@@ -52,7 +52,7 @@ pub(super) async fn read_snapshot(
         read_is_strongly_consistent: consistency == Consistency::Strong,
         status: SnapshotReadStatus::SrSuccess.into(),
     };
-    Ok(reply_with_protobuf(output.encode_to_vec()))
+    Ok(reply_with_protobuf(reservation.hold_reply(output.encode_to_vec())?))
 }
 
 /// Recognizes Deno's `get`, which a point lookup serves without an iterator.

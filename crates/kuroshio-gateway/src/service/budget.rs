@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use kuroshio_proto::{Unknown, UnknownReason};
 
 /// The bytes that are reserved, and their limit.
@@ -57,6 +58,25 @@ impl Reservation {
         );
         self.size_bytes -= size_bytes;
         self.budget.reserved_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
+    }
+
+    /// Counts `reply` until it has been sent, so that slow clients cannot accumulate large replies. The request
+    /// must be safe to repeat, because the reply is discarded if the gateway is overloaded.
+    pub fn hold_reply(mut self, reply: Vec<u8>) -> Result<Bytes, Unknown> {
+        // The cap lets an idle gateway send a reply of any size.
+        self.add_bytes(reply.len().min(self.budget.max_bytes / 2))?;
+        Ok(Bytes::from_owner(HeldReply { reply, _reservation: self }))
+    }
+}
+
+struct HeldReply {
+    reply: Vec<u8>,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for HeldReply {
+    fn as_ref(&self) -> &[u8] {
+        &self.reply
     }
 }
 

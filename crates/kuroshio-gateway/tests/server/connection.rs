@@ -119,6 +119,20 @@ async fn bytes_in_flight_are_bounded_and_released() {
 }
 
 #[tokio::test]
+async fn unsent_read_results_count_as_bytes_in_flight() {
+    let limits = GatewayLimits { max_in_flight_bytes: 50 << 20, ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    gateway.set_key(json!([0]), &"x".repeat(60_000)).await;
+    // The result exceeds the socket buffers and half of max_in_flight_bytes.
+    let request = json!({"keys": vec![[0]; 600]});
+    let start_read = || gateway.build_request(Method::POST, "/v1/databases/game/read").json(&request).send();
+    let unread_response = start_read().await.unwrap();
+    assert_eq!(start_read().await.unwrap().status(), 429);
+    assert!(unread_response.bytes().await.unwrap().len() > 600 * 60_000);
+    wait_until("a read is admitted", async || start_read().await.unwrap().status() == 200).await;
+}
+
+#[tokio::test]
 async fn shutdown_answers_requests_in_flight_and_ends_streams_cleanly() {
     let limits = GatewayLimits { shutdown_timeout: 10 * WAIT_TIMEOUT, ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
