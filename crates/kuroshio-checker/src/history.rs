@@ -122,12 +122,17 @@ impl History {
     }
 
     /// Returns the operations that the history still lacks: first a cancellation of each unresolved request
-    /// id, then a strong read of the whole database, then the missing feed pages. Once all other calls are
-    /// recorded, run and record these, in any order, until the list is empty.
+    /// id, then retries that identify a reused id's bundle, then a strong read of the whole database, then the
+    /// missing feed pages. Once all other calls are recorded,
+    /// run and record these, in any order, until the list is empty.
     pub fn plan_closing_operations(&self) -> Vec<Operation> {
         let cancellations = self.plan_cancellations();
         if !cancellations.is_empty() {
             return cancellations;
+        }
+        let retries = self.plan_identifying_retries();
+        if !retries.is_empty() {
+            return retries;
         }
         if !self.has_final_read() {
             return vec![build_final_read()];
@@ -152,6 +157,29 @@ impl History {
         }
         let unsettled = settled_flags.into_iter().filter(|(_, is_settled)| !is_settled);
         unsettled.map(|(request_id, _)| Operation::Cancel(request_id.clone())).collect()
+    }
+
+    /// Without the feed, only a retry tells which of several bundles under one request id took effect.
+    fn plan_identifying_retries(&self) -> Vec<Operation> {
+        let mut commits_by_id = BTreeMap::<_, Vec<&Call>>::new();
+        for call in self.calls.iter().filter(|_| self.options.allows_feed_trimming) {
+            if let Operation::Commit { request_id, .. } = &call.operation {
+                commits_by_id.entry(request_id).or_default().push(call);
+            }
+        }
+        let plan_retry = |mut commits: Vec<&Call>| {
+            let is_expired = |call: &Call| call.get_unknown_reason() == Some(UnknownReason::RequestIdExpired);
+            if commits.iter().any(|call| call.result.is_ok() || is_expired(call)) {
+                return None;
+            }
+            let is_conflict =
+                |call: &Call| call.get_unknown_reason() == Some(UnknownReason::RequestIdConflict);
+            let conflicts: Vec<_> = commits.extract_if(.., |call| is_conflict(call)).collect();
+            commits.retain(|call| conflicts.iter().all(|conflict| conflict.operation != call.operation));
+            let first = &commits.first()?.operation;
+            commits.iter().any(|call| call.operation != *first).then(|| first.clone())
+        };
+        commits_by_id.into_values().filter_map(plan_retry).collect()
     }
 
     pub(crate) fn has_final_read(&self) -> bool {

@@ -31,6 +31,12 @@ impl Node {
                 self.open_replica(shard.id, None, None);
             } else if shard.state == ShardState::Abandoned {
                 self.send_shard_input(shard.id, ShardInput::Discard);
+            } else if self.shards.read().contains_key(&shard.id) {
+                let members = shard.members.clone();
+                self.send_shard_input(
+                    shard.id,
+                    ShardInput::Call(Box::new(move |replica, _| replica.add_peers(&members))),
+                );
             }
         }
     }

@@ -58,6 +58,12 @@ impl Admission {
 }
 
 impl Replica {
+    /// Adds nodes to ask for the membership. The host passes the shard's members whenever it learns them, because
+    /// every node that an isolated replica knows may have left the shard.
+    pub fn add_peers(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|&node| self.admission.remember_peer(node));
+    }
+
     pub(crate) fn send_membership_notice(&mut self, node: NodeId) {
         let membership = self.history.committed.clone();
         if membership.is_valid() {
@@ -98,7 +104,7 @@ impl Replica {
     }
 
     /// Continues as a replica that has never voted or acknowledged, and so needs no recovery.
-    fn replace_identity(&mut self, first_version: Option<u64>) {
+    pub(crate) fn replace_identity(&mut self, first_version: Option<u64>) {
         self.become_follower(self.raft.term);
         self.identity = Identity::from_random(self.random.draw_number(), first_version);
         tracing::info!(shard = %self.config.shard, identity = ?self.identity, "replaced the replica id");

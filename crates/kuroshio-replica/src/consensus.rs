@@ -79,8 +79,14 @@ impl Replica {
         if self.raft.state != StateRole::Follower && membership != self.membership {
             self.become_follower(self.raft.term);
         }
+        // A sole voter wrote its membership itself. If the log lacks it, the log is old, and no other voter exists
+        // to tell the restart rule what was lost.
+        let is_log_lost = membership.is_sole_voter(self.raft.id) && membership != *self.history.get_latest();
         self.history.adopt_committed(membership);
         self.absorb_raft_changes();
+        if is_log_lost {
+            self.replace_identity(None);
+        }
     }
 
     /// Appends `entry` to the leader's log, and returns its index.

@@ -54,6 +54,10 @@ impl Membership {
         self.voters.iter().any(|voter| voter.id == id)
     }
 
+    pub fn is_sole_voter(&self, id: ReplicaId) -> bool {
+        self.voters.len() == 1 && self.has_voter(id)
+    }
+
     /// Returns whether `predicate` holds for a majority of the voters.
     pub fn has_quorum(&self, predicate: impl Fn(Address) -> bool) -> bool {
         2 * self.voters.iter().filter(|&&voter| predicate(voter)).count() > self.voters.len()

@@ -2,7 +2,8 @@
 //!
 //! Either may be older than the other. The store is authoritative, because it holds committed state only: if
 //! the log does not contain the store's applied position, the log is discarded and continues from that position.
-//! The replica then looks like one with an old disk, which the restart rule covers.
+//! The replica then looks like one with an old disk, which the restart rule covers. A sole voter has nobody to ask
+//! for what it lost, so it continues as a lost replica.
 
 use std::sync::Arc;
 
@@ -118,9 +119,12 @@ impl Replica {
             let last = replica.get_last_position();
             tracing::warn!(%shard, ?base, ?last, applied = ?applied.position, "the log does not continue the store");
             replica.reset_log(applied.position);
+            if replica.history.committed.is_sole_voter(identity.id) {
+                replica.replace_identity(None);
+            }
         }
         replica.absorb_raft_changes();
-        if identity.first_version.is_some() {
+        if replica.identity.first_version.is_some() {
             replica.begin_recovery();
         }
         Ok(replica)

@@ -252,7 +252,8 @@ impl Simulation {
 
     fn record_damage(&mut self, node: NodeId) -> &mut Node {
         let (node, environment) = self.get_node(node);
-        for shard in node.list_opened_shards() {
+        // Latent damage also destroys the replicas that the node opens before it is detected.
+        for (shard, _) in environment.auditor.iter_shards() {
             environment.fault_model.record_damage(shard, node.id, node.start_count);
         }
         node

@@ -35,8 +35,14 @@ impl FaultModel {
         }
     }
 
-    /// Records that `process` has no replica of `shard`, or a learner. That ends the damage unless a membership
-    /// still counts on the node's vote.
+    /// Records that `process` has no replica of `shard`. A leader may still promote the lost replica of a target.
+    pub fn record_absence(&mut self, shard: ShardId, process: ProcessId, audit: &ShardAudit) {
+        if self.iter_targets(shard, audit).all(|target| !target.contains(&process.node)) {
+            self.record_non_voter(shard, process, audit);
+        }
+    }
+
+    /// Records that `process` does not vote in `shard`. That ends the damage unless a membership counts on its vote.
     pub fn record_non_voter(&mut self, shard: ShardId, process: ProcessId, audit: &ShardAudit) {
         if audit.iter_voter_sets().all(|voters| !voters.contains(&process.node)) {
             self.record_repair(shard, process);
@@ -56,8 +62,8 @@ impl FaultModel {
         })
     }
 
-    pub fn is_damaged(&self, node: NodeId) -> bool {
-        self.damaged_replicas.keys().any(|&(_, damaged_node)| damaged_node == node)
+    pub fn list_damaged_shards(&self, node: NodeId) -> Vec<ShardId> {
+        self.damaged_replicas.keys().filter(|(_, other)| *other == node).map(|&(shard, _)| shard).collect()
     }
 
     /// Returns whether the damaged nodes of `shard`, with `victim`, are a minority of `voters`. Damaged former
@@ -70,8 +76,17 @@ impl FaultModel {
 
     /// Returns whether `victim` may lose its data of `shard`, in every membership that the shard may come to have.
     pub fn permits_damage(&self, shard: ShardId, victim: NodeId, audit: &ShardAudit) -> bool {
-        let targets =
-            self.requested_targets.get(&shard).into_iter().chain([&audit.target]).map(Vec::as_slice);
-        audit.iter_voter_sets().chain(targets).all(|voters| self.is_minority(shard, Some(victim), voters))
+        audit
+            .iter_voter_sets()
+            .chain(self.iter_targets(shard, audit))
+            .all(|voters| self.is_minority(shard, Some(victim), voters))
+    }
+
+    fn iter_targets<'a>(
+        &'a self,
+        shard: ShardId,
+        audit: &'a ShardAudit,
+    ) -> impl Iterator<Item = &'a [NodeId]> {
+        self.requested_targets.get(&shard).into_iter().chain([&audit.target]).map(Vec::as_slice)
     }
 }

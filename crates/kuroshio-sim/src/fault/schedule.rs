@@ -129,13 +129,11 @@ impl Simulation {
         });
     }
 
-    /// Saves images for rollbacks. One of a sole voter would bring back a majority of an old membership.
+    /// Saves images for rollbacks.
     fn save_disk_images(&mut self) {
         let Some(schedule) = &mut self.fault_schedule else { return };
         for node in self.nodes.values().filter(|_| schedule.kinds.contains(&FaultKind::RolledBackDisk)) {
-            let mut audits = self.environment.auditor.iter_shards();
-            let is_intact = !node.has_corruption_fault && !node.disk.is_marked_corrupt;
-            if is_intact && audits.all(|(_, audit)| !audit.sole_voters.contains(&node.id)) {
+            if !node.has_corruption_fault && !node.disk.is_marked_corrupt {
                 schedule.images.entry(node.id).or_default().push(node.disk.take_image());
             }
         }
@@ -315,6 +313,13 @@ impl Simulation {
                 self.schedule_start(node, duration);
             }
             _ => {
+                // A sole voter commits without a witness, so its disk is a majority for all that follows.
+                let was_sole_voter = self
+                    .environment
+                    .auditor
+                    .iter_shards()
+                    .any(|(_, audit)| audit.sole_voters.contains(&node));
+                (!was_sole_voter).then_some(())?;
                 let random = &mut self.environment.random;
                 let image = random.choose_value(self.fault_schedule.as_ref()?.images.get(&node)?);
                 let is_partial = image.id == self.nodes[&node].disk.id && random.random_ratio(1, 3);
@@ -360,7 +365,7 @@ impl Simulation {
                 Some(())
             }
             // The override is safe if the disk is current, which the operator must know.
-            _ if fault_model.is_damaged(node) => None,
+            _ if fault_model.list_damaged_shards(node).contains(&shard) => None,
             _ => {
                 let absent = self.get_status(shard, node)?.waiting_for.clone();
                 (!absent.is_empty()).then(|| self.force_recovery(shard, node, absent))

@@ -102,9 +102,10 @@ impl Node {
         let id = ProcessId { node: self.id, start_count: self.start_count };
         match Process::start(id, &self.disk, self.clock.clone(), environment) {
             Ok(process) => {
-                for &shard in self.former_shards.iter().filter(|shard| !process.replicas.contains_key(shard))
+                let damaged_shards = environment.fault_model.list_damaged_shards(self.id);
+                for shard in damaged_shards.into_iter().filter(|shard| !process.replicas.contains_key(shard))
                 {
-                    environment.fault_model.record_non_voter(shard, id, environment.auditor.get_shard(shard));
+                    environment.fault_model.record_absence(shard, id, environment.auditor.get_shard(shard));
                 }
                 // The start has read the whole log, so no damage is latent.
                 (self.process, self.has_corruption_fault) = (Some(process), false);

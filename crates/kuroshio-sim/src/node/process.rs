@@ -428,6 +428,8 @@ impl Process {
                         environment,
                     )?;
                 }
+            } else if let Some(host) = self.replicas.get_mut(&record.id) {
+                host.replica.add_peers(&record.members);
             }
         }
         Ok(())
@@ -437,7 +439,7 @@ impl Process {
         self.router.remove_local_group(shard);
         self.placement_host.led_shards.lock().remove(&shard);
         self.replicas.remove(&shard).inspect(|host| host.record_coverage(environment));
-        environment.fault_model.record_repair(shard, self.id);
+        environment.fault_model.record_absence(shard, self.id, environment.auditor.get_shard(shard));
     }
 
     fn sample_node(&mut self) -> NodeSample {

@@ -2,7 +2,7 @@
 
 use kuroshio_proto::{Consistency, Operation, ShardOperation};
 use kuroshio_replica::Role;
-use kuroshio_sim::LinkFault;
+use kuroshio_sim::{LinkFault, RollbackScope};
 
 use crate::scenario::*;
 
@@ -65,5 +65,40 @@ fn restarted_voter_finds_the_promotion_that_only_the_promoted_learner_holds() {
     scenario.simulation.end_faults();
     scenario.simulation.wait_until_settled();
     assert_eq!(scenario.read_gold(), 5);
+    scenario.finish();
+}
+
+#[test]
+fn old_disk_does_not_lead_a_past_membership_of_which_it_was_the_sole_voter() {
+    for scope in [RollbackScope::Directory, RollbackScope::Log] {
+        let mut scenario = Scenario::start(|setup| setup.founders = vec![A, B]);
+        let old_image = scenario.simulation.take_disk_image(A);
+        scenario.change_members(&[A]);
+        // The store is flushed with A as the sole voter.
+        scenario.simulation.run_for(61 * SECOND);
+        scenario.change_members(&[A, C, SPARE]);
+        scenario.commit_increments(5);
+
+        // B has left, and knows only the membership that removed it.
+        scenario.simulation.partition_nodes(&[A, B], LinkFault::Drop);
+        scenario.simulation.roll_back_disk(A, old_image, scope);
+        scenario.simulation.start_node(A);
+        expect_unknown(scenario.call_operation(A, &build_gold_read(Consistency::Strong)));
+        assert_eq!(scenario.get_status(A).role, Role::Joining);
+        scenario.finish();
+    }
+}
+
+#[test]
+fn isolated_replica_leaves_after_every_member_that_it_knew_has_left() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(5);
+    scenario.simulation.partition_nodes(&[C], LinkFault::Drop);
+    scenario.simulation.set_members(scenario.shard, vec![GATEWAY, SPARE]);
+    scenario.simulation.run_for(10 * SECOND);
+    let shard = scenario.shard;
+    assert!([A, B].into_iter().all(|node| scenario.simulation.get_status(shard, node).is_none()));
+    scenario.simulation.heal_network();
+    scenario.simulation.wait_until("C leaves", |simulation| simulation.get_status(shard, C).is_none());
     scenario.finish();
 }

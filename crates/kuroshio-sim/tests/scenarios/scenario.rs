@@ -93,6 +93,13 @@ impl Scenario {
         self.simulation.wait_until_settled();
     }
 
+    /// Waits until exactly `nodes` are the voters.
+    pub fn change_members(&mut self, nodes: &[NodeId]) {
+        self.simulation.set_members(self.shard, nodes.to_vec());
+        self.simulation.wait_until("SetMembers is acknowledged", Simulation::are_members_acknowledged);
+        self.simulation.wait_until_settled();
+    }
+
     /// Waits until a leader has a term above `term`, and returns it.
     pub fn wait_for_leader_after(&mut self, term: u64) -> NodeId {
         let shard = self.shard;
