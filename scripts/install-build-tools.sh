@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs what the build needs beyond Rust: a C++ compiler and libclang, both for RocksDB.
+# Installs what the build needs beyond Rust: a C++ compiler and libclang, both for RocksDB. The tests also use patch.
 set -euo pipefail
 
 if ! command -v cargo >/dev/null; then
@@ -14,9 +14,9 @@ has_libclang() {
 
 if ! command -v apt-get >/dev/null; then
   echo "This system has no apt-get. The build needs g++ and libclang with its headers." >&2
-elif ! command -v g++ >/dev/null || ! has_libclang; then
+elif ! command -v g++ >/dev/null || ! command -v patch >/dev/null || ! has_libclang; then
   as_root=()
   [ "$(id -u)" = 0 ] || as_root=(sudo)
   "${as_root[@]}" apt-get update -qq
-  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq g++ libclang-dev
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq g++ libclang-dev patch
 fi

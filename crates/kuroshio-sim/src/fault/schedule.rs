@@ -58,6 +58,11 @@ pub enum FaultKind {
     BackgroundJobPause,
 }
 
+const MEMBERSHIP_FAULT_KINDS: [FaultKind; 7] = {
+    use FaultKind::*;
+    [MembershipChange, MembershipChange, RolledBackDisk, EmptyDisk, Partition, PowerLoss, LossyNetwork]
+};
+
 pub(crate) struct FaultSchedule {
     kinds: Vec<FaultKind>,
     max_gap_us: u64,
@@ -97,6 +102,11 @@ impl Simulation {
             FaultKind::Partition,
             FaultKind::Pause,
         ]));
+        // A change of the members together with a loss of data has the most states, so some runs concentrate on it.
+        if random.random_ratio(1, 6) {
+            kinds.truncate(3);
+            kinds.extend(MEMBERSHIP_FAULT_KINDS);
+        }
         let max_gap_us = random.choose_value(&[400_000, 1_200_000, 3_000_000]);
         let max_duration_us = random.choose_value(&[400_000, 2_000_000, *FAULT_DURATION_US.end()]);
         self.environment.transition_fault_probability = random.choose_value(&[0.0, 0.03, 0.1]);
