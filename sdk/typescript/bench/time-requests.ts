@@ -89,7 +89,13 @@ async function timeFeed(): Promise<void> {
   controller.abort();
 }
 
-if (command === "commit") await timeCommit(8);
+/** Lets the runtime compile the code path, which a remote commit runs only seven times per second. */
+async function warmUpRuntime(): Promise<void> {
+  for (let round = 0; round < 10; round++)
+    await Promise.all(Array.from({ length: 200 }, () => writeKeys("small", 1, 100)));
+}
+
+if (command === "commit") await warmUpRuntime().then(() => timeCommit(8));
 else if (command === "requests") await timeRequests();
 else if (command === "feed") await timeFeed();
 else throw new Error(`the command is ${command}, expected commit, requests or feed`);

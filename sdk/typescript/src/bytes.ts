@@ -23,9 +23,9 @@ export function compareBytes(left: Uint8Array, right: Uint8Array): number {
   return index < 0 ? left.length - right.length : left[index]! - (right[index] ?? -1);
 }
 
-const encoder = new TextEncoder();
-
-/** Compares by UTF-8 bytes, as the server does. The operator `<` compares UTF-16 code units. */
+/** Compares by code points, which is the order of UTF-8 bytes. The operator `<` compares UTF-16 code units. */
 export function compareText(left: string, right: string): number {
-  return compareBytes(encoder.encode(left), encoder.encode(right));
+  let index = 0;
+  while (index < left.length && left[index] === right[index]) index++;
+  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }

@@ -20,6 +20,7 @@ import { resolveConfig, type ClientConfig } from "./config.js";
 import { Database, formatDatabasePath } from "./database.js";
 import { appendQuery, Dispatcher, type ClientMetrics } from "./dispatcher.js";
 import { RequestError } from "./errors.js";
+import { FeedPoller } from "./feed.js";
 import type { HttpRequest } from "./http.js";
 import type { DecodeReply } from "./response.js";
 import { ValueCache } from "./transaction/cache.js";
@@ -35,6 +36,7 @@ const CREATION_BATCH_SIZE = 1000;
 export class Client {
   readonly #dispatcher: Dispatcher;
   readonly #cache: ValueCache;
+  readonly #feedPoller = new FeedPoller();
 
   constructor(config: ClientConfig) {
     const resolvedConfig = resolveConfig(config);
@@ -44,7 +46,7 @@ export class Client {
 
   /** Returns a handle without a request. */
   getDatabase(name: string): Database {
-    return new Database(name, this.#dispatcher, this.#cache);
+    return new Database(name, this.#dispatcher, this.#cache, this.#feedPoller);
   }
 
   getMetrics(): ClientMetrics {

@@ -3,6 +3,7 @@
 import type { BundleBuilder } from "./bundle.js";
 import { appendQuery, type Dispatcher } from "./dispatcher.js";
 import { RequestError } from "./errors.js";
+import type { FeedPoller, WatchOptions } from "./feed.js";
 import type { HttpRequest } from "./http.js";
 import { encodeKey, type Key, type KeyRange } from "./key.js";
 import {
@@ -23,29 +24,17 @@ import {
   type ReadResult,
 } from "./read.js";
 import { generateRequestId } from "./request-id.js";
-import { drawBackoffMs, sleepFor } from "./retry.js";
 import type { ValueCache } from "./transaction/cache.js";
 import { runTransaction, type TransactionFunction, type TransactionOutput } from "./transaction/run.js";
 import type { Entry } from "./value.js";
 
 const LIST_PAGE_ENTRY_COUNT = 1000;
-const WATCH_PAGE_EVENT_COUNT = 10_000;
-/** Short, because a poll of a paused gateway is replaced only after this time and the attempt timeout. */
-const WATCH_WAIT_MS = 5000;
 
 export interface ListOptions {
   /** The most entries in total. The default is all. */
   limit?: number;
   reverse?: boolean;
   consistency?: Consistency;
-}
-
-export interface WatchOptions {
-  /** The exclusive start: a sequence number, or the latest one at the time of the first poll. */
-  after: bigint | number | "now";
-  /** Omits the changes of other keys. It never omits an event. */
-  prefix?: Key;
-  signal?: AbortSignal;
 }
 
 export interface ChangesOptions extends WatchOptions {
@@ -65,13 +54,15 @@ export class Database {
   readonly #path: string;
   readonly #dispatcher: Dispatcher;
   readonly #cache: ValueCache;
+  readonly #feedPoller: FeedPoller;
 
   /** @internal */
-  constructor(name: string, dispatcher: Dispatcher, cache: ValueCache) {
+  constructor(name: string, dispatcher: Dispatcher, cache: ValueCache, feedPoller: FeedPoller) {
     this.name = name;
     this.#path = formatDatabasePath(name);
     this.#dispatcher = dispatcher;
     this.#cache = cache;
+    this.#feedPoller = feedPoller;
   }
 
   /** Commits `bundle`, or returns the recorded outcome of `requestId`. A failure is an outcome, not an exception. */
@@ -142,25 +133,8 @@ export class Database {
    * Iterates over every event after `after`, once each and in order, and resumes through any outage. It ends when
    * `signal` aborts, and throws an error that is not retryable, such as `feed_trimmed`.
    */
-  async *watchChanges({ after, prefix, signal }: WatchOptions): AsyncGenerator<FeedEvent, void> {
-    while (!signal?.aborted) {
-      let page: FeedPage;
-      try {
-        // `now` is resolved without waiting, so that a repeated poll cannot skip the events since the first.
-        const waitMs = after === "now" ? 0 : WATCH_WAIT_MS;
-        page = await this.getChanges({ after, prefix, signal, waitMs, limit: WATCH_PAGE_EVENT_COUNT });
-      } catch (error) {
-        if (signal?.aborted) return;
-        if (!(error instanceof RequestError && error.retryable)) throw error;
-        await sleepFor(drawBackoffMs(2));
-        continue;
-      }
-      for (const event of page.events) {
-        if (signal?.aborted) return;
-        yield event;
-      }
-      after = page.nextAfter;
-    }
+  watchChanges(options: WatchOptions): AsyncGenerator<FeedEvent, void> {
+    return this.#feedPoller.watchChanges(this, options);
   }
 
   /**

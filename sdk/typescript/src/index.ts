@@ -12,9 +12,10 @@ export type {
 export { BundleBuilder, type AddOptions, type PopOptions, type TtlOptions } from "./bundle.js";
 export { Client } from "./client.js";
 export type { ClientConfig } from "./config.js";
-export type { ChangesOptions, Database, ListOptions, WatchOptions } from "./database.js";
+export type { ChangesOptions, Database, ListOptions } from "./database.js";
 export type { ClientMetrics } from "./dispatcher.js";
 export { RequestError, type ErrorReason } from "./errors.js";
+export type { WatchOptions } from "./feed.js";
 export type { JsonValue } from "./json.js";
 export { compareKeys, type Key, type KeyPart, type KeyRange } from "./key.js";
 export { CommitError, requireCommitted } from "./outcome.js";

@@ -161,6 +161,43 @@ test("the feed keeps 64-bit sequence numbers, filters by prefix, and ends on abo
   await assert.rejects(database.watchChanges({ after: 0 }).next(), expectedError);
 });
 
+test("feed iterators share polls, and each gets its own changes", async () => {
+  const { otherDatabase } = await cluster.createDatabase();
+  const client = cluster.connectClient();
+  const [database, controller] = [client.getDatabase(otherDatabase.name), new AbortController()];
+  const abortedResult = database.watchChanges({ after: 0, prefix: ["player", 0], signal: controller.signal }).next();
+  const prefixes = [...createRange(100).map((index) => ["player", index % 50]), ["player"], []];
+  const iterators = prefixes.map((prefix) => database.watchChanges({ after: 0, prefix }));
+  const readEvents = () => Promise.all(iterators.map(async (iterator) => (await iterator.next()).value!));
+  const firstEvents = readEvents();
+  // One poll for each of the prefixes ["player", 0], ["player"] and [].
+  assert.equal(client.getMetrics().callCount, 3);
+  controller.abort();
+  assert.equal((await abortedResult).done, true);
+
+  const bundle = new BundleBuilder().setValue(["other"], "").setValue(["player", 0], "");
+  for (const index of createRange(50)) bundle.setValue(["player", index, "level"], { json: [index] });
+  await otherDatabase.commit(bundle);
+  await otherDatabase.commit(new BundleBuilder().deleteKey(["player", 7, "level"]));
+  const changes = (await firstEvents).map((event) => event.changes);
+  for (const index of createRange(100)) {
+    assert.deepEqual(changes[index], [{ key: ["player", index % 50, "level"], value: { json: [index % 50] } }]);
+    changes[index][0]!.value.json.push(0);
+  }
+  assert.deepEqual([changes[100]!.length, changes[101]!.length], [51, 52]);
+  const summaries = (await readEvents()).map(({ sequence, changes }) => [sequence, changes.length]);
+  assert.deepEqual(
+    summaries,
+    prefixes.map(([, index = 7]) => [2n, Number(index === 7)]),
+  );
+
+  const lastController = new AbortController();
+  const lastResult = database.watchChanges({ after: 2, signal: lastController.signal }).next();
+  lastController.abort();
+  await lastResult;
+  await waitUntil("the poll without iterators has ended", () => client.getMetrics().pendingCallCount === 0);
+});
+
 test("databases are created, configured, listed and deleted", async () => {
   const client = cluster.connectClient();
   const names = createRange(5).map((index) => `zone-${index}`);
