@@ -25,7 +25,7 @@ pub fn load_cluster(path: &Path) -> Result<Cluster> {
     let nodes = file.nodes.iter().map(|node| (node.name.clone(), node.url.clone())).collect();
     Ok(Cluster {
         topology: Topology { region_names: file.regions.clone(), rtt_ms: file.rtt_ms.clone() },
-        metrics: MetricsEndpoints { nodes, token: file.admin_token.clone() },
+        metrics: MetricsEndpoints { nodes, authority_pem: file.authority_pem.clone() },
         connector: Arc::new(file),
     })
 }
@@ -47,7 +47,7 @@ impl Connector for ClusterFile {
             total_timeout: timeouts.total,
             // The generators bound the transactions in flight themselves.
             max_pending_call_count: usize::MAX,
-            ..ClientConfig::new(self.get_gateway_urls(&self.regions[region]), &self.admin_token)
+            ..self.build_client_config(&self.regions[region])
         };
         Ok(Arc::new(Client::connect(config).await?))
     }

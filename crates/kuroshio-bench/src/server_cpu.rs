@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
+use reqwest::{Certificate, ClientBuilder};
 use tokio::time::Instant;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,7 +19,7 @@ const METRIC_NAME: &str = "process_cpu_seconds_total";
 pub struct MetricsEndpoints {
     /// The name and the URL of each node.
     pub nodes: Vec<(String, String)>,
-    pub token: String,
+    pub authority_pem: Option<String>,
 }
 
 #[derive(Debug, Default)]
@@ -47,15 +48,16 @@ fn parse_cpu_seconds(metrics: &str) -> Option<f64> {
 impl MetricsEndpoints {
     /// Returns the CPU seconds between `start` and `end` of each node that reported any.
     pub async fn measure_cpu(self, start: Instant, end: Instant) -> Result<BTreeMap<String, f64>> {
-        let client = reqwest::Client::builder().no_proxy().timeout(SAMPLE_INTERVAL).build()?;
+        let authorities = Certificate::from_pem_bundle(self.authority_pem.unwrap_or_default().as_bytes())?;
+        let builder = reqwest::Client::builder().no_proxy().timeout(SAMPLE_INTERVAL);
+        let client = authorities.into_iter().fold(builder, ClientBuilder::add_root_certificate).build()?;
         let measurements = self.nodes.iter().map(async |(name, url)| {
             let url = format!("{}/metrics", url.trim_end_matches('/'));
             let mut counter = CpuCounter::default();
             let mut sample_time = start;
             loop {
                 tokio::time::sleep_until(sample_time).await;
-                let fetch_text =
-                    async { client.get(&url).bearer_auth(&self.token).send().await?.text().await };
+                let fetch_text = async { client.get(&url).send().await?.text().await };
                 match fetch_text.await {
                     Ok(text) => {
                         parse_cpu_seconds(&text).into_iter().for_each(|cpu_s| counter.add_sample(Some(cpu_s)))

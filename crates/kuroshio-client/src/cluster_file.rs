@@ -4,11 +4,16 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::ClientConfig;
+
 /// The content of `cluster.json`.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterFile {
     /// The token that is valid for every operation.
     pub admin_token: String,
+    /// The authorities of the nodes' TLS certificates, unless the system's root certificates include them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority_pem: Option<String>,
     /// The names of the regions.
     pub regions: Vec<String>,
     /// The round-trip time between each pair of `regions`.
@@ -56,6 +61,12 @@ impl ClusterFile {
             .map_err(|error| ClusterFileError::Unreadable(path.into(), error))?;
         serde_json::from_str(text.trim_start_matches('\u{feff}'))
             .map_err(|error| ClusterFileError::Malformed(path.into(), error))
+    }
+
+    /// Returns the default settings of a client in `region` that uses the admin token.
+    pub fn build_client_config(&self, region: &str) -> ClientConfig {
+        let config = ClientConfig::new(self.get_gateway_urls(region), &self.admin_token);
+        ClientConfig { authority_pem: self.authority_pem.clone(), ..config }
     }
 
     /// Returns the URLs of the nodes in `region`.

@@ -13,7 +13,7 @@ use crate::catalog_client::Stored;
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::record::{Record, Table};
 use crate::token::{TOKEN_ID_BYTES, parse_token_id, validate_token_id};
-use crate::{Catalog, Grant, IssuedToken, TokenDefinition, TokenHash, TokenRecord};
+use crate::{Catalog, ClusterSpec, Grant, IssuedToken, TokenDefinition, TokenHash, TokenRecord};
 
 fn build_invalid_token_error() -> Unknown {
     Unknown::new(UnknownReason::Unauthenticated, "the bearer token is not valid")
@@ -24,7 +24,7 @@ impl Catalog {
     /// [`Self::resolve_token`] before refusing a client.
     pub fn authenticate_token(&self, token: &str) -> Result<Grant, Unknown> {
         let hash = TokenHash::from_token(token);
-        if hash == self.spec.admin_token_hash {
+        if self.admin_token_hashes.read().contains(&Some(hash)) {
             return Ok(Grant::ClusterAdmin);
         }
         let record = parse_token_id(token).and_then(|id| self.cache.get_token(id));
@@ -42,6 +42,12 @@ impl Catalog {
         let Stored { record, versionstamp } = stored.ok_or_else(build_invalid_token_error)?;
         self.cache.merge_token(id, versionstamp.sequence, record.into_token());
         self.authenticate_token(token)
+    }
+
+    /// Accepts the admin tokens of `spec` in place of the current ones, on this node.
+    pub fn set_admin_tokens(&self, spec: &ClusterSpec) {
+        *self.admin_token_hashes.write() = [Some(spec.admin_token_hash), spec.standby_admin_token_hash];
+        self.cache.advance_token_revision();
     }
 
     /// Returns a number that changes whenever a token does. Read it before authenticating, and authenticate an

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use dashmap::DashMap;
 use futures::channel::mpsc;
-use kuroshio_proto::Key;
+use kuroshio_proto::{DatabaseId, Key};
 use parking_lot::{Mutex, RwLock};
 
 use crate::record::{CatalogUpdate, Record, RecordChange, Table};
@@ -62,6 +62,11 @@ impl CatalogCache {
         self.databases.get(name).filter(|record| record.state.is_visible()).map(|record| record.clone())
     }
 
+    pub(crate) fn find_database_names(&self, ids: &[DatabaseId]) -> BTreeMap<DatabaseId, String> {
+        let records = self.databases.iter().filter(|record| ids.contains(&record.route.database));
+        records.take(ids.len()).map(|record| (record.route.database, record.name.clone())).collect()
+    }
+
     /// Stores `record` unless a later version of it is known.
     pub(crate) fn merge_database(&self, record: &Arc<DatabaseRecord>) {
         let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(|| record.clone());
@@ -90,8 +95,12 @@ impl CatalogCache {
         let known_sequence = state.token_overlay.get(&key).map(|(sequence, _)| *sequence).or(state.sequence);
         if known_sequence < Some(sequence) {
             state.token_overlay.insert(key, (sequence, token));
-            self.token_revision.fetch_add(1, Ordering::Release);
+            self.advance_token_revision();
         }
+    }
+
+    pub(crate) fn advance_token_revision(&self) {
+        self.token_revision.fetch_add(1, Ordering::Release);
     }
 
     pub(crate) fn get_token_revision(&self) -> u64 {
@@ -151,7 +160,7 @@ impl CatalogCache {
         state.token_overlay.retain(|_, (sequence, _)| *sequence > update.sequence);
 
         if has_token_change {
-            self.token_revision.fetch_add(1, Ordering::Release);
+            self.advance_token_revision();
         }
         if has_topology_change {
             let topology = Topology::from_records(state.records.values());

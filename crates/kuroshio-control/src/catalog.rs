@@ -4,6 +4,7 @@
 //! whether that id is deleted, so a stale hit reaches the right shard and gets its current answer. A miss is
 //! never trusted: it causes a strong read.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,10 +13,11 @@ use futures::future;
 use futures::stream::{self, BoxStream, StreamExt};
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    InvalidRequest, Operation, RegionId, RequestError, Response, ShardId, ShardOperation, Unknown,
-    UnknownReason,
+    DatabaseId, InvalidRequest, Operation, RegionId, RequestError, Response, ShardId, ShardOperation,
+    Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
+use parking_lot::RwLock;
 
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, build_catalog_error};
@@ -26,7 +28,7 @@ use crate::record::{Record, Table};
 use crate::replication::{Replicator, load_stored_copy};
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
-    MAX_DATABASE_NAME_BYTES, ShardState, Topology, validate_database_name,
+    MAX_DATABASE_NAME_BYTES, ShardState, TokenHash, Topology, validate_database_name,
 };
 
 /// The definitions in one call of [`Catalog::create_databases`].
@@ -42,6 +44,7 @@ const REPLICATION_POLL_COUNT: usize = 500;
 /// The databases, tokens and topology of the cluster, as one node sees and changes them.
 pub struct Catalog {
     pub(crate) spec: Arc<ClusterSpec>,
+    pub(crate) admin_token_hashes: RwLock<[Option<TokenHash>; 2]>,
     pub(crate) client: CatalogClient,
     pub(crate) cache: Arc<CatalogCache>,
     /// Separate from `database_reader`, so that invalid tokens cannot displace lookups of databases.
@@ -72,6 +75,7 @@ impl Catalog {
             token_reader: CoalescedReader::new(client.clone()),
             database_reader: CoalescedReader::new(client.clone()),
             lifecycle: Lifecycle { client: client.clone(), cache: cache.clone() },
+            admin_token_hashes: [Some(spec.admin_token_hash), spec.standby_admin_token_hash].into(),
             spec,
             client,
             cache,
@@ -141,6 +145,11 @@ impl Catalog {
     /// Looks `name` up in this node's copy. `None` does not prove that the database is absent.
     pub fn get_cached_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
         self.cache.get_visible_database(name)
+    }
+
+    /// Returns the names of those `ids` that this node's copy has. It scans all databases.
+    pub fn find_database_names(&self, ids: &[DatabaseId]) -> BTreeMap<DatabaseId, String> {
+        self.cache.find_database_names(ids)
     }
 
     /// Looks `name` up in this node's copy, and then in the catalog itself.

@@ -61,7 +61,15 @@ impl ClusterSpec {
         let mut shards = planner.shards;
         shards.sort_by_key(|shard| shard.id);
         let admin_token_hash = TokenHash::from_token(admin_token);
-        Ok(Self { regions, nodes, shards, admin_token_hash, shards_per_node, later_topology: None })
+        Ok(Self {
+            regions,
+            nodes,
+            shards,
+            admin_token_hash,
+            standby_admin_token_hash: None,
+            shards_per_node,
+            later_topology: None,
+        })
     }
 }
 

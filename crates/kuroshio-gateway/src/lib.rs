@@ -60,7 +60,8 @@ pub struct GatewayContext {
     pub inspector: Arc<dyn NodeInspector>,
     /// If set, clients must use TLS. The gateway sets the ALPN protocols.
     pub tls: Option<Arc<rustls::ServerConfig>>,
-    /// More routes for the same port, which only the admin token may use.
+    /// More routes for the same port, for the admin token. A token that may read every database can also
+    /// `GET` those that end in `/status`.
     pub admin_routes: axum::Router,
     /// The resource limits.
     pub limits: GatewayLimits,

@@ -1,4 +1,4 @@
-//! The HTTP routes that act on one node or on the membership of the cluster. The gateway admits only the admin token to them.
+//! The HTTP routes that act on one node or on the membership of the cluster. The gateway authorizes them.
 
 use std::sync::Arc;
 
@@ -12,9 +12,9 @@ use kuroshio_proto::{InvalidRequest, NodeId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::inspector::NodeStatus;
 use crate::node::Node;
 use crate::shard_task::ShardInput;
+use crate::status::{ClusterStatus, NodeStatus};
 
 type StatusResult = Result<Json<NodeStatus>, HttpError>;
 
@@ -32,6 +32,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
         .route("/v1/node/force-recovery", post(force_recovery))
         .route("/v1/node/faults", put(inject_faults))
         .route("/v1/cluster", get(get_topology).post(change_membership))
+        .route("/v1/cluster/status", get(get_cluster_status))
         .with_state(node)
 }
 
@@ -41,6 +42,10 @@ fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, InvalidRequest> {
 
 async fn get_status(State(node): State<Arc<Node>>) -> StatusResult {
     Ok(Json(node.collect_status()))
+}
+
+async fn get_cluster_status(State(node): State<Arc<Node>>) -> Json<Arc<ClusterStatus>> {
+    Json(node.survey_cluster().await)
 }
 
 async fn force_recovery(node: State<Arc<Node>>, body: Bytes) -> StatusResult {

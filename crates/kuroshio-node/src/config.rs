@@ -1,23 +1,23 @@
-//! The configuration file of a node.
+//! The configuration file of a node. `deploy/node.toml` explains every field.
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_control::PlacementConfig;
 use kuroshio_routing::RouterConfig;
-use kuroshio_transport::{Emulation, NodeCredentials, RedundancyConfig};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use kuroshio_transport::{Emulation, RedundancyConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{read_text_file, read_toml_file};
+use crate::files::read_toml_file;
 
 /// The smallest `memory_mib` with which the queues of a node still hold its largest requests.
 pub const MIN_MEMORY_MIB: usize = 128;
+/// 16 TiB. A larger value is in another unit.
+const MAX_MEMORY_MIB: usize = 1 << 24;
+const MAX_WORKER_THREAD_COUNT: usize = 1024;
 
 /// The settings of one node. Relative paths start at the directory of the configuration file.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -42,6 +42,11 @@ pub struct NodeConfig {
     /// Permits clients without TLS on an address other than loopback.
     #[serde(default)]
     pub allow_plaintext_clients: bool,
+    /// The free space below which growth is refused. `None` derives it from the size of the file system.
+    pub disk_reserve_mib: Option<u32>,
+    /// The time for which a stopping node fails `/readyz` and still accepts clients.
+    #[serde(default)]
+    pub stop_delay_ms: u16,
     /// The certificates for mutual TLS between nodes.
     pub peer_tls: PeerTlsConfig,
     /// The certificate that clients see. With it, clients must use TLS.
@@ -133,10 +138,14 @@ impl NodeConfig {
 
     /// Checks the values that their types do not constrain.
     pub fn validate_fields(&self) -> Result<()> {
-        let Self { memory_mib, client_listen_address, .. } = self;
+        let Self { memory_mib, worker_thread_count, client_listen_address, .. } = self;
         ensure!(
-            *memory_mib >= MIN_MEMORY_MIB,
-            "memory_mib is {memory_mib}, expected at least {MIN_MEMORY_MIB}"
+            (MIN_MEMORY_MIB..=MAX_MEMORY_MIB).contains(memory_mib),
+            "memory_mib is {memory_mib}, expected {MIN_MEMORY_MIB}..={MAX_MEMORY_MIB}"
+        );
+        ensure!(
+            worker_thread_count.get() <= MAX_WORKER_THREAD_COUNT,
+            "worker_thread_count is {worker_thread_count}, expected 1..={MAX_WORKER_THREAD_COUNT}"
         );
         ensure!(self.routing.ingress_count > 0, "routing.ingress_count is 0, expected at least 1");
         self.placement.validate_ranges().context("[placement] is invalid")?;
@@ -170,37 +179,5 @@ impl NodeConfig {
 impl TestingConfig {
     pub(crate) fn get_fsync_delay(&self) -> Duration {
         Duration::from_secs_f64(self.fsync_delay_ms / 1000.0)
-    }
-}
-
-impl PeerTlsConfig {
-    pub(crate) fn load_credentials(&self) -> Result<NodeCredentials> {
-        Ok(NodeCredentials {
-            authority_pem: read_text_file(&self.authority_file)?,
-            certificate_pem: read_text_file(&self.certificate_file)?,
-            key_pem: read_text_file(&self.key_file)?,
-        })
-    }
-}
-
-impl ClientTlsConfig {
-    pub(crate) fn load_server_config(&self) -> Result<Arc<rustls::ServerConfig>> {
-        let chain =
-            CertificateDer::pem_file_iter(&self.certificate_file).and_then(Iterator::collect).with_context(
-                || format!("cannot read client_tls.certificate_file {}", self.certificate_file.display()),
-            )?;
-        let key = PrivateKeyDer::from_pem_file(&self.key_file)
-            .with_context(|| format!("cannot read client_tls.key_file {}", self.key_file.display()))?;
-        #[allow(
-            deprecated,
-            reason = "ring has no post-quantum key exchange; the other algorithms are current"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config = rustls::ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .context("client_tls.certificate_file and client_tls.key_file do not form a valid pair")?;
-        Ok(Arc::new(config))
     }
 }

@@ -10,7 +10,6 @@ use kuroshio_proto::ShardId;
 use kuroshio_replica::Role;
 use tokio::sync::oneshot;
 
-use crate::maintenance::compute_disk_reserve;
 use crate::node::Node;
 use crate::shard_task::ShardInput;
 
@@ -73,9 +72,11 @@ impl PlacementHost for Node {
             let led_shards =
                 self.list_shard_reports().into_keys().filter(|&shard| self.is_shard_leader(shard));
             let shards = future::join_all(led_shards.map(|shard| self.sample_shard(shard))).await;
+            let samples = shards.iter().flatten().flat_map(|shard| shard.databases.iter().copied());
+            self.activity.record_database_samples(samples);
             // Twice the reserve, so that replicas leave a filling disk before it refuses writes.
-            let (free_bytes, total_bytes) = self.directory.measure_space().unwrap_or_default();
-            let spare_bytes = free_bytes.saturating_sub(2 * compute_disk_reserve(total_bytes));
+            let disk = self.measure_disk().unwrap_or_default();
+            let spare_bytes = disk.free_bytes.saturating_sub(2 * disk.reserve_bytes);
             NodeSample {
                 disk: self.directory.get_disk(),
                 spare_bytes,

@@ -10,14 +10,15 @@ use kuroshio_routing::{ClusterClient, ResultSink, Router, RouterOutput, Submissi
 use kuroshio_transport::{MessageHandler, Priority};
 use rand::RngCore;
 
+use crate::activity::CommitStart;
 use crate::node::Node;
 use crate::shard_task::ShardInput;
 
 /// The number of recent groups that [`push_to_group`] searches, which keeps grouping linear.
 const GROUP_SEARCH_COUNT: usize = 32;
 
-/// A local caller: its sink, and its tag for the request.
-pub(crate) type Caller = (Arc<dyn ResultSink>, u64);
+/// A local caller: its sink, its tag for the request, and the start of a commit.
+pub(crate) type Caller = (Arc<dyn ResultSink>, u64, Option<CommitStart>);
 
 pub(crate) struct RouterState {
     pub router: Router<Caller>,
@@ -42,7 +43,8 @@ impl Node {
     /// Gives inputs to the router, then performs its outputs outside the lock.
     pub(crate) fn update_router<T>(&self, update: impl FnOnce(&mut Router<Caller>, Now) -> T) -> T {
         let mut state = self.router_state.lock();
-        let result = update(&mut state.router, self.clock.read_now());
+        let now = self.clock.read_now();
+        let result = update(&mut state.router, now);
         let outputs = state.router.take_outputs();
         if let Some(deadline_us) = state.router.get_next_deadline_us()
             && deadline_us < state.timer_deadline_us
@@ -51,6 +53,11 @@ impl Node {
             self.router_timer.notify_one();
         }
         drop(state);
+        let commit_results = outputs.iter().filter_map(|output| match output {
+            RouterOutput::Result((_, _, Some(start)), result) => Some((*start, &result[..])),
+            _ => None,
+        });
+        self.activity.record_commits(now.monotonic_us, commit_results);
         self.perform_router_outputs(outputs);
         result
     }
@@ -82,7 +89,7 @@ impl Node {
                 RouterOutput::ReplicaMessage(sender, shard, message) => {
                     self.deliver_replica_message(sender, shard, message);
                 }
-                RouterOutput::Result((sink, tag), result) => {
+                RouterOutput::Result((sink, tag, _), result) => {
                     push_to_group(&mut results, sink, (tag, result), Arc::ptr_eq);
                 }
             }
@@ -103,7 +110,8 @@ impl ClusterClient for Node {
     fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>) {
         self.update_router(|router, now| {
             for Submission { tag, request } in submissions {
-                router.submit_request(now, (sink.clone(), tag), request, timeout.as_micros() as u64);
+                let caller = (sink.clone(), tag, CommitStart::from_request(&request, now.monotonic_us));
+                router.submit_request(now, caller, request, timeout.as_micros() as u64);
             }
         });
     }

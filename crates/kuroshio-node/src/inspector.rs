@@ -6,43 +6,10 @@ use kuroshio_control::Topology;
 use kuroshio_gateway::NodeInspector;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::ReplicaStatus;
-use serde::{Deserialize, Serialize};
 
+use crate::activity::{Window, read_memory_bytes};
 use crate::node::Node;
-
-/// The reply to `GET /v1/node/status`.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct NodeStatus {
-    /// The node's name.
-    pub name: String,
-    /// The reasons for which the node is not ready. It is empty on a ready node.
-    pub problems: Vec<String>,
-    /// The replicas that the node hosts.
-    pub replicas: Vec<ReplicaReport>,
-}
-
-/// The state of one replica.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct ReplicaReport {
-    /// The shard, as `REGION.INDEX`.
-    pub shard: String,
-    /// `leader`, `follower`, `candidate`, `learner`, `recovering`, `joining` or `removing`.
-    pub role: String,
-    /// The Raft term.
-    pub term: u64,
-    /// The name of the leader's node.
-    pub leader: Option<String>,
-    /// The names of the voters' nodes.
-    pub voters: Vec<String>,
-    /// Whether the replica is a voter that has caught up with a leader.
-    pub is_ready: bool,
-    /// The names of the nodes whose answer the restart rule still requires.
-    pub waiting_for: Vec<String>,
-    /// The highest log index that is known to be committed.
-    pub commit_index: u64,
-    /// The highest log index that the state store reflects.
-    pub applied_index: u64,
-}
+use crate::status::{DatabaseReport, LatencyReport, LinkReport, NodeStatus, ReplicaReport};
 
 impl ReplicaReport {
     fn new(topology: &Topology, shard: ShardId, status: &ReplicaStatus) -> Self {
@@ -55,6 +22,7 @@ impl ReplicaReport {
             voters: list_names(&status.voters),
             is_ready: status.is_ready,
             waiting_for: list_names(&status.waiting_for),
+            unhealthy_members: list_names(&status.unhealthy_members),
             commit_index: status.commit_index,
             applied_index: status.applied_index,
         }
@@ -75,14 +43,55 @@ impl ReplicaReport {
     }
 }
 
+fn list_latency_reports(topology: &Topology, window: &Window) -> Vec<LatencyReport> {
+    let reports = window.latencies.iter().map(|(&region, histogram)| {
+        let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| {
+            histogram.median_equivalent(histogram.value_at_quantile(quantile)) as f64 / 1000.0
+        });
+        let commits_per_s = histogram.len() as f64 / window.duration.as_secs_f64();
+        LatencyReport { region: topology.get_region_name(region), commits_per_s, p50_ms, p99_ms }
+    });
+    reports.collect()
+}
+
 impl Node {
     pub(crate) fn collect_status(&self) -> NodeStatus {
         let topology = self.get_catalog().get_topology();
+        let (replicas, window) = (self.list_replica_reports(&topology), self.activity.get_recent_window());
+        let disk = self.measure_disk();
+        let mut warnings = self.credentials.list_warnings(self.clock.read_now().wall_ms);
+        match &disk {
+            Ok(disk) if disk.is_full() => warnings.push(format!(
+                "the disk has {} MiB free, expected at least {} MiB; its leaders refuse writes that grow a database",
+                disk.free_bytes >> 20,
+                disk.reserve_bytes >> 20
+            )),
+            Ok(_) => {}
+            Err(error) => warnings.push(format!("cannot measure the free disk space: {error}")),
+        }
+        NodeStatus {
+            name: self.config.name.clone(),
+            zone: topology.nodes.get(&self.id).map(|node| node.spec.zone.clone()).unwrap_or_default(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            problems: self.list_problems(&topology, &replicas),
+            warnings,
+            used_cores: window.cpu_time.as_secs_f64() / window.duration.as_secs_f64().max(f64::EPSILON),
+            memory_bytes: read_memory_bytes(),
+            disk: disk.unwrap_or_default(),
+            credentials_digest: self.credentials.get_digest(),
+            replicas,
+            links: self.list_link_reports(&topology),
+            latencies: list_latency_reports(&topology, &window),
+            databases: self.list_database_reports(),
+        }
+    }
+
+    fn list_replica_reports(&self, topology: &Topology) -> Vec<ReplicaReport> {
         let reports = self.list_shard_reports();
-        let replicas: Vec<_> = reports
-            .iter()
-            .map(|(&shard, report)| ReplicaReport::new(&topology, shard, &report.status))
-            .collect();
+        reports.iter().map(|(&shard, report)| ReplicaReport::new(topology, shard, &report.status)).collect()
+    }
+
+    fn list_problems(&self, topology: &Topology, replicas: &[ReplicaReport]) -> Vec<String> {
         let mut problems: Vec<_> = replicas.iter().filter_map(ReplicaReport::describe_problem).collect();
         if !self.get_catalog().is_ready() {
             problems.push("the node has no copy of the catalog yet".into());
@@ -93,13 +102,42 @@ impl Node {
         if self.is_stopping.load(Ordering::Relaxed) {
             problems.push("the node is stopping".into());
         }
-        NodeStatus { name: self.config.name.clone(), problems, replicas }
+        problems
+    }
+
+    fn list_link_reports(&self, topology: &Topology) -> Vec<LinkReport> {
+        let links = self.get_transport().list_links().into_iter().filter(|(_, link)| link.is_warm);
+        let reports = links.map(|(peer, link)| LinkReport {
+            peer: topology.get_node_name(peer),
+            region: topology.get_region_name(peer.get_region()),
+            is_connected: link.is_connected,
+            rtt_ms: link.rtt.as_secs_f64() * 1000.0,
+            loss_ratio: link.loss_fraction,
+            error: link.last_error.as_deref().map(str::to_owned),
+        });
+        reports.collect()
+    }
+
+    fn list_database_reports(&self) -> Vec<DatabaseReport> {
+        let loads = self.activity.get_database_loads();
+        let ids: Vec<_> = loads.samples.iter().map(|sample| sample.database).collect();
+        let mut names = self.get_catalog().find_database_names(&ids);
+        let reports = loads.samples.iter().filter_map(|sample| {
+            let requests_per_s = sample.request_count as f64 / loads.duration.as_secs_f64();
+            Some(DatabaseReport {
+                name: names.remove(&sample.database)?,
+                requests_per_s,
+                size_bytes: sample.size_bytes,
+            })
+        });
+        reports.collect()
     }
 }
 
 impl NodeInspector for Node {
     fn get_readiness(&self) -> Result<(), String> {
-        let NodeStatus { problems, .. } = self.collect_status();
+        let topology = self.get_catalog().get_topology();
+        let problems = self.list_problems(&topology, &self.list_replica_reports(&topology));
         if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
     }
 

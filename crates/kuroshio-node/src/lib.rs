@@ -10,11 +10,13 @@
 //! The router has no task of its own: whichever task has input for it runs it under a lock (`dispatch`). With
 //! one worker thread, a request therefore crosses a node without waking another thread.
 
+mod activity;
 mod admin;
 mod clock;
 mod coalescing;
 mod config;
 mod control;
+mod credentials;
 mod data_directory;
 mod dispatch;
 mod faults;
@@ -22,13 +24,19 @@ pub mod files;
 mod inspector;
 mod maintenance;
 mod metrics;
+mod metrics_latency;
 mod node;
 mod scheduling;
 mod server;
 mod shard_task;
+mod shutdown;
+mod status;
+mod status_survey;
 
 pub use config::*;
+pub use credentials::compute_credentials_digest;
 pub use data_directory::{DataDirectory, DiskOwner};
 pub use faults::{Faults, Stage};
-pub use inspector::{NodeStatus, ReplicaReport};
-pub use server::{listen_for_stop_signal, run_node};
+pub use server::run_node;
+pub use shutdown::listen_for_stop_signal;
+pub use status::*;

@@ -4,16 +4,13 @@ use std::time::Duration;
 
 use crate::node::Node;
 use crate::shard_task::ShardInput;
+use crate::status::DiskReport;
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Growth is refused below this much free space, which compaction and the log need to keep deletes working.
 const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
-
-pub(crate) fn compute_disk_reserve(total_bytes: u64) -> u64 {
-    (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES)
-}
 
 impl Node {
     pub(crate) async fn monitor_links(&self) {
@@ -30,8 +27,8 @@ impl Node {
 
     pub(crate) async fn monitor_disk(&self) {
         loop {
-            match self.is_disk_full() {
-                Ok(is_full) => self.budget.set_disk_full(is_full),
+            match self.measure_disk() {
+                Ok(disk) => self.budget.set_disk_full(disk.is_full()),
                 Err(error) => tracing::warn!(%error, "cannot measure the free disk space"),
             }
             for shard in self.log_writer.get_reader().get_pinning_shards() {
@@ -44,8 +41,11 @@ impl Node {
         }
     }
 
-    pub(crate) fn is_disk_full(&self) -> anyhow::Result<bool> {
+    pub(crate) fn measure_disk(&self) -> anyhow::Result<DiskReport> {
         let (free_bytes, total_bytes) = self.directory.measure_space()?;
-        Ok(free_bytes < compute_disk_reserve(total_bytes))
+        let default_reserve_bytes = (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES);
+        let reserve_bytes =
+            self.config.disk_reserve_mib.map_or(default_reserve_bytes, |mib| u64::from(mib) << 20);
+        Ok(DiskReport { free_bytes, total_bytes, reserve_bytes })
     }
 }

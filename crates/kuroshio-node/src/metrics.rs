@@ -1,6 +1,9 @@
-//! The Prometheus metrics. They are read from the components at each scrape, so they cost nothing on the commit
-//! path. Labels name shards, peers and tables, never databases.
+//! The Prometheus metrics (`docs/monitoring.md`). They are read from the components at each scrape. Labels name
+//! shards, peers, regions and tables, never databases.
 
+use std::sync::atomic::AtomicU64;
+
+use kuroshio_gateway::NodeInspector;
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_replica::Role;
 use kuroshio_storage::Table;
@@ -8,9 +11,9 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use rustix::time::{ClockId, clock_gettime};
-use std::sync::atomic::AtomicU64;
 
+use crate::activity::{read_cpu_time, read_memory_bytes};
+use crate::metrics_latency::register_latency_metrics;
 use crate::node::Node;
 
 type Labels = Vec<(&'static str, String)>;
@@ -51,17 +54,43 @@ fn add_gauge<'a>(
 
 pub(crate) fn render_metrics(node: &Node) -> String {
     let mut root = Registry::default();
-    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-    let cpu_seconds = Counter::<f64, AtomicU64>::default();
-    cpu_seconds.inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
-    root.register("process_cpu_seconds", "User and system CPU time", cpu_seconds);
+    register_metrics!(&mut root, [(Labels::new(), node)], |_node| {
+        add_counter "process_cpu_seconds" "User and system CPU time" = read_cpu_time().as_secs_f64();
+        add_gauge "process_resident_memory_bytes" "The resident set size" = read_memory_bytes();
+    });
     let registry = root.sub_registry_with_prefix("kuroshio");
+    register_node_metrics(registry, node);
+    register_latency_metrics(registry, node);
     register_shard_metrics(registry, node);
     register_network_metrics(registry, node);
     register_storage_metrics(registry, node);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &root).expect("writing to a String cannot fail");
     text.replace("{} ", " ")
+}
+
+fn register_node_metrics(registry: &mut Registry, node: &Node) {
+    let version_labels = vec![("version", env!("CARGO_PKG_VERSION").to_owned())];
+    add_gauge(registry, "build_info", "Always 1", [(&version_labels, 1.0)].into_iter());
+    register_metrics!(registry, [(Labels::new(), node)], |node| {
+        add_gauge "node_is_ready" "Whether /readyz succeeds" = u8::from(node.get_readiness().is_ok());
+        add_gauge "node_uptime_seconds" "The time since the start" = node.clock.read_now().monotonic_us / 1_000_000;
+        add_gauge "node_memory_budget_bytes" "The setting memory_mib" = node.config.memory_mib << 20;
+        add_gauge "node_has_reload_failed" "Whether the last SIGHUP failed" = u8::from(node.credentials.has_reload_failed());
+    });
+    let expiries = node.credentials.list_expiries().into_iter();
+    let expiries: Vec<_> =
+        expiries.map(|(section, time_s)| (vec![("section", section.to_owned())], time_s)).collect();
+    register_metrics!(registry, expiries, |time_s| {
+        add_gauge "certificate_expiry_timestamp_seconds" "The end of the certificate's validity" = *time_s;
+    });
+    let jobs = node.activity.get_job_totals().into_iter();
+    let jobs: Vec<_> =
+        jobs.map(|(kind, totals)| (vec![("kind", format!("{kind:?}").to_lowercase())], totals)).collect();
+    register_metrics!(registry, jobs, |totals| {
+        add_counter "jobs" "Finished jobs of the thread pool" = totals.0;
+        add_counter "job_seconds" "Their total duration" = totals.1.as_secs_f64();
+    });
 }
 
 fn register_shard_metrics(registry: &mut Registry, node: &Node) {
@@ -77,6 +106,13 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "replica_commit_index" "The highest committed log index" = report.status.commit_index;
         add_gauge "replica_applied_index" "The highest applied log index" = report.status.applied_index;
         add_gauge "replica_unapplied_bytes" "Log entries that are not applied" = report.metrics.unapplied_bytes;
+        add_gauge "replica_log_bytes" "Retained log entries" = report.metrics.log_bytes;
+        add_gauge "replica_lag_entries" "Entries that the leader's slowest member lacks" = report.metrics.replication_lag_entry_count;
+        add_gauge "replica_unhealthy_members" "Members that do not answer the leader or lag" = report.status.unhealthy_members.len();
+        add_gauge "replica_voters" "Voters of the shard" = report.status.voters.len();
+        add_gauge "replica_awaited_nodes" "Nodes whose answer a restarted replica needs" = report.status.waiting_for.len();
+        add_counter "pipeline_discards" "Epochs that ended and dropped their speculative state" = report.metrics.discard_count;
+        add_counter "pipeline_discarded_bundles" "Speculated bundles that were dropped" = report.metrics.discarded_bundle_count;
         add_counter "replica_campaigns" "Elections started" = report.metrics.campaign_count;
         add_counter "replica_leaderships" "Elections won" = report.metrics.leadership_count;
         add_counter "replica_stalls" "Epochs ended by a stalled stage or disk" = report.metrics.stall_count;
@@ -86,7 +122,7 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
     });
     let pipelines: Vec<(Labels, PipelineMetrics)> = reports
         .iter()
-        .map(|(labels, report)| (labels.clone(), report.metrics.pipeline.unwrap_or_default()))
+        .map(|(labels, report)| (labels.clone(), report.metrics.sum_pipeline_metrics()))
         .collect();
     register_metrics!(registry, &pipelines, |pipeline| {
         add_counter "pipeline_durable_bundles" "Sequence numbers that became durable" = pipeline.durable_bundle_count;
@@ -96,10 +132,14 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_counter "pipeline_id_lookups" "Request ids looked up in the store" = pipeline.id_lookup_count;
         add_counter "pipeline_fetched_keys" "Keys that evaluation read from the store" = pipeline.fetched_key_count;
         add_counter "pipeline_batches" "Evaluated batches" = pipeline.batch_count;
+        add_counter "pipeline_parallel_batches" "Batches evaluated by concurrent jobs" = pipeline.parallel_batch_count;
         add_counter "pipeline_entries" "Raft entries that the writer packed" = pipeline.entry_count;
+        add_counter "pipeline_committed_entries" "Raft entries that reached a quorum" = pipeline.committed_entry_count;
+        add_counter "pipeline_replication_seconds" "Their total time from proposal to commit" = pipeline.replication_us as f64 / 1e6;
         add_counter "pipeline_jobs" "Jobs handed to the evaluator pool" = pipeline.job_count;
         add_counter "pipeline_expired_keys" "Keys removed after their deadline" = pipeline.expired_key_count;
         add_gauge "pipeline_speculated_bundles" "Bundles evaluated and not yet durable" = pipeline.speculated_bundle_count;
+        add_gauge "pipeline_loaded_databases" "Databases in memory" = pipeline.loaded_database_count;
         add_gauge "pipeline_waiters" "Requests without a reply" = pipeline.waiter_count;
         add_gauge "pipeline_in_flight_bytes" "Memory of admitted, unapplied requests" = pipeline.in_flight_bytes;
         add_gauge "pipeline_cache_bytes" "Memory of cached rows and request ids" = pipeline.cache_bytes;
@@ -117,27 +157,39 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "router_pending_requests" "Requests without a result" = router.pending_count;
     });
     let topology = node.get_catalog().get_topology();
-    let links = node.get_transport().list_links().into_iter().filter(|(_, link)| link.connection_count > 0);
+    let links =
+        node.get_transport().list_links().into_iter().filter(|(_, link)| link.is_warm || link.is_connected);
     let links: Vec<_> =
         links.map(|(peer, link)| (vec![("peer", topology.get_node_name(peer))], link)).collect();
     register_metrics!(registry, &links, |link| {
         add_gauge "link_is_connected" "Whether the link is up" = u8::from(link.is_connected);
         add_gauge "link_rtt_seconds" "The smoothed round-trip time between regions" = link.rtt.as_secs_f64();
         add_gauge "link_loss_ratio" "The recent fraction of lost packets" = link.loss_fraction;
+        add_gauge "link_is_congested" "Whether messages wait for bandwidth" = u8::from(link.is_congested);
+        add_gauge "link_queued_bytes" "Messages in the send queues" = link.queued_bytes;
         add_gauge "link_copies" "The copies that follow each message" = link.copy_count;
         add_counter "link_sent_messages" "Messages sent" = link.sent_message_count;
         add_counter "link_dropped_messages" "Messages dropped from a send queue" = link.dropped_message_count;
         add_counter "link_sent_packets" "UDP packets sent" = link.sent_packet_count;
+        add_counter "link_lost_packets" "UDP packets that were not acknowledged" = link.lost_packet_count;
         add_counter "link_sent_bytes" "Bytes sent" = link.sent_bytes;
     });
 }
 
 fn register_storage_metrics(registry: &mut Registry, node: &Node) {
+    register_metrics!(registry, node.measure_disk().ok().map(|disk| (Labels::new(), disk)), |disk| {
+        add_gauge "disk_free_bytes" "The available space of the data directory's file system" = disk.free_bytes;
+        add_gauge "disk_total_bytes" "Its capacity" = disk.total_bytes;
+        add_gauge "disk_reserve_bytes" "The free space below which growth is refused" = disk.reserve_bytes;
+    });
     register_metrics!(registry, [(Labels::new(), node.log_writer.get_statistics())], |log| {
         add_counter "log_syncs" "Completed fsyncs" = log.sync_count;
         add_counter "log_sync_seconds" "The total duration of fsyncs" = log.sync_time.as_secs_f64();
         add_counter "log_written_bytes" "Bytes made durable" = log.written_bytes;
         add_gauge "log_pending_bytes" "Bytes that wait for an fsync" = log.pending_bytes;
+    });
+    register_metrics!(registry, [(Labels::new(), node.log_writer.get_reader())], |reader| {
+        add_gauge "log_file_bytes" "The size of the log's files" = reader.get_size_bytes();
     });
     let store = node.store.get_statistics().unwrap_or_else(|error| node.stop_on_storage_error(&error));
     register_metrics!(registry, [(Labels::new(), &store)], |store| {

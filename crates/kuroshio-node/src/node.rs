@@ -20,13 +20,16 @@ use kuroshio_transport::Transport;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use crate::activity::Activity;
 use crate::clock::Clock;
 use crate::config::NodeConfig;
+use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::dispatch::RouterState;
 use crate::files::read_json_file;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shard_task::{ShardHandle, ShardInput, ShardReport, spawn_shard_task};
+use crate::status_survey::{SURVEY_ADDRESS, StatusSurvey};
 
 /// The percentages of `memory_mib` for each consumer. The rest is left for network buffers and the allocator.
 const STORE_MEMORY_PERCENT: usize = 30;
@@ -52,6 +55,9 @@ pub(crate) struct Node {
     pub router_timer: Notify,
     pub shards: RwLock<foldhash::HashMap<ShardId, ShardHandle>>,
     pub is_stopping: AtomicBool,
+    pub credentials: Arc<Credentials>,
+    pub activity: Activity,
+    pub survey: StatusSurvey,
     /// The catalog and the transport both call back into the node, so they are set after its construction.
     catalog: OnceLock<Arc<Catalog>>,
     pub transport: OnceLock<Transport>,
@@ -81,6 +87,7 @@ impl Node {
             .with_context(|| format!("name {:?} is not in {}", config.name, config.spec_file.display()))?
             .spec
             .id;
+        let credentials = Credentials::load_files(&config)?;
         let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
         let mut directory = DataDirectory::open(&config.data_directory, owner)?;
         // RocksDB's threads and the log writers inherit the class of this thread.
@@ -119,6 +126,9 @@ impl Node {
             router_timer: Notify::new(),
             shards: RwLock::default(),
             is_stopping: AtomicBool::new(false),
+            credentials,
+            activity: Activity::default(),
+            survey: StatusSurvey::default(),
             catalog: OnceLock::new(),
             transport: OnceLock::new(),
             self_reference: self_reference.clone(),
@@ -185,7 +195,9 @@ impl Node {
         if let Some(handle) = self.shards.read().get(&shard) {
             return handle.send_input(ShardInput::Message(sender, message));
         }
-        if should_open_replica(&message) && self.get_catalog().permits_replica(shard) {
+        if shard == SURVEY_ADDRESS {
+            self.handle_survey_message(sender, &message);
+        } else if should_open_replica(&message) && self.get_catalog().permits_replica(shard) {
             self.open_replica(shard, None, Some(sender));
             self.send_shard_input(shard, ShardInput::Message(sender, message));
         }

@@ -1,13 +1,12 @@
 //! The life of the node process: start, reload on SIGHUP, and graceful stop.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kuroshio_gateway::{GatewayContext, GatewayLimits, serve_clients};
-use kuroshio_replica::ReplicaStatus;
 use kuroshio_transport::{Transport, TransportConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -16,22 +15,19 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::build_admin_routes;
 use crate::coalescing::wait_for_window;
-use crate::config::{ClientTlsConfig, NodeConfig};
+use crate::config::NodeConfig;
 use crate::node::{GATEWAY_MEMORY_PERCENT, Node, exit_process};
 use crate::scheduling::{ThreadClass, set_thread_class};
-use crate::shard_task::ShardInput;
+use crate::shutdown::listen_for_stop_signal;
 
 /// The threads for jobs. Cold reads wait for the disk, so there are more threads than cores.
 const MAX_JOB_THREAD_COUNT: usize = 64;
 /// Each of the about eight steps of a remote commit waits half of this on average.
 const DEFAULT_EVENT_WINDOW_US: u16 = 500;
-/// The time for which a stopping node waits for other nodes to take over its shards.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
-const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Runs the node that the file at `config_path` configures, and ends the process after SIGINT or SIGTERM.
 /// It returns only if the node cannot start.
-pub fn run_node(config_path: &Path) -> Result<()> {
+pub fn run_node(config_path: &Path) -> Result<Infallible> {
     let config = NodeConfig::load_file(config_path)?;
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
@@ -56,22 +52,9 @@ pub fn run_node(config_path: &Path) -> Result<()> {
     exit_process(0)
 }
 
-/// Installs handlers for SIGINT and SIGTERM, and returns a future that completes on either signal.
-pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
-}
-
 async fn serve_node(config: NodeConfig) -> Result<()> {
     let stop_signal = listen_for_stop_signal()?;
     let mut reload_signal = signal(SignalKind::hangup())?;
-    let credentials = config.peer_tls.load_credentials()?;
-    let client_tls = config.client_tls.as_ref().map(ClientTlsConfig::load_server_config).transpose()?;
     let (node, recovered_shards) = Node::open(config)?;
     let config = &node.config;
     let listener = TcpListener::bind(config.client_listen_address).await.with_context(|| {
@@ -85,7 +68,7 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
     let transport_config = TransportConfig {
         node: node.id,
         listen_address: config.peer_listen_address,
-        credentials,
+        credentials: node.credentials.get_peer_credentials(),
         redundancy: config.redundancy.clone(),
         emulation: config.testing.network.clone(),
     };
@@ -104,21 +87,20 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
     spawn_task(&node, |node| async move { node.follow_topology().await });
     spawn_task(&node, |node| async move { node.monitor_links().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
+    spawn_task(&node, |node| async move { node.activity.rotate_windows().await });
     spawn_task(&node, |node| async move {
         while reload_signal.recv().await.is_some() {
-            match node.reload_certificates() {
-                Ok(()) => tracing::info!("reloaded the certificates"),
-                Err(error) => tracing::error!("keeping the previous certificates: {error:#}"),
-            }
+            node.reload_credentials();
         }
     });
-    tracing::info!(name = config.name, id = %node.id, address = %config.client_listen_address, "serving clients");
+    let version = env!("CARGO_PKG_VERSION");
+    tracing::info!(name = config.name, version, id = %node.id, address = %config.client_listen_address, "serving clients");
 
     let context = GatewayContext {
         cluster: node.clone(),
         catalog: node.get_catalog().clone(),
         inspector: node.clone(),
-        tls: client_tls,
+        tls: node.credentials.build_server_config()?,
         admin_routes: build_admin_routes(node.clone()),
         limits: GatewayLimits {
             max_in_flight_bytes: config.get_memory_share(GATEWAY_MEMORY_PERCENT),
@@ -128,9 +110,7 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
     let stopping_node = node.clone();
     let shutdown = async move {
         stop_signal.await;
-        if tokio::time::timeout(HANDOVER_TIMEOUT, stopping_node.hand_over_shards()).await.is_err() {
-            tracing::warn!("stopping without a successor for some shards");
-        }
+        stopping_node.prepare_stop().await;
     };
     tokio::spawn(serve_clients(listener, context, shutdown)).await?;
     node.get_transport().shut_down().await;
@@ -143,20 +123,4 @@ fn spawn_task<F: Future<Output = ()> + Send + 'static>(
     build_task: impl FnOnce(Arc<Node>) -> F,
 ) {
     tokio::spawn(build_task(node.clone()));
-}
-
-impl Node {
-    fn reload_certificates(&self) -> Result<()> {
-        Ok(self.get_transport().set_credentials(self.config.peer_tls.load_credentials()?)?)
-    }
-
-    async fn hand_over_shards(&self) {
-        self.is_stopping.store(true, Ordering::Relaxed);
-        self.broadcast_shard_input(|| ShardInput::Call(Box::new(|replica, now| replica.begin_handover(now))));
-        let needs_successor =
-            |status: &ReplicaStatus| status.leader == Some(self.id) && status.voters.len() > 1;
-        while self.list_shard_reports().values().any(|report| needs_successor(&report.status)) {
-            tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
-        }
-    }
 }

@@ -197,10 +197,12 @@ impl ShardTask {
                     }
                 }),
                 ReplicaOutput::RunJob(job) => {
-                    let handle = self.handle.clone();
+                    let (handle, owner) = (self.handle.clone(), node.clone());
                     let is_awaited = matches!(job.get_kind(), JobKind::Evaluate | JobKind::Read);
                     let pool = if is_awaited { &Handle::current() } else { node.background_pool.handle() };
-                    pool.spawn_blocking(move || handle.send_input(ShardInput::JobFinished(job.run())));
+                    pool.spawn_blocking(move || {
+                        handle.send_input(ShardInput::JobFinished(owner.activity.run_job(job)))
+                    });
                 }
                 ReplicaOutput::GroupChanged { term, leader, members } => {
                     node.update_router(|router, now| {

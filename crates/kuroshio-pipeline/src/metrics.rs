@@ -23,6 +23,10 @@ pub struct PipelineMetrics {
     pub parallel_batch_count: u64,
     /// Counter: Raft entries.
     pub entry_count: u64,
+    /// Counter: Raft entries that were committed.
+    pub committed_entry_count: u64,
+    /// Counter: the total time from the proposal of those entries to their commit.
+    pub replication_us: u64,
     /// Counter: jobs.
     pub job_count: u64,
     /// Counter: keys that system bundles removed after their deadline.
@@ -37,6 +41,28 @@ pub struct PipelineMetrics {
     pub cache_bytes: u64,
     /// Gauge: databases in memory.
     pub loaded_database_count: u64,
+}
+
+impl PipelineMetrics {
+    /// Returns the gauges of `self`, with the sum of the counters of `self` and `earlier`.
+    pub fn add_counters(self, earlier: &Self) -> Self {
+        Self {
+            durable_bundle_count: self.durable_bundle_count + earlier.durable_bundle_count,
+            rejected_bundle_count: self.rejected_bundle_count + earlier.rejected_bundle_count,
+            duplicate_count: self.duplicate_count + earlier.duplicate_count,
+            refused_count: self.refused_count + earlier.refused_count,
+            id_lookup_count: self.id_lookup_count + earlier.id_lookup_count,
+            fetched_key_count: self.fetched_key_count + earlier.fetched_key_count,
+            batch_count: self.batch_count + earlier.batch_count,
+            parallel_batch_count: self.parallel_batch_count + earlier.parallel_batch_count,
+            entry_count: self.entry_count + earlier.entry_count,
+            committed_entry_count: self.committed_entry_count + earlier.committed_entry_count,
+            replication_us: self.replication_us + earlier.replication_us,
+            job_count: self.job_count + earlier.job_count,
+            expired_key_count: self.expired_key_count + earlier.expired_key_count,
+            ..self
+        }
+    }
 }
 
 /// The recent load of one database.

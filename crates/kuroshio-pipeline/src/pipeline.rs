@@ -39,6 +39,8 @@ pub struct Pipeline {
     ready_databases: VecDeque<DatabaseId>,
     /// The start of the next page of the descriptor scan that fills the maintenance schedule.
     next_schedule_page: Option<DatabaseId>,
+    /// The time at which each uncommitted entry was polled.
+    proposal_times_us: VecDeque<u64>,
     clock_index: usize,
     previous_cache_bytes: usize,
 }
@@ -75,6 +77,7 @@ impl Pipeline {
             databases: IndexMap::default(),
             ready_databases: VecDeque::new(),
             next_schedule_page: Some(DatabaseId(0)),
+            proposal_times_us: VecDeque::new(),
             clock_index: 0,
             previous_cache_bytes: 0,
         }
@@ -157,7 +160,10 @@ impl Pipeline {
 
     /// Returns the next Raft entry. The host proposes every entry, in order, or ends the epoch.
     pub fn poll_entry(&mut self) -> Option<Bytes> {
-        self.context.writer.poll_entry().inspect(|_| self.context.metrics.entry_count += 1)
+        let entry = self.context.writer.poll_entry()?;
+        self.context.metrics.entry_count += 1;
+        self.proposal_times_us.push_back(self.context.now.monotonic_us);
+        Some(entry)
     }
 
     /// Reports that the oldest uncommitted entry is committed in this term, which releases its outputs.
@@ -166,6 +172,9 @@ impl Pipeline {
         for id in self.context.writer.commit_entry() {
             self.update_database(id, Database::handle_batch_committed);
         }
+        let proposal_us = self.proposal_times_us.pop_front().expect("a committed entry was polled");
+        self.context.metrics.committed_entry_count += 1;
+        self.context.metrics.replication_us += now.monotonic_us.saturating_sub(proposal_us);
     }
 
     /// Reports that `entry_count` more committed entries are visible in store snapshots.

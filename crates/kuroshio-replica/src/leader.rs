@@ -123,6 +123,7 @@ impl Replica {
             self.campaign_within(0);
         }
         if let Some(mut pipeline) = leadership.pipeline {
+            self.metrics.record_discard(&pipeline.get_metrics());
             self.outbox.replies.append(&mut pipeline.take_replies());
             self.redirect_requests(pipeline.into_waiters());
         }

@@ -5,6 +5,7 @@ use kuroshio_proto::NodeId;
 use raft::StateRole;
 
 use crate::Replica;
+use crate::membership::Address;
 
 /// The part that a replica plays in its shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,6 +47,10 @@ pub struct ReplicaStatus {
     pub is_installing_snapshot: bool,
     /// The nodes whose answer the recovery needs.
     pub waiting_for: Vec<NodeId>,
+    /// On a leader, the nodes of the members that do not answer or have not caught up.
+    pub unhealthy_members: Vec<NodeId>,
+    /// On a leader, whether another voter could take over.
+    pub has_successor: bool,
     /// The index up to which the log is truncated.
     pub compacted_index: u64,
     /// The index of the last entry.
@@ -93,8 +98,29 @@ pub struct ReplicaMetrics {
     pub log_bytes: u64,
     /// The size of the entries that are not applied.
     pub unapplied_bytes: u64,
+    /// On a leader, the entries that its slowest member has not acknowledged.
+    pub replication_lag_entry_count: u64,
+    /// Epochs that ended and dropped their speculative state.
+    pub discard_count: u64,
+    /// Bundles that were evaluated and not yet durable when their epoch ended.
+    pub discarded_bundle_count: u64,
     /// The metrics of the current epoch, on a leader.
     pub pipeline: Option<PipelineMetrics>,
+    /// The sums of the counters of the epochs that have ended.
+    ended_pipelines: PipelineMetrics,
+}
+
+impl ReplicaMetrics {
+    /// Returns the pipeline's counters over all epochs, with the gauges of the current one.
+    pub fn sum_pipeline_metrics(&self) -> PipelineMetrics {
+        self.pipeline.unwrap_or_default().add_counters(&self.ended_pipelines)
+    }
+
+    pub(crate) fn record_discard(&mut self, pipeline: &PipelineMetrics) {
+        self.discard_count += 1;
+        self.discarded_bundle_count += pipeline.speculated_bundle_count;
+        self.ended_pipelines = self.ended_pipelines.add_counters(pipeline);
+    }
 }
 
 impl Replica {
@@ -114,6 +140,7 @@ impl Replica {
     /// Returns the state of the replica.
     pub fn get_status(&self) -> ReplicaStatus {
         let has_recent_leader = self.get_leaderless_us() < 2 * self.config.timing.election_timeout_us;
+        let unhealthy_peers = self.iter_peers().filter(|&peer| !self.is_member_healthy(peer));
         ReplicaStatus {
             role: self.get_role(),
             replica_id: self.raft.id,
@@ -124,6 +151,8 @@ impl Replica {
             is_ready: self.is_caught_up() && self.is_voter() && has_recent_leader,
             is_installing_snapshot: self.store.is_installing,
             waiting_for: self.list_awaited_nodes(),
+            unhealthy_members: unhealthy_peers.map(|peer| peer.node).collect(),
+            has_successor: self.find_successor().is_some(),
             compacted_index: self.raft.store().get_base().index,
             last_index: self.get_last_position().index,
             commit_index: self.raft.raft_log.committed,
@@ -134,7 +163,10 @@ impl Replica {
     /// Returns the counters and gauges.
     pub fn get_metrics(&self) -> ReplicaMetrics {
         let pipeline = self.leadership.as_ref().and_then(|leadership| leadership.pipeline.as_ref());
+        let min_matched_index = self.iter_peers().map(|peer| self.get_matched_index(peer.id)).min();
         ReplicaMetrics {
+            replication_lag_entry_count: min_matched_index
+                .map_or(0, |index| self.get_last_position().index.saturating_sub(index)),
             sent_message_count: self.outbox.sent_message_count,
             log_bytes: self.raft.store().measure_bytes(0, u64::MAX),
             unapplied_bytes: self.raft.store().measure_bytes(self.store.applied.index, u64::MAX),
@@ -147,6 +179,11 @@ impl Replica {
     pub fn get_database_loads(&mut self) -> Vec<DatabaseLoad> {
         let pipeline = self.leadership.as_mut().and_then(|leadership| leadership.pipeline.as_mut());
         pipeline.map_or_else(Vec::new, |pipeline| pipeline.get_database_loads())
+    }
+
+    /// Iterates over the other members, on a leader.
+    fn iter_peers(&self) -> impl Iterator<Item = Address> {
+        self.leadership.iter().flat_map(|leadership| leadership.peers.values()).map(|peer| peer.address)
     }
 
     pub(crate) fn list_member_nodes(&self) -> Vec<NodeId> {

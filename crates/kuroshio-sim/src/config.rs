@@ -75,6 +75,7 @@ impl SimulationConfig {
                 nodes: nodes.collect(),
                 shards: Vec::new(),
                 admin_token_hash: TokenHash::from_token("simulation"),
+                standby_admin_token_hash: None,
             },
             runs_catalog: false,
             placement: None,

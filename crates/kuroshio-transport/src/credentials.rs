@@ -1,9 +1,11 @@
 //! The cluster's certificate authority and the node certificates that it issues.
 //!
 //! A node certificate has one subject alternative name, `node-INDEX.region-REGION.kuroshio.internal`,
-//! which binds it to a `NodeId`. It is valid for both client and server authentication.
+//! which binds it to a `NodeId`. It is valid for both client and server authentication. It does not
+//! expire: a node that has left is refused by its id, and an expiry would stop the whole cluster at once.
 
 use std::fmt;
+use std::time::{Duration, SystemTime};
 
 use kuroshio_proto::NodeId;
 use rcgen::{
@@ -13,6 +15,9 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 
 use crate::TransportError;
+
+/// The time by which a server certificate is backdated, for clients whose clock is slow.
+const BACKDATING_TIME: Duration = Duration::from_secs(24 * 3600);
 
 /// The PEM documents with which a node authenticates itself and its peers.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +40,15 @@ impl fmt::Debug for NodeCredentials {
     }
 }
 
-/// The certificate authority of one cluster. Its private key can admit any node.
+/// A certificate and its private key.
+pub struct IssuedCertificate {
+    /// The certificate.
+    pub certificate_pem: String,
+    /// The private key.
+    pub key_pem: String,
+}
+
+/// A certificate authority of one cluster. If the nodes trust it, its private key can admit any node.
 pub struct ClusterAuthority {
     certificate_pem: String,
     key: KeyPair,
@@ -45,7 +58,7 @@ impl ClusterAuthority {
     /// Creates an authority with a new ECDSA P-256 key.
     pub fn generate() -> Result<Self, TransportError> {
         let key = KeyPair::generate()?;
-        let certificate_pem = build_authority_parameters().self_signed(&key)?.pem();
+        let certificate_pem = build_authority_parameters(&key).self_signed(&key)?.pem();
         Ok(Self { certificate_pem, key })
     }
 
@@ -71,22 +84,46 @@ impl ClusterAuthority {
         format!("{}{}", self.certificate_pem, self.key.serialize_pem())
     }
 
+    /// Returns the certificate alone.
+    pub fn get_certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
     /// Creates a new key and a certificate that proves the identity `node`.
     pub fn issue_node_credentials(&self, node: NodeId) -> Result<NodeCredentials, TransportError> {
         let name = format_certificate_name(node);
         let mut parameters = CertificateParams::new([name.clone()])?;
         parameters.distinguished_name.push(DnType::CommonName, name);
-        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
-        let certificate =
-            parameters.signed_by(&key, &Issuer::new(build_authority_parameters(), &self.key))?;
-        Ok(NodeCredentials {
-            authority_pem: self.certificate_pem.clone(),
-            certificate_pem: certificate.pem(),
-            key_pem: key.serialize_pem(),
-        })
+        let IssuedCertificate { certificate_pem, key_pem } = self.issue_certificate(parameters)?;
+        Ok(NodeCredentials { authority_pem: self.certificate_pem.clone(), certificate_pem, key_pem })
+    }
+
+    /// Creates a new key and a TLS server certificate for `hosts`, which are DNS names or IP addresses.
+    pub fn issue_server_certificate(
+        &self,
+        hosts: Vec<String>,
+        lifetime: Duration,
+    ) -> Result<IssuedCertificate, TransportError> {
+        let mut parameters = CertificateParams::new(hosts)?;
+        parameters.distinguished_name.push(DnType::CommonName, "Kuroshio gateway");
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        parameters.not_before = (SystemTime::now() - BACKDATING_TIME).into();
+        parameters.not_after = parameters.not_before + lifetime;
+        self.issue_certificate(parameters)
+    }
+
+    fn issue_certificate(
+        &self,
+        mut parameters: CertificateParams,
+    ) -> Result<IssuedCertificate, TransportError> {
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.use_authority_key_identifier_extension = true;
+        let (key, issuer) =
+            (KeyPair::generate()?, Issuer::new(build_authority_parameters(&self.key), &self.key));
+        let certificate_pem = parameters.signed_by(&key, &issuer)?.pem();
+        Ok(IssuedCertificate { certificate_pem, key_pem: key.serialize_pem() })
     }
 }
 
@@ -95,9 +132,11 @@ pub(crate) fn format_certificate_name(node: NodeId) -> String {
     format!("node-{}.region-{}.kuroshio.internal", node.get_index(), node.get_region().0)
 }
 
-fn build_authority_parameters() -> CertificateParams {
+/// The name depends on `key`, so that a verifier that trusts several authorities selects the right one.
+fn build_authority_parameters(key: &KeyPair) -> CertificateParams {
+    let key_suffix = key.public_key_raw().last_chunk().map_or(0, |suffix| u64::from_be_bytes(*suffix));
     let mut parameters = CertificateParams::default();
-    parameters.distinguished_name.push(DnType::CommonName, "Kuroshio cluster authority");
+    parameters.distinguished_name.push(DnType::CommonName, format!("Kuroshio authority {key_suffix:016x}"));
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     parameters

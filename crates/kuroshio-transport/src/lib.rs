@@ -25,7 +25,7 @@ mod transport;
 mod wan;
 
 pub use config::{Emulation, RedundancyConfig, RedundancyMode, TransportConfig};
-pub use credentials::{ClusterAuthority, NodeCredentials};
+pub use credentials::{ClusterAuthority, IssuedCertificate, NodeCredentials};
 pub use error::TransportError;
 pub use peer::LinkStatus;
 pub use transport::{MessageHandler, Priority, Transport};

@@ -27,6 +27,8 @@ pub(crate) const IDLE_CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct LinkStatus {
     /// Whether a connection is established and, between regions, the peer is acknowledging packets.
     pub is_connected: bool,
+    /// Whether the link is kept connected although it is idle.
+    pub is_warm: bool,
     /// The smoothed round-trip time between regions. Zero in a region and before the first connection.
     pub rtt: Duration,
     /// The recent fraction of sent packets that were lost. Zero in a region.
@@ -166,6 +168,7 @@ impl Peer {
     pub fn get_status(&self) -> LinkStatus {
         let state = self.state.lock();
         LinkStatus {
+            is_warm: state.is_warm,
             queued_bytes: state.queues.iter().map(MessageQueue::get_size_bytes).sum(),
             dropped_message_count: state.queues.iter().map(MessageQueue::get_dropped_count).sum(),
             ..state.status.clone()

@@ -117,7 +117,7 @@ impl Run {
                 Client::connect(ClientConfig {
                     attempt_timeout: Duration::from_millis(attempt_timeout_ms),
                     total_timeout: Duration::from_millis(total_timeout_ms),
-                    ..ClientConfig::new(file.get_gateway_urls(region), &file.admin_token)
+                    ..file.build_client_config(region)
                 })
             }))
         };

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use kuroshio_client::{
-    BundleBuilder, Client, ClientConfig, ClusterFile, CommitOutcome, Database, DatabaseDefinition,
-    MutationResult, NotCommitted, RequestId, Value, generate_request_id, key,
+    BundleBuilder, Client, ClusterFile, CommitOutcome, Database, DatabaseDefinition, MutationResult,
+    NotCommitted, RequestId, Value, generate_request_id, key,
 };
 
 const PLAYER: u32 = 42;
@@ -51,8 +51,7 @@ async fn main() -> Result<()> {
     let remote_index = cluster.regions.len() - 1;
     let (home, remote, rtt_ms) =
         (&cluster.regions[0], &cluster.regions[remote_index], cluster.rtt_ms[0][remote_index]);
-    let client =
-        Client::connect(ClientConfig::new(cluster.get_gateway_urls(remote), &cluster.admin_token)).await?;
+    let client = Client::connect(cluster.build_client_config(remote)).await?;
     client.create_databases(vec![DatabaseDefinition::new("demo-shop", home)]).await?;
     let shop = client.get_database("demo-shop");
     let funding = shop.commit(BundleBuilder::new().set_value(key!["gold", PLAYER], Value::Int(150))).await;

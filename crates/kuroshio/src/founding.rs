@@ -1,34 +1,60 @@
 //! The files of a new cluster, which `init` and `dev` both write:
 //!
 //! ```text
-//! founding.json      the cluster id, the admin token, the certificate authority and the specification
+//! founding.json      the cluster id, the admin token, the certificate authorities and the specification
+//! cluster.json       the URLs, the admin token and the authority, for clients
+//! client-authority.crt
 //! nodes/NAME/        everything that one node needs
-//!   node.toml  spec.json  authority.crt  node.crt  node.key  data/
+//!   node.toml  spec.json  authority.crt  node.crt  node.key  gateway.crt  gateway.key  data/
 //! ```
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_client::{ClusterFile, ClusterNode};
-use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, Topology};
-use kuroshio_node::files::{read_json_file, write_json_file, write_private_file};
-use kuroshio_node::{DataDirectory, DiskOwner, NodeConfig};
+use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, TokenHash, Topology};
+use kuroshio_node::files::{read_json_file, read_text_file, write_json_file, write_private_file};
+use kuroshio_node::{DataDirectory, DiskOwner, NodeConfig, compute_credentials_digest};
 use kuroshio_transport::ClusterAuthority;
+use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
+
+use crate::rotating_secret::RotatingSecret;
 
 pub const CLUSTER_FILE: &str = "cluster.json";
 pub const CONFIG_FILE: &str = "node.toml";
 pub const DATA_DIRECTORY: &str = "data";
 const FOUNDING_FILE: &str = "founding.json";
+const CLIENT_AUTHORITY_FILE: &str = "client-authority.crt";
+const AUTHORITY_FILE: &str = "authority.crt";
+const NODE_CERTIFICATE_FILE: &str = "node.crt";
+const NODE_KEY_FILE: &str = "node.key";
+const GATEWAY_CERTIFICATE_FILE: &str = "gateway.crt";
+const GATEWAY_KEY_FILE: &str = "gateway.key";
+/// The longest lifetime that Apple's platforms accept from a private authority.
+const GATEWAY_CERTIFICATE_LIFETIME: Duration = Duration::from_secs(825 * 24 * 3600);
 
 /// The secrets and the specification of a cluster. Nodes never get this file.
 #[derive(Serialize, Deserialize)]
 pub struct Founding {
     cluster_id: String,
-    admin_token: String,
-    authority_pem: String,
+    pub admin_token: RotatingSecret,
+    /// The certificate and the key of the authority for the links between nodes.
+    pub peer_authority: RotatingSecret,
+    pub client_certificates: ClientCertificates,
     pub spec: ClusterSpec,
+}
+
+/// The source of the certificates that clients see.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientCertificates {
+    /// The cluster has an authority for them. Each names its node's host and all of `shared_hosts`.
+    Generated { authority: RotatingSecret, shared_hosts: Vec<String> },
+    /// The operator provides them, or clients use plain text.
+    External { authority_pem: Option<String> },
 }
 
 /// The settings of one node that its specification does not hold.
@@ -37,6 +63,68 @@ pub struct NodeSettings {
     pub peer_listen_address: SocketAddr,
     pub memory_mib: usize,
     pub worker_thread_count: usize,
+}
+
+impl NodeSettings {
+    /// Listens on all interfaces, unless `host` is a loopback address.
+    pub fn new(host: &str, [client_port, peer_port]: [u16; 2], memory_mib: usize, core_count: usize) -> Self {
+        let listen_ip = match host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        Self {
+            client_listen_address: SocketAddr::new(listen_ip, client_port),
+            peer_listen_address: SocketAddr::new(listen_ip, peer_port),
+            memory_mib,
+            worker_thread_count: core_count,
+        }
+    }
+}
+
+/// Accepts an IP address or a DNS name as the value of `field`.
+pub fn validate_host(field: &str, host: &str) -> Result<()> {
+    ensure!(
+        ServerName::try_from(host).is_ok(),
+        "{field} is {host:?}, expected a DNS name or an IP address, without a port"
+    );
+    Ok(())
+}
+
+/// Returns `host:port`, with brackets around an IPv6 address.
+pub fn format_address(host: &str, port: u16) -> String {
+    host.parse().map_or_else(|_| format!("{host}:{port}"), |ip| SocketAddr::new(ip, port).to_string())
+}
+
+/// Returns the section of `node.toml` that selects the generated certificate for clients.
+pub fn build_client_tls_section() -> toml::Table {
+    toml::toml! {
+        [client_tls]
+        certificate_file = GATEWAY_CERTIFICATE_FILE
+        key_file = GATEWAY_KEY_FILE
+    }
+}
+
+pub fn generate_admin_token() -> Result<String> {
+    Ok(hex::encode(rand::random::<[u8; 32]>()))
+}
+
+pub fn generate_authority() -> Result<String> {
+    Ok(ClusterAuthority::generate()?.to_pem())
+}
+
+/// Returns the certificates of the valid authorities, without their keys.
+fn build_trust_bundle(authority: &RotatingSecret) -> Result<String> {
+    authority
+        .iter_valid_secrets()
+        .map(|pem| Ok(ClusterAuthority::from_pem(pem)?.get_certificate_pem().to_owned()))
+        .collect()
+}
+
+/// Returns the digest that a node reports once it has loaded the peer certificates in its directory.
+pub fn read_credentials_digest(directory: &Path, node_name: &str) -> Result<String> {
+    let read_file = |name| read_text_file(&get_node_directory(directory, node_name).join(name));
+    Ok(compute_credentials_digest(&read_file(AUTHORITY_FILE)?, &read_file(NODE_CERTIFICATE_FILE)?))
 }
 
 pub fn get_node_directory(directory: &Path, node_name: &str) -> PathBuf {
@@ -71,12 +159,13 @@ impl Founding {
         shards_per_node: usize,
     ) -> Result<Self> {
         nodes.iter().try_for_each(|node| validate_node_name(&node.name))?;
-        let admin_token = hex::encode(rand::random::<[u8; 32]>());
+        let admin_token = generate_admin_token()?;
         Ok(Self {
             cluster_id: hex::encode(rand::random::<[u8; 8]>()),
             spec: ClusterSpec::plan_cluster(regions, nodes, shards_per_node, &admin_token)?,
-            admin_token,
-            authority_pem: ClusterAuthority::generate()?.to_pem(),
+            admin_token: RotatingSecret::new(admin_token),
+            peer_authority: RotatingSecret::new(generate_authority()?),
+            client_certificates: ClientCertificates::External { authority_pem: None },
         })
     }
 
@@ -103,17 +192,43 @@ impl Founding {
     }
 
     pub fn save_founding(&self, directory: &Path) -> Result<()> {
+        if let Some(pem) = self.build_client_trust_bundle()? {
+            write_private_file(&directory.join(CLIENT_AUTHORITY_FILE), pem.as_bytes())?;
+        }
         write_json_file(&directory.join(FOUNDING_FILE), self)
     }
 
-    /// Issues the certificate of `node`, and writes it with the specification.
+    /// Issues the certificates of `node`, and writes them with the specification.
     pub fn write_node_files(&self, directory: &Path, node: &NodeSpec) -> Result<()> {
         let node_directory = get_node_directory(directory, &node.name);
-        let credentials = ClusterAuthority::from_pem(&self.authority_pem)?.issue_node_credentials(node.id)?;
-        write_private_file(&node_directory.join("authority.crt"), credentials.authority_pem.as_bytes())?;
-        write_private_file(&node_directory.join("node.crt"), credentials.certificate_pem.as_bytes())?;
-        write_private_file(&node_directory.join("node.key"), credentials.key_pem.as_bytes())?;
-        write_json_file(&node_directory.join("spec.json"), &self.spec)
+        let write_file = |name, text: &str| write_private_file(&node_directory.join(name), text.as_bytes());
+        let credentials =
+            ClusterAuthority::from_pem(&self.peer_authority.active)?.issue_node_credentials(node.id)?;
+        write_file(AUTHORITY_FILE, &build_trust_bundle(&self.peer_authority)?)?;
+        write_file(NODE_CERTIFICATE_FILE, &credentials.certificate_pem)?;
+        write_file(NODE_KEY_FILE, &credentials.key_pem)?;
+        if let ClientCertificates::Generated { authority, shared_hosts } = &self.client_certificates {
+            let url = reqwest::Url::parse(&node.client_url)?;
+            let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+            let hosts = [&[host.to_owned()], &shared_hosts[..]].concat();
+            let authority = ClusterAuthority::from_pem(&authority.active)?;
+            let issued = authority.issue_server_certificate(hosts, GATEWAY_CERTIFICATE_LIFETIME)?;
+            write_file(GATEWAY_CERTIFICATE_FILE, &issued.certificate_pem)?;
+            write_file(GATEWAY_KEY_FILE, &issued.key_pem)?;
+        }
+        let spec = ClusterSpec {
+            admin_token_hash: TokenHash::from_token(&self.admin_token.active),
+            standby_admin_token_hash: self.admin_token.get_standby_secret().map(TokenHash::from_token),
+            ..self.spec.clone()
+        };
+        write_json_file(&node_directory.join("spec.json"), &spec)
+    }
+
+    fn build_client_trust_bundle(&self) -> Result<Option<String>> {
+        match &self.client_certificates {
+            ClientCertificates::Generated { authority, .. } => build_trust_bundle(authority).map(Some),
+            ClientCertificates::External { authority_pem } => Ok(authority_pem.clone()),
+        }
     }
 
     pub fn get_owner(&self, node_name: &str) -> DiskOwner {
@@ -143,9 +258,9 @@ impl Founding {
             worker_thread_count = worker_thread_count
 
             [peer_tls]
-            authority_file = "authority.crt"
-            certificate_file = "node.crt"
-            key_file = "node.key"
+            authority_file = AUTHORITY_FILE
+            certificate_file = NODE_CERTIFICATE_FILE
+            key_file = NODE_KEY_FILE
         };
         merge_table(&mut table, overrides);
         let text = toml::to_string(&table)?;
@@ -155,7 +270,7 @@ impl Founding {
     }
 
     /// Describes the cluster to its clients.
-    pub fn build_cluster_file(&self) -> ClusterFile {
+    pub fn build_cluster_file(&self) -> Result<ClusterFile> {
         let Topology { regions, nodes, .. } = Topology::from_spec(&self.spec);
         let describe_node = |node: &NodeSpec| ClusterNode {
             name: node.name.clone(),
@@ -165,11 +280,12 @@ impl Founding {
             data_directory: None,
             command: None,
         };
-        ClusterFile {
-            admin_token: self.admin_token.clone(),
+        Ok(ClusterFile {
+            admin_token: self.admin_token.active.clone(),
+            authority_pem: self.build_client_trust_bundle()?,
             regions: regions.values().map(|region| region.name.clone()).collect(),
             rtt_ms: regions.values().map(|region| region.rtt_ms.clone()).collect(),
             nodes: nodes.values().map(|node| describe_node(&node.spec)).collect(),
-        }
+        })
     }
 }

@@ -1,16 +1,19 @@
-//! `kuroshio init`: founds a cluster of real machines from a plan file.
+//! `kuroshio init`: founds a cluster of real machines from a plan file. `deploy/plan.toml` explains every field.
 
-use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_control::NodeSpec;
-use kuroshio_node::files::{read_toml_file, write_json_file, write_private_file};
+use kuroshio_node::files::{read_text_file, read_toml_file, write_json_file, write_private_file};
 use kuroshio_proto::{DiskId, NodeId, RegionId};
 use serde::Deserialize;
 
-use crate::founding::{CLUSTER_FILE, CONFIG_FILE, Founding, NodeSettings, get_node_directory};
+use crate::founding::{
+    CLUSTER_FILE, CONFIG_FILE, ClientCertificates, Founding, NodeSettings, build_client_tls_section,
+    format_address, generate_authority, get_node_directory, validate_host,
+};
 use crate::region_matrix::RegionMatrix;
+use crate::rotating_secret::RotatingSecret;
 
 #[derive(clap::Args)]
 pub struct InitArguments {
@@ -28,6 +31,11 @@ struct Plan {
     regions: Vec<String>,
     rtt_ms: Vec<Vec<f64>>,
     shards_per_node: Option<usize>,
+    /// Further names and addresses for every generated certificate, such as those of a load balancer.
+    #[serde(default)]
+    shared_hosts: Vec<String>,
+    /// The private authority of the certificates that `config.client_tls` names.
+    client_authority_file: Option<PathBuf>,
     /// Fields for every `node.toml`.
     #[serde(default)]
     config: toml::Table,
@@ -54,11 +62,43 @@ fn get_default_port<const PORT: u16>() -> u16 {
     PORT
 }
 
+/// Generates an authority and adds `[client_tls]` to the plan, unless it has that section or allows plain text.
+fn choose_client_certificates(plan: &mut Plan, plan_path: &Path) -> Result<ClientCertificates> {
+    let has_certificates = plan.config.contains_key("client_tls");
+    ensure!(
+        has_certificates || plan.client_authority_file.is_none(),
+        "client_authority_file is set, expected only together with [config.client_tls]"
+    );
+    if has_certificates || plan.config.get("allow_plaintext_clients") == Some(&true.into()) {
+        ensure!(
+            plan.shared_hosts.is_empty(),
+            "shared_hosts is set, expected only if `init` generates the certificates"
+        );
+        let authority_path =
+            plan.client_authority_file.as_ref().map(|file| plan_path.with_file_name("").join(file));
+        let authority_pem = authority_path.as_deref().map(read_text_file).transpose();
+        return Ok(ClientCertificates::External {
+            authority_pem: authority_pem.context("client_authority_file is invalid")?,
+        });
+    }
+    plan.shared_hosts.iter().try_for_each(|host| validate_host("an element of shared_hosts", host))?;
+    plan.config.extend(build_client_tls_section());
+    let authority = RotatingSecret::new(generate_authority()?);
+    Ok(ClientCertificates::Generated { authority, shared_hosts: plan.shared_hosts.clone() })
+}
+
 fn build_node_specs(plan: &Plan) -> Result<Vec<NodeSpec>> {
     let scheme = if plan.config.contains_key("client_tls") { "https" } else { "http" };
     let mut node_counts = vec![0; plan.regions.len()];
     let build_spec = |node: &PlannedNode| {
         let PlannedNode { name, region, host, .. } = node;
+        validate_host(&format!("the host of node {name:?}"), host)?;
+        ensure!(
+            node.client_port != node.peer_port && node.client_port.min(node.peer_port) > 0,
+            "node {name:?} has client_port {} and peer_port {}, expected two different ports above 0",
+            node.client_port,
+            node.peer_port
+        );
         let region_index = plan.regions.iter().position(|known| known == region).with_context(|| {
             format!("node {name:?} has region {region:?}, expected one of {:?}", plan.regions)
         })?;
@@ -68,8 +108,8 @@ fn build_node_specs(plan: &Plan) -> Result<Vec<NodeSpec>> {
             id,
             name: name.clone(),
             zone: node.zone.clone(),
-            peer_address: format!("{host}:{}", node.peer_port),
-            client_url: format!("{scheme}://{host}:{}", node.client_port),
+            peer_address: format_address(host, node.peer_port),
+            client_url: format!("{scheme}://{}", format_address(host, node.client_port)),
             disk: DiskId(rand::random()),
             core_count: node.core_count,
         })
@@ -84,21 +124,19 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
         "{} already holds a cluster, expected an unused directory",
         directory.display()
     );
-    let plan: Plan = read_toml_file(&arguments.plan)?;
+    let mut plan: Plan = read_toml_file(&arguments.plan)?;
+    let client_certificates = choose_client_certificates(&mut plan, &arguments.plan)?;
     let matrix = RegionMatrix { regions: plan.regions.clone(), rtt_ms: plan.rtt_ms.clone() };
     let min_core_count = plan.nodes.iter().map(|node| node.core_count).min().unwrap_or(1);
-    let founding = Founding::plan_founding(
+    let mut founding = Founding::plan_founding(
         matrix.select_regions(plan.regions.len())?,
         build_node_specs(&plan)?,
         plan.shards_per_node.unwrap_or(min_core_count.div_ceil(2)),
     )?;
+    founding.client_certificates = client_certificates;
     let render_config = |(node, spec): (&PlannedNode, &NodeSpec)| {
-        let settings = NodeSettings {
-            client_listen_address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, node.client_port)),
-            peer_listen_address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, node.peer_port)),
-            memory_mib: node.memory_mib,
-            worker_thread_count: node.core_count,
-        };
+        let ports = [node.client_port, node.peer_port];
+        let settings = NodeSettings::new(&node.host, ports, node.memory_mib, node.core_count);
         founding.render_config(&spec.name, &settings, &plan.config)
     };
     let configs: Vec<String> =
@@ -107,7 +145,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     for (node, config) in plan.nodes.iter().zip(configs) {
         write_private_file(&get_node_directory(directory, &node.name).join(CONFIG_FILE), config.as_bytes())?;
     }
-    write_json_file(&directory.join(CLUSTER_FILE), &founding.build_cluster_file())?;
+    write_json_file(&directory.join(CLUSTER_FILE), &founding.build_cluster_file()?)?;
     println!(
         "Founded {} nodes and {} shards in {}.\nCopy nodes/NAME to each machine, and run there: kuroshio node --config {CONFIG_FILE}",
         plan.nodes.len(),

@@ -2,6 +2,8 @@
 
 use std::io::IsTerminal;
 
+use anyhow::{Context, Result};
+use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -20,12 +22,16 @@ pub struct LoggingArguments {
 }
 
 impl LoggingArguments {
-    pub fn install_logger(&self) {
-        let filter = EnvFilter::try_from_env("KUROSHIO_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    pub fn install_logger(&self) -> Result<()> {
+        let filter = EnvFilter::builder()
+            .with_default_directive(LevelFilter::INFO.into())
+            .with_env_var("KUROSHIO_LOG");
+        let filter = filter.from_env().context("KUROSHIO_LOG is invalid")?;
         let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
         match self.log_format {
             LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
-            LogFormat::Json => builder.json().init(),
+            LogFormat::Json => builder.json().flatten_event(true).init(),
         }
+        Ok(())
     }
 }

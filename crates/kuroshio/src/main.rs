@@ -1,11 +1,15 @@
 //! The `kuroshio` program: it founds, runs, measures and uses a cluster.
 
+mod admin_client;
 mod cluster;
 mod dev;
+mod force_recovery;
 mod founding;
 mod init;
 mod logging;
 mod region_matrix;
+mod rotating_secret;
+mod status;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -30,8 +34,12 @@ enum Command {
     Dev(dev::DevArguments),
     /// Write the configuration, certificates and data directory of each node of a new cluster.
     Init(init::InitArguments),
-    /// Show and change the regions and nodes of a running cluster.
+    /// Show and change the regions, nodes, certificates and admin token of a running cluster.
     Cluster(cluster::ClusterArguments),
+    /// Show the health of every node. The exit code is 1 if anything is unhealthy.
+    Status(status::StatusArguments),
+    /// Let restarted replicas resume without the answer of a node that is permanently lost.
+    ForceRecovery(force_recovery::ForceRecoveryArguments),
     /// Run one node.
     Node {
         /// The node's configuration file.
@@ -51,9 +59,13 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Dev(arguments) => dev::run_dev(arguments)?,
         Command::Init(arguments) => init::run_init(&arguments)?,
         Command::Cluster(arguments) => cluster::run_cluster(arguments)?,
+        Command::Status(arguments) => return status::run_status(&arguments),
+        Command::ForceRecovery(arguments) => force_recovery::run_force_recovery(&arguments)?,
         Command::Node { config, logging } => {
-            logging.install_logger();
-            kuroshio_node::run_node(&config)?;
+            logging.install_logger()?;
+            let Err(error) = kuroshio_node::run_node(&config);
+            tracing::error!("cannot start: {error:#}");
+            return Ok(ExitCode::FAILURE);
         }
         Command::Bench(arguments) => return kuroshio_bench::run_bench(arguments),
         Command::Verify(arguments) => return kuroshio_verify::run_verify(arguments),

@@ -6,9 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Output, Stdio};
 
 use common::{PROGRAM, TestCluster, reserve_base_port, wait_until};
-use kuroshio_client::{
-    BundleBuilder, Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition, key,
-};
+use kuroshio_client::{BundleBuilder, Client, ClusterFile, CommitOutcome, DatabaseDefinition, key};
 use serde_json::{Value as Json, json};
 
 fn run_program(arguments: &[&str]) -> Output {
@@ -111,8 +109,6 @@ async fn init_founds_a_cluster_that_commits() {
         ])
     };
     let plan = format!("regions = ['lab']\nrtt_ms = [[0]]\n{nodes}");
-    assert_failure(&run_init(plan.clone()), "allow_plaintext_clients");
-    let plan = plan + "[config]\nallow_plaintext_clients = true\n";
     assert_failure(&run_init(plan.replace("zone = 'z1'", "zoen = 'z1'")), "zoen");
     assert!(run_init(plan.clone()).status.success());
     assert_failure(&run_init(plan), "already holds a cluster");
@@ -131,7 +127,7 @@ async fn init_founds_a_cluster_that_commits() {
     };
     let _nodes: Vec<_> = (0..3).map(spawn_node).collect();
     let cluster = ClusterFile::load(output_directory.join("cluster.json")).unwrap();
-    let config = ClientConfig::new(cluster.get_gateway_urls("lab"), &cluster.admin_token);
+    let config = cluster.build_client_config("lab");
     let client = wait_until("a database is created", async || {
         let client = Client::connect(config.clone()).await.ok()?;
         client.create_databases(vec![DatabaseDefinition::new("shop", "lab")]).await.ok().map(|_| client)

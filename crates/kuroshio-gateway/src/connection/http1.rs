@@ -5,8 +5,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::Request;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Request};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -15,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use super::IDLE_TIMEOUT;
+use super::{IDLE_TIMEOUT, wait_for_grace_period};
 
 /// The time for which the unread part of a request body is received and discarded.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,16 +27,22 @@ pub async fn serve_http1(
     router: Router,
     shutdown: CancellationToken,
 ) -> hyper::Result<()> {
-    let service = hyper::service::service_fn(move |request: Request<Incoming>| {
-        router.clone().oneshot(request.map(|body| DiscardOnDrop(Some(body))))
+    let service = hyper::service::service_fn(|request: Request<Incoming>| {
+        router.clone().oneshot(request.map(|body| DiscardOnDrop(Some(body)))).map_ok(|mut response| {
+            if shutdown.is_cancelled() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    if let Some(result) = shutdown.run_until_cancelled(connection.as_mut()).await {
-        return result;
+    tokio::select! {
+        biased;
+        result = connection.as_mut() => return result,
+        () = wait_for_grace_period(&shutdown) => connection.as_mut().graceful_shutdown(),
     }
-    connection.as_mut().graceful_shutdown();
     connection.await
 }
 

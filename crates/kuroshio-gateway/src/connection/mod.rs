@@ -8,6 +8,7 @@ mod http1;
 mod http2;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const TCP_KEEP_ALIVE_TIME: Duration = Duration::from_secs(60);
 /// The pause after a failed accept, which usually means that file descriptors are exhausted.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time for which a connection without a request stays open after the shutdown has begun. HTTP/1.1 can
+/// announce a close only in a response, so closing at once would fail the requests that are already on their way.
+const IDLE_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// The start of the HTTP/2 connection preface. No HTTP/1.1 method starts with it.
 const HTTP2_PREFACE_START: [u8; 3] = *b"PRI";
 
@@ -49,19 +53,21 @@ pub async fn serve_connections(
     // This converts the handlers to routes once, instead of once per request.
     let router = router.with_state(());
     let mut connections = JoinSet::new();
+    let serve_connection = |stream, address: SocketAddr| {
+        let connection =
+            serve_tcp_stream(stream, tls_acceptor.clone(), router.clone(), shutdown.child_token());
+        async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%address, %error, "a client connection failed");
+            }
+        }
+    };
     loop {
         tokio::select! {
             () = shutdown.cancelled() => break,
             Some(_) = connections.join_next() => {}
             accepted = listener.accept() => match accepted {
-                Ok((stream, address)) => {
-                    let connection = serve_tcp_stream(stream, tls_acceptor.clone(), router.clone(), shutdown.child_token());
-                    connections.spawn(async move {
-                        if let Err(error) = connection.await {
-                            tracing::debug!(%address, %error, "a client connection failed");
-                        }
-                    });
-                }
+                Ok((stream, address)) => drop(connections.spawn(serve_connection(stream, address))),
                 Err(error) => {
                     tracing::warn!(%error, "accepting a client connection failed");
                     sleep(ACCEPT_RETRY_DELAY).await;
@@ -69,13 +75,32 @@ pub async fn serve_connections(
             },
         }
     }
-    drop(listener);
+    for (stream, address) in close_listener(listener) {
+        connections.spawn(serve_connection(stream, address));
+    }
     if timeout(shutdown_timeout, async { while connections.join_next().await.is_some() {} }).await.is_err() {
         tracing::debug!(
             connection_count = connections.len(),
             "closing client connections after shutdown_timeout"
         );
     }
+}
+
+/// Closes `listener`, and returns the connections in its backlog, which the close would otherwise reset.
+fn close_listener(listener: TcpListener) -> Vec<(TcpStream, SocketAddr)> {
+    let Ok(listener) = listener.into_std() else { return Vec::new() };
+    let accept_connection = || {
+        let (stream, address) = listener.accept()?;
+        stream.set_nonblocking(true)?;
+        io::Result::Ok((TcpStream::from_std(stream)?, address))
+    };
+    std::iter::from_fn(|| accept_connection().ok()).collect()
+}
+
+/// Completes [`IDLE_GRACE_PERIOD`] after `shutdown` is cancelled.
+async fn wait_for_grace_period(shutdown: &CancellationToken) {
+    shutdown.cancelled().await;
+    sleep(IDLE_GRACE_PERIOD).await;
 }
 
 async fn serve_tcp_stream(
@@ -101,9 +126,11 @@ async fn serve_http(
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     let mut first_bytes = [0; HTTP2_PREFACE_START.len()];
-    let read_first_bytes = timeout(IDLE_TIMEOUT, stream.read_exact(&mut first_bytes));
-    let Some(read_result) = shutdown.run_until_cancelled(read_first_bytes).await else { return Ok(()) };
-    read_result??;
+    tokio::select! {
+        biased;
+        read_result = timeout(IDLE_TIMEOUT, stream.read_exact(&mut first_bytes)) => read_result??,
+        () = wait_for_grace_period(&shutdown) => return Ok(()),
+    };
     let (reader, writer) = tokio::io::split(stream);
     let reader = io::Cursor::new(first_bytes).chain(reader);
     if first_bytes == HTTP2_PREFACE_START {

@@ -5,6 +5,7 @@ mod data;
 mod databases;
 mod extract;
 mod reply;
+mod status_page;
 mod tokens;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use axum::http::{Method, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post};
+use kuroshio_control::Access;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 
@@ -47,15 +49,21 @@ pub fn build_router(service: Arc<Service>, inspector: Arc<dyn NodeInspector>) ->
         .route("/v1/tokens/{id}/rotate", post(tokens::rotate_token))
         .with_state(service)
         .merge(probes)
+        .merge(status_page::build_router())
 }
 
-/// Refuses the requests to `router` that do not carry the admin token.
+/// Refuses the requests to `router` that do not carry the admin token. A token that may read every database
+/// suffices to get a status, so that a dashboard needs no admin token.
 pub fn require_cluster_admin(router: Router, service: Arc<Service>) -> Router {
     if !router.has_routes() {
         return router;
     }
     router.route_layer(from_fn_with_state(service, async |session: Session, request: Request, next: Next| {
-        session.authorize_cluster_admin()?;
+        if request.method() == Method::GET && request.uri().path().ends_with("/status") {
+            session.authorize_access("*", Access::Read)?;
+        } else {
+            session.authorize_cluster_admin()?;
+        }
         HttpResult::Ok(next.run(request).await)
     }))
 }

@@ -3,8 +3,6 @@
 //! The data directory gets its disk id before the node is registered, and `node.toml` is written last. So an
 //! interrupted command can be repeated, and no two directories ever carry the same disk id.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-
 use anyhow::{Context, Result, ensure};
 use kuroshio_control::{MembershipChange, NodeDefinition};
 use kuroshio_node::DataDirectory;
@@ -12,7 +10,8 @@ use kuroshio_node::files::{read_toml_file, write_private_file};
 
 use super::session::Session;
 use crate::founding::{
-    CONFIG_FILE, DATA_DIRECTORY, NodeSettings, get_node_directory, merge_table, validate_node_name,
+    CONFIG_FILE, DATA_DIRECTORY, NodeSettings, format_address, get_node_directory, merge_table,
+    validate_host, validate_node_name,
 };
 
 /// The fields of `node.toml` that a new node does not inherit.
@@ -84,26 +83,21 @@ fn build_overrides(session: &Session, arguments: &JoinArguments) -> Result<toml:
 pub async fn add_node(session: &mut Session, arguments: &JoinArguments) -> Result<()> {
     let JoinArguments { name, host, client_port, peer_port, core_count, memory_mib, .. } = arguments;
     validate_node_name(name)?;
+    validate_host("--host", host)?;
     let node_directory = get_node_directory(&session.directory, name);
     let config_path = node_directory.join(CONFIG_FILE);
     ensure!(!config_path.exists(), "{} exists, expected an unused node name", config_path.display());
 
     let overrides = build_overrides(session, arguments)?;
-    let listen_ip = host.parse().ok().filter(IpAddr::is_loopback).unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-    let settings = NodeSettings {
-        client_listen_address: SocketAddr::new(listen_ip, *client_port),
-        peer_listen_address: SocketAddr::new(listen_ip, *peer_port),
-        memory_mib: *memory_mib,
-        worker_thread_count: *core_count,
-    };
+    let settings = NodeSettings::new(host, [*client_port, *peer_port], *memory_mib, *core_count);
     let config = session.founding.render_config(name, &settings, &overrides)?;
     let scheme = if overrides.contains_key("client_tls") { "https" } else { "http" };
     let definition = NodeDefinition {
         name: name.clone(),
         region: arguments.region.clone(),
         zone: arguments.zone.clone(),
-        peer_address: format!("{host}:{peer_port}"),
-        client_url: format!("{scheme}://{host}:{client_port}"),
+        peer_address: format_address(host, *peer_port),
+        client_url: format!("{scheme}://{}", format_address(host, *client_port)),
         disk: DataDirectory::ensure_identity(
             &node_directory.join(DATA_DIRECTORY),
             session.founding.get_owner(name),
@@ -115,7 +109,7 @@ pub async fn add_node(session: &mut Session, arguments: &JoinArguments) -> Resul
     session.founding.write_node_files(&session.directory, &node.spec)?;
     write_private_file(&config_path, config.as_bytes())?;
     println!(
-        "Added node {name}.\nMove {} to its machine, and run there: kuroshio node --config {CONFIG_FILE}",
+        "Added node {name}.\nCopy {} to its machine, and run there: kuroshio node --config {CONFIG_FILE}",
         node_directory.display()
     );
     Ok(())

@@ -1,8 +1,9 @@
-//! `kuroshio cluster`: shows and changes the regions and nodes of a running cluster.
+//! `kuroshio cluster`: shows and changes the regions, nodes and secrets of a running cluster.
 //!
 //! The commands work on the directory that `init` or `dev` wrote, and keep its files current. Each is safe to repeat.
 
 mod join;
+mod rotation;
 mod session;
 
 use std::path::PathBuf;
@@ -12,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use kuroshio_control::{MembershipChange, RegionSpec, ShardPurpose, Topology};
 use kuroshio_proto::NodeId;
 
+use crate::admin_client::block_on;
 use session::Session;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,6 +59,8 @@ enum ClusterCommand {
         /// The node's name.
         name: String,
     },
+    /// Replace the certificates, their authorities or the admin token, without downtime.
+    Rotate(rotation::RotationArguments),
 }
 
 fn print_topology(topology: &Topology) {
@@ -117,6 +121,7 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             println!("Added region {name}. It accepts databases once its first node runs.");
         }
         ClusterCommand::AddNode(arguments) => join::add_node(&mut session, &arguments).await?,
+        ClusterCommand::Rotate(arguments) => rotation::rotate_secrets(&mut session, &arguments).await?,
         ClusterCommand::Drain { name, no_wait } => {
             let topology = session.change_membership(&MembershipChange::DrainNode(name.clone())).await?;
             if !no_wait {
@@ -139,5 +144,5 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
 }
 
 pub fn run_cluster(arguments: ClusterArguments) -> Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(run_command(arguments))
+    block_on(run_command(arguments))
 }

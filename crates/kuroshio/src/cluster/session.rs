@@ -7,22 +7,14 @@ use anyhow::{Context, Result, anyhow, bail};
 use kuroshio_client::ClusterFile;
 use kuroshio_control::{MembershipChange, Topology};
 use kuroshio_node::files::write_json_file;
-use serde::Deserialize;
 
+use crate::admin_client::{ErrorBody, build_http_client};
 use crate::founding::{CLUSTER_FILE, Founding};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than a node takes to report that the catalog is unavailable.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The number of nodes that answer with a retryable error before the command fails.
 const MAX_REFUSAL_COUNT: usize = 3;
-
-#[derive(Deserialize)]
-struct ErrorBody {
-    message: String,
-    #[serde(default)]
-    retryable: bool,
-}
 
 pub struct Session {
     pub directory: PathBuf,
@@ -39,10 +31,9 @@ impl Session {
                 directory.display()
             )
         })?;
-        let http =
-            reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT);
         let cluster = ClusterFile::load(directory.join(CLUSTER_FILE))?;
-        Ok(Self { directory: std::path::absolute(directory)?, founding, cluster, http: http.build()? })
+        let http = build_http_client(&cluster, REQUEST_TIMEOUT)?;
+        Ok(Self { directory: std::path::absolute(directory)?, founding, cluster, http })
     }
 
     pub async fn fetch_topology(&self) -> Result<Topology> {
@@ -53,8 +44,14 @@ impl Session {
     pub async fn change_membership(&mut self, change: &MembershipChange) -> Result<Topology> {
         let topology = self.call_any_node(|url| self.http.post(url).json(change)).await?;
         self.founding.spec.later_topology = Some(topology.clone());
+        self.save_files()?;
+        Ok(topology)
+    }
+
+    /// Writes the founding file, and the cluster file that follows from it.
+    pub fn save_files(&mut self) -> Result<()> {
         self.founding.save_founding(&self.directory)?;
-        let mut cluster = self.founding.build_cluster_file();
+        let mut cluster = self.founding.build_cluster_file()?;
         let is_local = self.cluster.nodes.iter().any(|node| node.command.is_some());
         for node in &mut cluster.nodes {
             match self.cluster.nodes.iter().find(|known| known.name == node.name) {
@@ -65,7 +62,7 @@ impl Session {
         }
         write_json_file(&self.directory.join(CLUSTER_FILE), &cluster)?;
         self.cluster = cluster;
-        Ok(topology)
+        Ok(())
     }
 
     async fn call_any_node(

@@ -187,7 +187,7 @@ impl DevArguments {
                 config.as_bytes(),
             )?;
         }
-        let mut cluster = founding.build_cluster_file();
+        let mut cluster = founding.build_cluster_file()?;
         cluster.nodes.iter_mut().try_for_each(|node| describe_local_node(directory, node))?;
         Ok(cluster)
     }

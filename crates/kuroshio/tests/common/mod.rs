@@ -63,7 +63,7 @@ impl TestCluster {
     pub async fn start(flags: &[&str]) -> Self {
         let (base_port, port_reservation) = reserve_base_port();
         let mut cluster = Self {
-            file: ClusterFile { admin_token: String::new(), regions: vec![], rtt_ms: vec![], nodes: vec![] },
+            file: ClusterFile::default(),
             http: reqwest::Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap(),
             directory: TempDir::new().unwrap(),
             arguments: flags
@@ -109,7 +109,7 @@ impl TestCluster {
 
     /// Connects with the admin token to the gateways of `region`.
     pub async fn connect_client(&self, region: &str) -> Client {
-        let config = ClientConfig::new(self.file.get_gateway_urls(region), &self.file.admin_token);
+        let config = self.file.build_client_config(region);
         Client::connect(ClientConfig { total_timeout: WAIT_TIMEOUT, ..config }).await.unwrap()
     }
 

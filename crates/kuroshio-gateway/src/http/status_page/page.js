@@ -1,0 +1,212 @@
+// Polls GET /v1/cluster/status and renders it. Every value enters the document as a text node.
+
+const POLL_INTERVAL_MS = 2000;
+const REQUEST_TIMEOUT_MS = 10_000;
+const MAX_DATABASE_COUNT = 10;
+const TOKEN_KEY = "kuroshio-token";
+
+const main = document.querySelector("main");
+const getElement = (id) => document.getElementById(id);
+const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
+const findMaximum = (items, getValue) => Math.max(0, ...items.map(getValue));
+const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+const formatMilliseconds = (ms) => `${ms.toFixed(1)} ms`;
+
+function formatBytes(bytes) {
+  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  const value = bytes / 1024 ** exponent;
+  return `${value.toFixed(exponent > 0 && value < 100 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
+}
+
+function createElement(tag, className, ...children) {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...children);
+  return element;
+}
+
+const createState = (isHealthy, text) => createElement("span", isHealthy ? "healthy" : "unhealthy", text);
+
+/** Draws overlapping bars; `values` maps a class name to a value in 0..=maximum, back to front. */
+function createBars(values, maximum) {
+  const bars = Object.entries(values).map(([className, value]) => {
+    const bar = createElement("span", className);
+    bar.style.width = `${(100 * value) / maximum}%`;
+    return bar;
+  });
+  return createElement("div", "bars", ...bars);
+}
+
+/** Each column is [heading, class name, function from a row to the cell's content]. */
+function renderTable(id, rows, columns, emptyText) {
+  const createRow = (tag, getContent) =>
+    createElement("tr", "", ...columns.map((column) => createElement(tag, column[1], getContent(column) ?? "–")));
+  const head = createElement("thead", "", createRow("th", ([heading]) => heading));
+  const body = createElement("tbody", "", ...rows.map((row) => createRow("td", ([, , getCell]) => getCell(row))));
+  getElement(id).replaceChildren(...(rows.length > 0 ? [head, body] : [createElement("caption", "muted", emptyText)]));
+}
+
+/** Returns the elements of `field` in the statuses of the nodes in `from` that concern the region `to`. */
+function listRegionItems(nodes, field, from, to) {
+  const items = nodes.filter((node) => node.region === from).flatMap((node) => node.status?.[field] ?? []);
+  return items.filter((item) => item.region === to);
+}
+
+const sumCommitRates = (nodes) =>
+  sumValues(nodes.flatMap((node) => node.status?.latencies ?? []), (latency) => latency.commits_per_s);
+const countLeaders = (node) => node.status?.replicas.filter((replica) => replica.role === "leader").length ?? 0;
+const isNodeReady = (node) => node.status?.problems.length === 0;
+const formatReadyCount = (nodes) => `${nodes.filter(isNodeReady).length} of ${nodes.length}`;
+
+function listRoutes({ regions, nodes }) {
+  const pairs = regions.flatMap((from) => regions.map((to, index) => [from.name, to.name, from.rtt_ms[index]]));
+  return pairs.flatMap(([from, to, rttMs]) => {
+    const latencies = listRegionItems(nodes, "latencies", from, to);
+    const rate = sumValues(latencies, (latency) => latency.commits_per_s);
+    const [p50Ms, p99Ms] = ["p50_ms", "p99_ms"].map((field) => findMaximum(latencies, (latency) => latency[field]));
+    return latencies.length > 0 ? [{ from, to, rate, rttMs: from === to ? 0 : rttMs, p50Ms, p99Ms }] : [];
+  });
+}
+
+function renderSummary({ regions, nodes }, routes) {
+  const remoteRoutes = routes.filter((route) => route.from !== route.to);
+  const excessMs = findMaximum(remoteRoutes, (route) => route.p99Ms - route.rttMs);
+  const figures = {
+    "Commits per second": formatCount(sumCommitRates(nodes)),
+    "Worst remote p99 minus RTT": remoteRoutes.length > 0 ? formatMilliseconds(excessMs) : "–",
+    "Nodes ready": formatReadyCount(nodes),
+    "Shards with a leader": formatCount(sumValues(nodes, countLeaders)),
+    Regions: formatCount(regions.length),
+  };
+  const createFigure = ([label, value]) =>
+    createElement("div", "", createElement("dt", "", label), createElement("dd", "", value));
+  getElement("summary").replaceChildren(...Object.entries(figures).map(createFigure));
+}
+
+function renderLatencies(routes) {
+  const maximumMs = findMaximum(routes, (route) => Math.max(route.p99Ms, route.rttMs));
+  const labels = ["RTT", "p50", "p99"].map((label) => createElement("span", label.toLowerCase(), label));
+  const createChart = ({ rttMs, p50Ms, p99Ms }) => createBars({ p99: p99Ms, p50: p50Ms, rtt: rttMs }, maximumMs);
+  renderTable("latencies", routes, [
+    ["Client region", "", (route) => route.from],
+    ["Home region", "", (route) => route.to],
+    ["Commits/s", "number", (route) => formatCount(route.rate)],
+    ["RTT", "number", (route) => (route.from === route.to ? null : formatMilliseconds(route.rttMs))],
+    ["p50", "number", (route) => formatMilliseconds(route.p50Ms)],
+    ["p99", "number", (route) => formatMilliseconds(route.p99Ms)],
+    ["p99 − RTT", "number", (route) => formatMilliseconds(route.p99Ms - route.rttMs)],
+    [createElement("span", "legend", ...labels), "chart", createChart],
+  ], "No commits in the last 5 seconds.");
+}
+
+function renderRegions({ regions, nodes }) {
+  const rows = regions.map(({ name }) => ({ name, nodes: nodes.filter((node) => node.region === name) }));
+  renderTable("regions", rows, [
+    ["Region", "", (region) => region.name],
+    ["Nodes ready", "", (region) => createState(region.nodes.every(isNodeReady), formatReadyCount(region.nodes))],
+    ["Leaders", "number", (region) => formatCount(sumValues(region.nodes, countLeaders))],
+    ["Clients’ commits/s", "number", (region) => formatCount(sumCommitRates(region.nodes))],
+  ]);
+}
+
+function renderLinks({ regions, nodes }) {
+  const describeLinks = (from, to) => {
+    const links = from === to ? [] : listRegionItems(nodes, "links", from, to);
+    const connectedLinks = links.filter((link) => link.is_connected);
+    if (connectedLinks.length === 0) return links.length > 0 ? createState(false, "down") : null;
+    const computeMean = (field) => sumValues(connectedLinks, (link) => link[field]) / connectedLinks.length;
+    const loss = createElement("small", "", ` ${(100 * computeMean("loss_ratio")).toFixed(1)}%`);
+    return createElement("span", "", `${formatCount(computeMean("rtt_ms"))} ms`, loss);
+  };
+  const columns = regions.map((to) => [to.name, "number", (from) => describeLinks(from.name, to.name)]);
+  renderTable("links", regions, [["", "", (region) => region.name], ...columns]);
+}
+
+function renderDatabases({ nodes }) {
+  const databases = nodes.flatMap((node) => (node.status?.databases ?? []).map((load) => ({ ...load, node })));
+  databases.sort((first, second) => second.requests_per_s - first.requests_per_s);
+  renderTable("databases", databases.slice(0, MAX_DATABASE_COUNT), [
+    ["Database", "", (database) => database.name],
+    ["Leader", "", (database) => database.node.name],
+    ["Size", "number", (database) => formatBytes(database.size_bytes)],
+    ["Requests/s", "number", (database) => formatCount(database.requests_per_s)],
+    ["", "", (database) => createBars({ rate: database.requests_per_s }, databases[0].requests_per_s)],
+  ], "No database had requests recently.");
+}
+
+function renderNodes({ nodes }) {
+  const describeState = (node) => (!node.status ? "unreachable" : isNodeReady(node) ? "ready" : "not ready");
+  const formatStatus = (format) => (node) => (node.status ? format(node.status, node) : null);
+  renderTable("nodes", nodes, [
+    ["Node", "", (node) => node.name],
+    ["Region", "", (node) => node.region],
+    ["Zone", "", (node) => node.status?.zone],
+    ["State", "", (node) => createState(isNodeReady(node), describeState(node))],
+    ["Leaders / replicas", "number", formatStatus((status, node) => `${countLeaders(node)} / ${status.replicas.length}`)],
+    ["Clients’ commits/s", "number", formatStatus((_, node) => formatCount(sumCommitRates([node])))],
+    ["CPU cores", "number", formatStatus((status) => status.used_cores.toFixed(2))],
+    ["Memory", "number", formatStatus((status) => formatBytes(status.memory_bytes))],
+    ["Disk free", "number", formatStatus((status) => formatBytes(status.disk.free_bytes))],
+    ["Version", "number", (node) => node.status?.version],
+  ]);
+}
+
+function renderCluster(cluster) {
+  const { problems } = cluster;
+  const healthText = problems.length === 0 ? "Healthy" : `${problems.length} problem${problems.length > 1 ? "s" : ""}`;
+  getElement("health").replaceChildren(createState(problems.length === 0, healthText));
+  getElement("source").textContent = `${location.host} · ${new Date().toLocaleTimeString("en-GB")}`;
+  getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", "", problem)));
+  const routes = listRoutes(cluster);
+  renderSummary(cluster, routes);
+  renderLatencies(routes);
+  for (const render of [renderRegions, renderLinks, renderDatabases, renderNodes]) render(cluster);
+  main.hidden = false;
+}
+
+/** Shows `message`, and marks the figures as outdated while there is one. */
+function setError(message) {
+  Object.assign(getElement("error"), { textContent: message, hidden: !message });
+  main.classList.toggle("stale", Boolean(message));
+  if (message) getElement("health").replaceChildren();
+}
+
+let polling = new AbortController();
+
+async function pollStatus(token, signal) {
+  while (!signal.aborted) {
+    try {
+      const response = await fetch("v1/cluster/status", {
+        headers: { authorization: `Bearer ${token}` },
+        signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+      });
+      const body = await response.json();
+      if (response.ok) renderCluster(body);
+      if (response.status === 401 || response.status === 403) setToken("");
+      setError(response.ok ? "" : body.message);
+    } catch (error) {
+      if (!signal.aborted) setError(`Cannot get the status from ${location.host}: ${error.message}`);
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  }
+}
+
+/** Starts polling with `token`, or shows the form if it is empty. */
+function setToken(token) {
+  polling.abort();
+  polling = new AbortController();
+  sessionStorage.setItem(TOKEN_KEY, token);
+  getElement("token").value = "";
+  getElement("sign-in").hidden = Boolean(token);
+  getElement("sign-out").hidden = !token;
+  for (const id of ["health", "source"]) getElement(id).replaceChildren();
+  main.hidden = true;
+  setError("");
+  if (token) pollStatus(token, polling.signal);
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  setToken(getElement("token").value.trim());
+});
+getElement("sign-out").addEventListener("click", () => setToken(""));
+setToken(sessionStorage.getItem(TOKEN_KEY) ?? "");

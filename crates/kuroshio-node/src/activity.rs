@@ -1,0 +1,201 @@
+//! What the node measures about its own work: commit latency, job durations, CPU use and the busiest databases.
+//!
+//! A commit's latency runs from its submission to the router until its outcome returns to this gateway. Recording
+//! it costs one histogram increment, and one lock for each batch of results. Every [`WINDOW_DURATION`] the current
+//! histograms become the recent ones, which the status reports, and are added to the totals for Prometheus.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use kuroshio_control::DatabaseSample;
+use kuroshio_proto::{RegionId, ShardRequest, codec};
+use kuroshio_replica::{Job, JobKind, JobResult};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+const WINDOW_DURATION: Duration = Duration::from_secs(5);
+const MIN_LATENCY_US: u64 = 32;
+const MAX_LATENCY_US: u64 = 120_000_000;
+/// Two digits bound the error at 1%.
+const SIGNIFICANT_DIGIT_COUNT: u8 = 2;
+const BUSIEST_DATABASE_COUNT: usize = 10;
+/// The variant indexes of `Operation::Commit` and of `Ok`.
+const COMMIT_VARIANT: u32 = 0;
+const OK_VARIANT: u32 = 0;
+
+/// Latencies in microseconds.
+pub(crate) type Histogram = hdrhistogram::Histogram<u64>;
+/// The latencies of the commits to each home region.
+pub(crate) type RegionHistograms = BTreeMap<RegionId, Histogram>;
+
+/// The submission of a tenant's commit.
+#[derive(Clone, Copy)]
+pub(crate) struct CommitStart {
+    home_region: RegionId,
+    time_us: u64,
+}
+
+fn has_variant(encoded: &[u8], variant: u32) -> bool {
+    codec::decode_prefix::<u32>(encoded).is_ok_and(|(index, _)| index == variant)
+}
+
+impl CommitStart {
+    /// Returns `None` unless `request` is a commit to a tenant's database.
+    pub fn from_request(request: &ShardRequest, time_us: u64) -> Option<Self> {
+        (has_variant(&request.operation, COMMIT_VARIANT) && !request.route.database.is_system())
+            .then(|| Self { home_region: request.route.shard.get_region(), time_us })
+    }
+}
+
+/// The measurements of the last complete window.
+#[derive(Clone, Default)]
+pub(crate) struct Window {
+    pub duration: Duration,
+    pub cpu_time: Duration,
+    pub latencies: RegionHistograms,
+}
+
+#[derive(Default)]
+struct History {
+    recent_window: Window,
+    /// The latencies of all complete windows.
+    latencies: RegionHistograms,
+}
+
+/// The request counts of the busiest databases between two samples of the placement reporter.
+#[derive(Clone, Default)]
+pub(crate) struct DatabaseLoads {
+    pub duration: Duration,
+    pub samples: Vec<DatabaseSample>,
+    end_time: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct Activity {
+    /// Locked before `current_latencies`.
+    history: Mutex<History>,
+    current_latencies: Mutex<RegionHistograms>,
+    /// The number and the total duration of the finished jobs.
+    jobs: Mutex<BTreeMap<JobKind, (u64, Duration)>>,
+    database_loads: Mutex<DatabaseLoads>,
+}
+
+fn create_histogram() -> Histogram {
+    Histogram::new_with_bounds(MIN_LATENCY_US, MAX_LATENCY_US, SIGNIFICANT_DIGIT_COUNT)
+        .expect("the bounds are valid")
+}
+
+fn add_histograms(sums: &mut RegionHistograms, addends: &RegionHistograms) {
+    for (&region, histogram) in addends {
+        *sums.entry(region).or_insert_with(create_histogram) += histogram;
+    }
+}
+
+pub(crate) fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// Returns the resident set size of the process.
+pub(crate) fn read_memory_bytes() -> u64 {
+    let text = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let page_count: u64 = text.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0);
+    page_count * rustix::param::page_size() as u64
+}
+
+impl Activity {
+    /// Records the commits whose encoded result is an outcome. Refusals and timeouts have their own counters.
+    pub fn record_commits<'a>(&self, now_us: u64, results: impl Iterator<Item = (CommitStart, &'a [u8])>) {
+        let mut latencies = None;
+        for (start, _) in results.filter(|(_, result)| has_variant(result, OK_VARIANT)) {
+            let latencies = latencies.get_or_insert_with(|| self.current_latencies.lock());
+            let histogram = latencies.entry(start.home_region).or_insert_with(create_histogram);
+            histogram.saturating_record(now_us.saturating_sub(start.time_us));
+        }
+    }
+
+    pub fn run_job(&self, job: Job) -> JobResult {
+        let (kind, start_time) = (job.get_kind(), Instant::now());
+        let result = job.run();
+        let mut jobs = self.jobs.lock();
+        let (job_count, duration) = jobs.entry(kind).or_default();
+        (*job_count, *duration) = (*job_count + 1, *duration + start_time.elapsed());
+        result
+    }
+
+    /// Takes the samples of all shards that the node leads.
+    pub fn record_database_samples(&self, samples: impl Iterator<Item = DatabaseSample>) {
+        let mut samples: Vec<_> = samples.filter(|sample| !sample.database.is_system()).collect();
+        samples.sort_unstable_by_key(|sample| std::cmp::Reverse(sample.request_count));
+        let (now, mut loads) = (Instant::now(), self.database_loads.lock());
+        // The first samples cover an unknown duration.
+        samples.truncate(loads.end_time.map_or(0, |_| BUSIEST_DATABASE_COUNT));
+        *loads =
+            DatabaseLoads { duration: now - loads.end_time.unwrap_or(now), samples, end_time: Some(now) };
+    }
+
+    pub async fn rotate_windows(&self) {
+        loop {
+            let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
+            tokio::time::sleep(WINDOW_DURATION).await;
+            self.end_window(start_time.elapsed(), read_cpu_time() - start_cpu_time);
+        }
+    }
+
+    fn end_window(&self, duration: Duration, cpu_time: Duration) {
+        let mut history = self.history.lock();
+        let latencies = std::mem::take(&mut *self.current_latencies.lock());
+        add_histograms(&mut history.latencies, &latencies);
+        history.recent_window = Window { duration, cpu_time, latencies };
+    }
+
+    pub fn get_recent_window(&self) -> Window {
+        self.history.lock().recent_window.clone()
+    }
+
+    /// Returns the latencies since the start of the process.
+    pub fn sum_latencies(&self) -> RegionHistograms {
+        let history = self.history.lock();
+        let mut sums = self.current_latencies.lock().clone();
+        add_histograms(&mut sums, &history.latencies);
+        sums
+    }
+
+    pub fn get_job_totals(&self) -> BTreeMap<JobKind, (u64, Duration)> {
+        self.jobs.lock().clone()
+    }
+
+    pub fn get_database_loads(&self) -> DatabaseLoads {
+        self.database_loads.lock().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::*;
+
+    use super::*;
+
+    #[test]
+    fn only_outcomes_of_tenant_commits_are_recorded_and_totals_outlive_windows() {
+        let route = Route { shard: ShardId::new(RegionId(2), 1), database: DatabaseId(u64::from(u32::MAX)) };
+        let request_id: RequestId = "id".parse().unwrap();
+        let commit = Operation::new_commit(request_id.clone(), Bundle::default());
+        let find_start = |route, operation: &Operation| {
+            CommitStart::from_request(&ShardRequest::new(route, operation), 1000)
+        };
+        assert!(find_start(route, &Operation::Cancel(request_id)).is_none());
+        assert!(find_start(Route { database: DatabaseId(0), ..route }, &commit).is_none());
+
+        let start = find_start(route, &commit).unwrap();
+        let success = codec::encode(&Ok::<_, RequestError>(()));
+        let refusal =
+            codec::encode(&OperationResult::Err(Unknown::new(UnknownReason::Overloaded, "").into()));
+        let activity = Activity::default();
+        activity.record_commits(151_000, [(start, &success[..]), (start, &refusal[..])].into_iter());
+        activity.end_window(WINDOW_DURATION, Duration::ZERO);
+        activity.record_commits(301_000, [(start, &success[..])].into_iter());
+        let recent = &activity.get_recent_window().latencies[&RegionId(2)];
+        assert!(recent.len() == 1 && recent.equivalent(recent.max(), 150_000));
+        assert_eq!(activity.sum_latencies()[&RegionId(2)].len(), 2);
+    }
+}

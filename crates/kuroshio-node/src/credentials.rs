@@ -1,0 +1,173 @@
+//! The certificates and admin token hashes of a node, which SIGHUP replaces.
+//!
+//! A reload reads and validates every file before it changes anything, so a damaged or half-copied set leaves the
+//! previous one in use. Established connections continue; later handshakes use the new certificates.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use kuroshio_control::ClusterSpec;
+use kuroshio_transport::NodeCredentials;
+use parking_lot::{Mutex, RwLock};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use sha2::{Digest, Sha256};
+
+use crate::config::{ClientTlsConfig, NodeConfig};
+use crate::files::{read_json_file, read_text_file};
+use crate::node::Node;
+
+const DAY_S: i64 = 24 * 3600;
+/// The remaining validity of a certificate below which the status has a warning.
+const EXPIRY_WARNING_S: i64 = 30 * DAY_S;
+
+/// Identifies a node's peer certificates, so that a rotation can tell whether the node has loaded them.
+pub fn compute_credentials_digest(authority_pem: &str, certificate_pem: &str) -> String {
+    hex::encode(Sha256::new().chain_update(authority_pem).chain_update(certificate_pem).finalize())
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; the other algorithms are current")]
+fn create_provider() -> CryptoProvider {
+    rustls::crypto::ring::default_provider()
+}
+
+/// Parses the certificate chain in the file at `path`, and returns it with the Unix time of its first expiry.
+fn parse_chain(path: &Path, pem: &str) -> Result<(Vec<CertificateDer<'static>>, i64)> {
+    let parse_pem = || {
+        let chain: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+        let expiries =
+            chain.iter().map(|der| Ok(x509_parser::parse_x509_certificate(der)?.1.validity().not_after));
+        let first_expiry = expiries.collect::<Result<Vec<_>>>()?.into_iter().min();
+        anyhow::Ok((chain, first_expiry.context("it has no CERTIFICATE section")?.timestamp()))
+    };
+    parse_pem().with_context(|| format!("{} is invalid", path.display()))
+}
+
+fn load_client_key(config: &ClientTlsConfig) -> Result<(Arc<CertifiedKey>, i64)> {
+    let ClientTlsConfig { certificate_file, key_file } = config;
+    let (chain, expiry_s) = parse_chain(certificate_file, &read_text_file(certificate_file)?)?;
+    let key = PrivateKeyDer::from_pem_file(key_file)
+        .with_context(|| format!("cannot read {}", key_file.display()))?;
+    let key = CertifiedKey::from_der(chain, key, &create_provider())
+        .context("certificate_file and key_file do not form a valid pair")?;
+    Ok((Arc::new(key), expiry_s))
+}
+
+#[derive(Debug)]
+struct Certificates {
+    peer: NodeCredentials,
+    client_key: Option<Arc<CertifiedKey>>,
+    /// The Unix time at which the certificate of each section of the configuration expires.
+    expiries_s: Vec<(&'static str, i64)>,
+}
+
+impl Certificates {
+    fn load_files(config: &NodeConfig) -> Result<Self> {
+        let files = &config.peer_tls;
+        let load_peer_credentials = || {
+            let [authority_pem, certificate_pem, key_pem] =
+                [&files.authority_file, &files.certificate_file, &files.key_file]
+                    .map(|path| read_text_file(path));
+            let peer = NodeCredentials {
+                authority_pem: authority_pem?,
+                certificate_pem: certificate_pem?,
+                key_pem: key_pem?,
+            };
+            anyhow::Ok((parse_chain(&files.certificate_file, &peer.certificate_pem)?.1, peer))
+        };
+        let (peer_expiry_s, peer) = load_peer_credentials().context("[peer_tls] is invalid")?;
+        let client = config.client_tls.as_ref().map(load_client_key).transpose();
+        let (client_key, client_expiry_s) = client.context("[client_tls] is invalid")?.unzip();
+        let mut expiries_s = vec![("peer_tls", peer_expiry_s)];
+        expiries_s.extend(client_expiry_s.map(|expiry_s| ("client_tls", expiry_s)));
+        Ok(Self { peer, client_key, expiries_s })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Credentials {
+    certificates: RwLock<Certificates>,
+    /// The failure of the latest reload.
+    reload_error: Mutex<Option<String>>,
+}
+
+impl Credentials {
+    pub fn load_files(config: &NodeConfig) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            certificates: RwLock::new(Certificates::load_files(config)?),
+            reload_error: None.into(),
+        }))
+    }
+
+    pub fn get_peer_credentials(&self) -> NodeCredentials {
+        self.certificates.read().peer.clone()
+    }
+
+    /// Returns the TLS settings toward clients, or `None` if they use plain text.
+    pub fn build_server_config(self: &Arc<Self>) -> Result<Option<Arc<rustls::ServerConfig>>> {
+        let builder = rustls::ServerConfig::builder_with_provider(Arc::new(create_provider()));
+        let config = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
+        let has_client_key = self.certificates.read().client_key.is_some();
+        Ok(has_client_key.then(|| Arc::new(config.with_cert_resolver(self.clone()))))
+    }
+
+    pub fn get_digest(&self) -> String {
+        let peer = &self.certificates.read().peer;
+        compute_credentials_digest(&peer.authority_pem, &peer.certificate_pem)
+    }
+
+    pub fn list_expiries(&self) -> Vec<(&'static str, i64)> {
+        self.certificates.read().expiries_s.clone()
+    }
+
+    pub fn has_reload_failed(&self) -> bool {
+        self.reload_error.lock().is_some()
+    }
+
+    pub fn list_warnings(&self, now_ms: u64) -> Vec<String> {
+        let describe_expiry = |(section, expiry_s): (&str, i64)| match expiry_s - (now_ms / 1000) as i64 {
+            ..=0 => Some(format!("the certificate of [{section}] has expired")),
+            remaining_s @ 1..EXPIRY_WARNING_S => {
+                Some(format!("the certificate of [{section}] expires in {} days", remaining_s / DAY_S))
+            }
+            _ => None,
+        };
+        let reload_error = self.reload_error.lock().clone();
+        let expiries = self.list_expiries().into_iter().filter_map(describe_expiry);
+        expiries.chain(reload_error.map(|error| format!("the last reload failed: {error}"))).collect()
+    }
+}
+
+impl ResolvesServerCert for Credentials {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.certificates.read().client_key.clone()
+    }
+}
+
+impl Node {
+    /// Reads the certificates and the admin token hashes again.
+    pub(crate) fn reload_credentials(&self) {
+        let error = self.replace_credentials().err().map(|error| format!("{error:#}"));
+        match &error {
+            None => tracing::info!("reloaded the certificates and the admin token"),
+            Some(error) => tracing::error!(error, "keeping the previous certificates and admin token"),
+        }
+        *self.credentials.reload_error.lock() = error;
+    }
+
+    fn replace_credentials(&self) -> Result<()> {
+        let certificates = Certificates::load_files(&self.config)?;
+        let spec: ClusterSpec = read_json_file(&self.config.spec_file)?;
+        let transport = self.get_transport();
+        transport
+            .set_credentials(certificates.peer.clone())
+            .map_err(|error| anyhow!("[peer_tls] is invalid: {error}"))?;
+        self.get_catalog().set_admin_tokens(&spec);
+        *self.credentials.certificates.write() = certificates;
+        Ok(())
+    }
+}

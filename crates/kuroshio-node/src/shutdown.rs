@@ -1,0 +1,59 @@
+//! The first phase of a graceful stop: the node reports that it is not ready, and its leaders hand over. It serves
+//! clients meanwhile. The gateway then finishes the requests in flight, and the process ends.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+
+use crate::node::Node;
+use crate::shard_task::ShardInput;
+
+/// The time for which a stopping node waits for other nodes to take over its shards.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for which it waits while no voter could take over, as when the whole cluster stops.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Installs handlers for SIGINT and SIGTERM, and returns a future that completes on either signal.
+pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+impl Node {
+    pub(crate) async fn prepare_stop(&self) {
+        tracing::info!("stopping");
+        self.is_stopping.store(true, Ordering::Relaxed);
+        tokio::join!(self.hand_over_shards(), sleep(Duration::from_millis(self.config.stop_delay_ms.into())));
+    }
+
+    async fn hand_over_shards(&self) {
+        let start_time = Instant::now();
+        let mut successor_time = start_time;
+        self.broadcast_shard_input(|| ShardInput::Call(Box::new(|replica, now| replica.begin_handover(now))));
+        loop {
+            let mut reports = self.list_shard_reports();
+            reports
+                .retain(|_, report| report.status.leader == Some(self.id) && report.status.voters.len() > 1);
+            if reports.is_empty() {
+                return;
+            }
+            if reports.values().any(|report| report.status.has_successor) {
+                successor_time = Instant::now();
+            }
+            if start_time.elapsed() >= HANDOVER_TIMEOUT || successor_time.elapsed() >= SUCCESSOR_TIMEOUT {
+                let shards: Vec<_> = reports.keys().map(ToString::to_string).collect();
+                return tracing::warn!(shards = shards.join(","), "stopping without a successor");
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! The JSON forms of the status of a node and of a cluster, and the diagnosis that joins the views of the nodes.
+//!
+//! Absent fields take their defaults, so that nodes of different versions understand each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kuroshio_control::RegionSpec;
+use serde::{Deserialize, Serialize};
+
+/// The reply to `GET /v1/node/status`.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    /// The node's name.
+    pub name: String,
+    /// Its failure domain within its region.
+    pub zone: String,
+    /// The version of its program.
+    pub version: String,
+    /// The reasons for which the node is not ready. It is empty on a ready node.
+    pub problems: Vec<String>,
+    /// The conditions that need an operator although the node is ready.
+    pub warnings: Vec<String>,
+    /// The recent CPU time per second.
+    pub used_cores: f64,
+    /// The resident set size.
+    pub memory_bytes: u64,
+    /// The file system of the data directory.
+    pub disk: DiskReport,
+    /// The result of [`crate::compute_credentials_digest`] for the files that the node loaded last.
+    pub credentials_digest: String,
+    /// The replicas that the node hosts.
+    pub replicas: Vec<ReplicaReport>,
+    /// The links to its ingresses in other regions.
+    pub links: Vec<LinkReport>,
+    /// The recent commits of its clients, by home region.
+    pub latencies: Vec<LatencyReport>,
+    /// The busiest databases that it leads.
+    pub databases: Vec<DatabaseReport>,
+}
+
+/// The space of a file system.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DiskReport {
+    /// The available space.
+    pub free_bytes: u64,
+    /// The capacity.
+    pub total_bytes: u64,
+    /// The value of `free_bytes` below which writes that grow a database are refused.
+    pub reserve_bytes: u64,
+}
+
+impl DiskReport {
+    pub(crate) fn is_full(&self) -> bool {
+        self.free_bytes < self.reserve_bytes
+    }
+}
+
+/// The state of one replica.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicaReport {
+    /// The shard, as `REGION.INDEX`.
+    pub shard: String,
+    /// `leader`, `follower`, `candidate`, `learner`, `recovering`, `joining` or `removing`.
+    pub role: String,
+    /// The Raft term.
+    pub term: u64,
+    /// The name of the leader's node.
+    pub leader: Option<String>,
+    /// The names of the voters' nodes.
+    pub voters: Vec<String>,
+    /// Whether the replica is a voter that has caught up with a leader.
+    pub is_ready: bool,
+    /// The names of the nodes whose answer the restart rule still requires.
+    pub waiting_for: Vec<String>,
+    /// On a leader, the names of the nodes whose replicas do not answer or have not caught up.
+    pub unhealthy_members: Vec<String>,
+    /// The highest log index that is known to be committed.
+    pub commit_index: u64,
+    /// The highest log index that the state store reflects.
+    pub applied_index: u64,
+}
+
+/// The state of a link to another region.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LinkReport {
+    /// The name of the other node.
+    pub peer: String,
+    /// The name of its region.
+    pub region: String,
+    /// Whether it acknowledges packets.
+    pub is_connected: bool,
+    /// The measured round-trip time.
+    pub rtt_ms: f64,
+    /// The recent fraction of lost packets.
+    pub loss_ratio: f64,
+    /// The latest failure of a link that is down.
+    pub error: Option<String>,
+}
+
+/// The recent commits from one gateway to one home region.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LatencyReport {
+    /// The name of the home region.
+    pub region: String,
+    /// The rate of final outcomes.
+    pub commits_per_s: f64,
+    /// The median latency.
+    pub p50_ms: f64,
+    /// The 99th percentile of the latency.
+    pub p99_ms: f64,
+}
+
+/// The recent load of one database.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DatabaseReport {
+    /// The database's name.
+    pub name: String,
+    /// The rate of commits and reads at the leader.
+    pub requests_per_s: f64,
+    /// The size that counts toward its quota.
+    pub size_bytes: u64,
+}
+
+/// The answer of one node, or the reason that there is none.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct NodeAnswer {
+    /// The node's name.
+    pub name: String,
+    /// The name of its region.
+    pub region: String,
+    /// Its status, if it answered.
+    pub status: Option<NodeStatus>,
+    /// The failure, if it did not.
+    pub error: Option<String>,
+}
+
+impl NodeAnswer {
+    /// Records the `result` of asking a node.
+    pub fn new(name: String, region: String, result: Result<NodeStatus, String>) -> Self {
+        Self { name, region, error: result.as_ref().err().cloned(), status: result.ok() }
+    }
+}
+
+/// The reply to `GET /v1/cluster/status`, and the output of `kuroshio status --json`.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct ClusterStatus {
+    /// Everything that is unhealthy, as `NODE: CAUSE`. It is empty in a healthy cluster.
+    pub problems: Vec<String>,
+    /// The regions with their configured round-trip times.
+    pub regions: Vec<RegionSpec>,
+    /// The answer of each node.
+    pub nodes: Vec<NodeAnswer>,
+}
+
+impl ClusterStatus {
+    /// Diagnoses the cluster from the answers of its `nodes`.
+    pub fn new(regions: Vec<RegionSpec>, nodes: Vec<NodeAnswer>) -> Self {
+        let mut problems: Vec<_> = nodes
+            .iter()
+            .filter_map(|node| {
+                Some(format!("{}: the node is unreachable: {}", node.name, node.error.as_ref()?))
+            })
+            .collect();
+        let unreachable_names: BTreeSet<_> =
+            nodes.iter().filter(|node| node.status.is_none()).map(|node| &node.name).collect();
+        let mut unhealthy_shards: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+        for status in nodes.iter().filter_map(|node| node.status.as_ref()) {
+            let name = &status.name;
+            problems.extend(
+                status.problems.iter().chain(&status.warnings).map(|cause| format!("{name}: {cause}")),
+            );
+            // A link to an unreachable node is a consequence, and naming each would hide the cause.
+            for link in status
+                .links
+                .iter()
+                .filter(|link| !link.is_connected && !unreachable_names.contains(&link.peer))
+            {
+                let cause = link.error.as_deref().unwrap_or("no packet is acknowledged");
+                problems.push(format!("{name}: the link to {} is down: {cause}", link.peer));
+            }
+            for replica in &status.replicas {
+                for member in &replica.unhealthy_members {
+                    unhealthy_shards.entry(member).or_default().push(&replica.shard);
+                }
+            }
+        }
+        problems.extend(unhealthy_shards.into_iter().map(|(name, shards)| {
+            format!(
+                "{name}: its replicas do not answer their leaders or lag, in shards {}",
+                shards.join(", ")
+            )
+        }));
+        Self { problems, regions, nodes }
+    }
+}

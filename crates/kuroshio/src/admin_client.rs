@@ -1,0 +1,85 @@
+//! Calls the administrative HTTP routes of the nodes in a cluster file.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures::{StreamExt, stream};
+use kuroshio_client::{ClusterFile, ClusterNode};
+use kuroshio_control::RegionSpec;
+use kuroshio_node::{ClusterStatus, NodeAnswer, NodeStatus};
+use reqwest::{Certificate, ClientBuilder, RequestBuilder};
+use serde::Deserialize;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node answers these routes from memory.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Below the usual limit on open files.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
+
+#[derive(Deserialize)]
+pub struct ErrorBody {
+    pub message: String,
+    #[serde(default)]
+    pub retryable: bool,
+}
+
+/// Runs a command on a single-threaded runtime.
+pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// Returns a client that trusts the authorities of `cluster`, or the system's if it has none.
+pub fn build_http_client(cluster: &ClusterFile, timeout: Duration) -> Result<reqwest::Client> {
+    let pem = cluster.authority_pem.as_deref().unwrap_or_default();
+    let authorities = Certificate::from_pem_bundle(pem.as_bytes()).context("authority_pem is invalid")?;
+    let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).timeout(timeout);
+    let builder = builder.pool_max_idle_per_host(0).tls_built_in_root_certs(authorities.is_empty());
+    Ok(authorities.into_iter().fold(builder, ClientBuilder::add_root_certificate).build()?)
+}
+
+pub struct AdminClient<'a> {
+    cluster: &'a ClusterFile,
+    http: reqwest::Client,
+}
+
+impl<'a> AdminClient<'a> {
+    pub fn new(cluster: &'a ClusterFile) -> Result<Self> {
+        Ok(Self { cluster, http: build_http_client(cluster, REQUEST_TIMEOUT)? })
+    }
+
+    /// Asks every node for its status, and diagnoses the cluster.
+    pub async fn fetch_cluster_status(&self) -> ClusterStatus {
+        let ask_node = async |node: &ClusterNode| {
+            let result = self.send_request(node, self.http.get(format!("{}/v1/node/status", node.url))).await;
+            NodeAnswer::new(node.name.clone(), node.region.clone(), result.map_err(|error| error.to_string()))
+        };
+        let answers = stream::iter(&self.cluster.nodes).map(ask_node).buffered(MAX_CONCURRENT_REQUEST_COUNT);
+        let regions = self.cluster.regions.iter().cloned().zip(self.cluster.rtt_ms.iter().cloned());
+        ClusterStatus::new(
+            regions.map(|(name, rtt_ms)| RegionSpec { name, rtt_ms }).collect(),
+            answers.collect().await,
+        )
+    }
+
+    pub async fn force_recovery(&self, node: &ClusterNode, absent_names: &[String]) -> Result<()> {
+        let request = self.http.post(format!("{}/v1/node/force-recovery", node.url));
+        self.send_request(node, request.json(&serde_json::json!({"absent_nodes": absent_names})))
+            .await
+            .map(drop)
+    }
+
+    async fn send_request(&self, node: &ClusterNode, request: RequestBuilder) -> Result<NodeStatus> {
+        let describe_error = |error| anyhow!("{}: {}", node.url, anyhow::Error::from(error).root_cause());
+        let response = request.bearer_auth(&self.cluster.admin_token).send().await.map_err(describe_error)?;
+        let status_code = response.status();
+        if !status_code.is_success() {
+            let message = response.json().await.map(|body: ErrorBody| body.message).unwrap_or_default();
+            bail!("{}: HTTP {status_code}: {message}", node.url);
+        }
+        let status: NodeStatus = response.json().await.map_err(describe_error)?;
+        if status.name != node.name {
+            bail!("{} is served by node {:?}, expected {:?}", node.url, status.name, node.name);
+        }
+        Ok(status)
+    }
+}

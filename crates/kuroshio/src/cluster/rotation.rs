@@ -1,0 +1,105 @@
+//! `kuroshio cluster rotate`.
+//!
+//! Every rotation writes new certificates and a new `spec.json` to the directory of each node. The operator copies
+//! them and sends SIGHUP. A step that relies on the previous one first checks that every node has loaded it.
+
+use anyhow::{Result, ensure};
+use kuroshio_control::Topology;
+
+use super::session::Session;
+use crate::admin_client::AdminClient;
+use crate::founding::{
+    ClientCertificates, Founding, generate_admin_token, generate_authority, read_credentials_digest,
+};
+use crate::rotating_secret::RotationStep;
+
+#[derive(clap::Args)]
+pub struct RotationArguments {
+    /// Continue although these nodes are down. Give them the new files before they start.
+    #[arg(long, value_name = "NODE,...", value_delimiter = ',', global = true)]
+    absent: Vec<String>,
+    #[command(subcommand)]
+    subject: Subject,
+}
+
+#[derive(Clone, Copy, clap::Subcommand)]
+enum Subject {
+    /// Issue new keys and certificates to every node, from the same authorities.
+    Certificates,
+    /// Replace the authorities for nodes and for clients, in three steps.
+    Authority { step: RotationStep },
+    /// Replace the admin token, in three steps.
+    AdminToken { step: RotationStep },
+}
+
+impl Subject {
+    /// Changes the secrets, and returns whether the result is safe only after every node has loaded the last files.
+    fn change_secrets(self, founding: &mut Founding) -> Result<bool> {
+        let (step, has_changed) = match self {
+            Self::Certificates => return Ok(false),
+            Self::Authority { step } => {
+                if let ClientCertificates::Generated { authority, .. } = &mut founding.client_certificates {
+                    authority.apply_step(step, generate_authority)?;
+                }
+                (step, founding.peer_authority.apply_step(step, generate_authority)?)
+            }
+            Self::AdminToken { step } => (step, founding.admin_token.apply_step(step, generate_admin_token)?),
+        };
+        Ok(has_changed && step != RotationStep::Prepare)
+    }
+
+    fn describe_next_step(self) -> &'static str {
+        use RotationStep::{Finish, Prepare, Switch};
+        match self {
+            Self::Authority { step: Prepare } => {
+                "Give clients the new cluster.json or client-authority.crt, then run `rotate authority switch`."
+            }
+            Self::Authority { step: Switch } => "Then run `rotate authority finish`.",
+            Self::AdminToken { step: Prepare } => "Then run `rotate admin-token switch`.",
+            Self::AdminToken { step: Switch } => {
+                "cluster.json has the new token. Give it to its users, then run `rotate admin-token finish`."
+            }
+            Self::Certificates | Self::Authority { step: Finish } | Self::AdminToken { step: Finish } => {
+                "That completes the rotation."
+            }
+        }
+    }
+}
+
+/// Calls each node as clients will after the step, and compares its certificates with those in its directory.
+async fn verify_nodes(session: &Session, absent_names: &[String]) -> Result<()> {
+    let cluster = session.founding.build_cluster_file()?;
+    let mut causes = Vec::new();
+    for node in AdminClient::new(&cluster)?.fetch_cluster_status().await.nodes {
+        match (node.status, node.error) {
+            (Some(status), _)
+                if status.credentials_digest != read_credentials_digest(&session.directory, &node.name)? =>
+            {
+                causes.push(format!("{}: it has not loaded the files in nodes/{0}", node.name));
+            }
+            (_, Some(error)) if !absent_names.contains(&node.name) => {
+                causes.push(format!("{}: {error}", node.name))
+            }
+            _ => {}
+        }
+    }
+    ensure!(causes.is_empty(), "the previous step has not reached every node:\n  {}", causes.join("\n  "));
+    Ok(())
+}
+
+pub async fn rotate_secrets(session: &mut Session, arguments: &RotationArguments) -> Result<()> {
+    if arguments.subject.change_secrets(&mut session.founding)? {
+        verify_nodes(session, &arguments.absent).await?;
+    }
+    // A secret is saved before any node can get it. Repeating an interrupted step writes the remaining files.
+    session.save_files()?;
+    for node in Topology::from_spec(&session.founding.spec).nodes.values() {
+        session.founding.write_node_files(&session.directory, &node.spec)?;
+    }
+    println!(
+        "Copy *.crt, *.key and spec.json from {}/nodes/NAME to each machine, and send its node SIGHUP.\n{}",
+        session.directory.display(),
+        arguments.subject.describe_next_step()
+    );
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! `kuroshio force-recovery`: the operator's override of the restart rule (`docs/runbook.md`).
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use kuroshio_client::ClusterFile;
+
+use crate::admin_client::{AdminClient, block_on};
+
+#[derive(clap::Args)]
+pub struct ForceRecoveryArguments {
+    /// The cluster file that `init` or `dev` wrote.
+    #[arg(long, value_name = "FILE", default_value = ".kuroshio/cluster.json")]
+    cluster: PathBuf,
+    /// The nodes for which replicas stop waiting.
+    #[arg(long, value_name = "NODE,...", value_delimiter = ',', required = true)]
+    absent: Vec<String>,
+    /// State that no waiting node runs on an old copy of its disk. Without it, nothing changes.
+    #[arg(long)]
+    confirm_current_disks: bool,
+}
+
+async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
+    let cluster = ClusterFile::load(&arguments.cluster)?;
+    let client = AdminClient::new(&cluster)?;
+    let answers = client.fetch_cluster_status().await.nodes;
+    for name in &arguments.absent {
+        let answer = answers.iter().find(|answer| answer.name == *name);
+        let answer =
+            answer.with_context(|| format!("--absent contains {name:?}, expected the name of a node"))?;
+        ensure!(
+            answer.status.is_none(),
+            "--absent contains {name:?}, which answers; expected a node that is down"
+        );
+    }
+    let mut waiting_nodes = Vec::new();
+    for (node, answer) in cluster.nodes.iter().zip(&answers) {
+        let replicas = answer.status.iter().flat_map(|status| &status.replicas);
+        let shards: Vec<_> = replicas
+            .filter(|replica| replica.waiting_for.iter().any(|name| arguments.absent.contains(name)))
+            .map(|replica| replica.shard.as_str())
+            .collect();
+        if !shards.is_empty() {
+            println!("Node {} waits in shards {}.", node.name, shards.join(", "));
+            waiting_nodes.push(node);
+        }
+    }
+    let absent_names = arguments.absent.join(", ");
+    ensure!(!waiting_nodes.is_empty(), "no reachable node waits for {absent_names}");
+    ensure!(
+        arguments.confirm_current_disks,
+        "nothing was changed. If a waiting node runs on an old copy of its disk, the override loses the commits that \
+         only it and {absent_names} had acknowledged. If none does, add --confirm-current-disks"
+    );
+    for node in waiting_nodes {
+        client.force_recovery(node, &arguments.absent).await?;
+        println!("Node {} no longer waits for {absent_names}.", node.name);
+    }
+    Ok(())
+}
+
+pub fn run_force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
+    block_on(force_recovery(arguments))
+}
