@@ -33,6 +33,34 @@ paths:
         "200": {$ref: "#/components/responses/Outcome"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/databases/{name}/move:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: moveDatabase
+      summary: Starts an online move. It has ended once the database's moving_to is null.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [home_region]
+              properties:
+                home_region: {type: string}
+                survive: {enum: [zone, region]}
+      responses:
+        "202":
+          description: The move is recorded, or the database already has this placement.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name, moving_to]
+                properties: {name: {type: string}, moving_to: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/databases/{name}/cancel:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
@@ -120,8 +148,9 @@ paths:
               schema:
                 $ref: "#/components/schemas/Definition"
                 unevaluatedProperties: false
-                required: [leader, replicas, sequence, size_bytes]
+                required: [moving_to, leader, replicas, sequence, size_bytes]
                 properties:
+                  moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   leader: {type: [string, "null"]}
                   replicas: {type: array, items: {type: string}}
                   sequence: {type: [integer, "null"]}

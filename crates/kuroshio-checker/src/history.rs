@@ -47,7 +47,7 @@ impl Call {
                 Operation::Changes(ChangesRequest { after: None, .. }) => Some(page.next_after),
                 _ => page.events.last().map(|event| event.versionstamp.sequence),
             },
-            Response::Database(_) | Response::Shard(_) => None,
+            Response::Database(_) | Response::Shard(_) | Response::Move(_) => None,
         }
     }
 
@@ -89,12 +89,20 @@ pub struct HistoryOptions {
     pub allows_feed_trimming: bool,
     /// `None` skips the checks that compare commit times with real time.
     pub clock: Option<ClockBounds>,
+    /// A bound on the moves of the database. The seal of each takes a sequence number and changes nothing.
+    pub max_move_count: usize,
 }
 
 impl Default for HistoryOptions {
     fn default() -> Self {
         let request_retention_ms = DatabaseSettings::default().request_retention_ms;
-        Self { initial_sequence: 0, request_retention_ms, allows_feed_trimming: false, clock: None }
+        Self {
+            initial_sequence: 0,
+            request_retention_ms,
+            allows_feed_trimming: false,
+            clock: None,
+            max_move_count: 0,
+        }
     }
 }
 
@@ -114,6 +122,11 @@ impl History {
     /// Adds a call that has ended or was abandoned.
     pub fn record_call(&mut self, call: Call) {
         self.calls.push(call);
+    }
+
+    /// Raises [`HistoryOptions::max_move_count`] by one.
+    pub fn record_move(&mut self) {
+        self.options.max_move_count += 1;
     }
 
     /// Returns the recorded calls.

@@ -1,7 +1,8 @@
 //! Replays a history on the model, one sequence number at a time.
 //!
 //! A number that a known outcome names must reproduce that outcome and its feed event. Any other number must
-//! be a system bundle, which only removes expired keys, or the only effect of an unresolved request.
+//! be a system bundle, which only removes expired keys, the seal of a move, or the only
+//! effect of an unresolved request.
 
 use std::collections::BTreeMap;
 
@@ -39,6 +40,7 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         timeline,
         clock: history.options.clock,
         unresolved: &requests.unresolved,
+        max_move_count: history.options.max_move_count,
         matching: Matching::default(),
         has_used_expiry: false,
         term: None,
@@ -126,6 +128,7 @@ struct Replay<'a> {
     timeline: Timeline<'a>,
     clock: Option<ClockBounds>,
     unresolved: &'a [Request<'a>],
+    max_move_count: usize,
     matching: Matching,
     /// Until a key has had a deadline, the server has no cause for a system bundle.
     has_used_expiry: bool,
@@ -273,7 +276,10 @@ impl Replay<'_> {
                 })
             };
             let candidates = (0..self.unresolved.len()).filter(|&index| can_explain(&self.unresolved[index]));
-            let is_matched = self.matching.add_event(candidates.collect());
+            // Each seal can explain one event without changes, like a further unresolved request.
+            let seal_count = if event.changes.is_empty() { self.max_move_count } else { 0 };
+            let seals = (self.unresolved.len()..).take(seal_count);
+            let is_matched = self.matching.add_event(candidates.chain(seals).collect());
             require!(
                 is_matched || !event.changes.is_empty(),
                 SequenceGap,

@@ -1,5 +1,7 @@
 //! Administration, through unary calls that are retried on the next gateway until `total_timeout`.
 
+use std::time::Duration;
+
 use kuroshio_grpc::{parse_status, v1};
 use kuroshio_proto::{DatabaseSettings, RequestError, Unknown, UnknownReason};
 use tokio::time::{sleep, timeout};
@@ -12,6 +14,7 @@ use crate::connection::GatewayStub;
 use crate::retry::draw_backoff;
 
 const CREATION_CHUNK_LENGTH: usize = 1000;
+const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A request that a database exist.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -52,6 +55,8 @@ pub struct DatabaseDescription {
     pub sequence: Option<u64>,
     /// The size that counts toward `max_size_bytes`, if there is a leader.
     pub size_bytes: Option<u64>,
+    /// The home region that an unfinished move leads to.
+    pub moving_to: Option<String>,
 }
 
 impl DatabaseDefinition {
@@ -107,10 +112,10 @@ impl Client {
     /// Returns the definition, placement and size of a database.
     pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
         let send = |mut stub: GatewayStub, request| async move { stub.describe_database(request).await };
-        let v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes } =
+        let v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes, moving_to } =
             self.call_unary(v1::DatabaseName { name: name.into() }, send).await?;
         let record = definition.unwrap_or_default().into();
-        Ok(DatabaseDescription { record, leader, replicas, sequence, size_bytes })
+        Ok(DatabaseDescription { record, leader, replicas, sequence, size_bytes, moving_to })
     }
 
     /// Returns up to `limit` databases whose names follow `after`, and the `after` of the next page if there is one.
@@ -123,6 +128,34 @@ impl Client {
         let send = |mut stub: GatewayStub, request| async move { stub.list_databases(request).await };
         let page = self.call_unary(request, send).await?;
         Ok((page.databases.into_iter().map(Into::into).collect(), page.next_after))
+    }
+
+    /// Starts an online move of a database, unless it has that placement or is on its way there. With `survive`
+    /// `None` the database keeps its value. Another unfinished move is a `Conflict`.
+    pub async fn move_database(
+        &self,
+        name: &str,
+        home_region: &str,
+        survive: Option<Survive>,
+    ) -> Result<(), RequestError> {
+        let request = v1::MoveDatabaseRequest {
+            name: name.into(),
+            home_region: home_region.into(),
+            survive: survive.map(Into::into),
+        };
+        let send = |mut stub: GatewayStub, request| async move { stub.move_database(request).await };
+        self.call_unary(request, send).await.map(drop)
+    }
+
+    /// Waits until a database has no unfinished move, and describes it. After an aborted move it has its old home.
+    pub async fn wait_for_move(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
+        loop {
+            let description = self.describe_database(name).await?;
+            if description.moving_to.is_none() {
+                return Ok(description);
+            }
+            sleep(MOVE_POLL_INTERVAL).await;
+        }
     }
 
     /// Deletes a database with all its keys. `DatabaseNotFound` includes its deletion by an earlier attempt of

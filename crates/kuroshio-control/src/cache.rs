@@ -34,6 +34,8 @@ struct CacheState {
     token_overlay: BTreeMap<Key, (u64, Option<Arc<TokenRecord>>)>,
     /// The revisions of the database records that are pending at `sequence`.
     pending_revisions: BTreeMap<String, u64>,
+    /// The database records with an unfinished move at `sequence`.
+    moving_databases: BTreeMap<DatabaseId, Arc<DatabaseRecord>>,
     topology: Arc<Topology>,
 }
 
@@ -47,6 +49,7 @@ impl CatalogCache {
                 records: BTreeMap::new(),
                 token_overlay: BTreeMap::new(),
                 pending_revisions: BTreeMap::new(),
+                moving_databases: BTreeMap::new(),
                 topology: Arc::new(founding_topology),
             }),
             token_revision: AtomicU64::new(0),
@@ -77,6 +80,14 @@ impl CatalogCache {
 
     pub(crate) fn get_pending_revisions(&self) -> BTreeMap<String, u64> {
         self.state.read().pending_revisions.clone()
+    }
+
+    pub(crate) fn get_moving_database(&self, id: DatabaseId) -> Option<Arc<DatabaseRecord>> {
+        self.state.read().moving_databases.get(&id).cloned()
+    }
+
+    pub(crate) fn list_moving_names(&self) -> Vec<String> {
+        self.state.read().moving_databases.values().map(|record| record.name.clone()).collect()
     }
 
     pub(crate) fn get_token(&self, id: &str) -> Option<Arc<TokenRecord>> {
@@ -131,10 +142,16 @@ impl CatalogCache {
         if update.is_snapshot {
             state.records.clear();
             state.pending_revisions.clear();
+            state.moving_databases.clear();
         }
         for change in update.changes {
             let key = match change {
                 RecordChange::Put(Record::Database(record)) => {
+                    if record.move_target.is_some() {
+                        state.moving_databases.insert(record.route.database, record.clone());
+                    } else {
+                        state.moving_databases.remove(&record.route.database);
+                    }
                     if record.state.is_pending() {
                         state.pending_revisions.insert(record.name.clone(), record.revision);
                     } else {

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
     DatabaseId, InvalidRequest, Operation, RegionId, RequestError, Response, ShardId, ShardOperation,
@@ -23,7 +23,8 @@ use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, build_catalog_error};
 use crate::coalesced_reader::CoalescedReader;
 use crate::database::PlannedChange;
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
+use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::record::{Record, Table};
 use crate::replication::{Replicator, load_stored_copy};
 use crate::{
@@ -50,13 +51,13 @@ pub struct Catalog {
     /// Separate from `database_reader`, so that invalid tokens cannot displace lookups of databases.
     pub(crate) token_reader: CoalescedReader,
     database_reader: CoalescedReader,
-    lifecycle: Lifecycle,
+    pub(crate) lifecycle: Lifecycle,
     storage: Arc<dyn ControlStorage>,
     /// The region whose relay this node follows. [`Self::run_placement`], which runs the relay, sets it.
     pub(crate) relay_region: Arc<OnceLock<RegionId>>,
 }
 
-fn build_not_found_error(name: &str) -> RequestError {
+pub(crate) fn build_not_found_error(name: &str) -> RequestError {
     let name = &name[..name.floor_char_boundary(MAX_DATABASE_NAME_BYTES)];
     Unknown::new(UnknownReason::DatabaseNotFound, format!("database {name:?} does not exist")).into()
 }
@@ -94,7 +95,12 @@ impl Catalog {
             self.storage.clone(),
             self.relay_region.clone(),
         );
-        future::join(replicator.run_forever(), self.lifecycle.run_reconciliation()).await;
+        future::join3(
+            replicator.run_forever(),
+            self.lifecycle.run_reconciliation(),
+            self.run_move_reconciliation(),
+        )
+        .await;
     }
 
     /// Returns whether this node has a complete copy of the catalog, which may be stale.
@@ -187,14 +193,35 @@ impl Catalog {
         definitions: Vec<DatabaseDefinition>,
     ) -> Result<Vec<bool>, RequestError> {
         let home_regions = validate_definitions(&definitions, &self.get_topology())?;
-        let names: Vec<&str> = definitions.iter().map(|definition| definition.name.as_str()).collect();
-        let progress = self
-            .lifecycle
-            .change_databases(&names, &|index, current| {
-                definitions[index].plan_change(home_regions[index], current)
-            })
-            .await?;
-        Ok(progress.iter().map(|name| matches!(name.own_write, Some((_, DatabaseState::Creating)))).collect())
+        let mut created_flags = vec![false; definitions.len()];
+        let mut indexes: Vec<usize> = (0..definitions.len()).collect();
+        for _ in 0..MAX_ROUND_COUNT {
+            let names: Vec<&str> = indexes.iter().map(|&index| definitions[index].name.as_str()).collect();
+            let plan_change = |position: usize, current: Option<&DatabaseRecord>| {
+                definitions[indexes[position]].plan_change(home_regions[indexes[position]], current)
+            };
+            let progress = self.lifecycle.change_databases(&names, &plan_change).await?;
+            let mut tombstone_moves = Vec::new();
+            for (index, name) in std::mem::take(&mut indexes).into_iter().zip(progress) {
+                created_flags[index] = matches!(name.own_write, Some((_, DatabaseState::Creating)));
+                if name.own_write.is_none()
+                    && name.get_record().is_some_and(|record| !record.state.is_visible())
+                {
+                    let DatabaseDefinition { name, survive, .. } = &definitions[index];
+                    tombstone_moves.push(self.move_tombstone(
+                        name,
+                        home_regions[index],
+                        survive.unwrap_or_default(),
+                    ));
+                    indexes.push(index);
+                }
+            }
+            if indexes.is_empty() {
+                return Ok(created_flags);
+            }
+            stream::iter(tombstone_moves).buffer_unordered(CONCURRENT_MOVE_COUNT).try_collect::<()>().await?;
+        }
+        Err(build_contention_error().into())
     }
 
     /// Deletes a database and returns once its shard has done so. It also succeeds if the database is already
@@ -211,11 +238,12 @@ impl Catalog {
         self.lifecycle.change_databases(&[name], &plan_deletion).await.map(drop)
     }
 
-    /// Describes a database. It needs the catalog only if the shard reports another revision or does not answer.
+    /// Describes a database. It asks the catalog only during a move, or if the shard reports another revision or
+    /// does not answer.
     pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
         let mut record = self.resolve_database(name).await?;
         let cluster = &self.client.cluster;
-        let (database_result, shard_result) = future::join(
+        let (database_result, mut shard_result) = future::join(
             cluster.call_operation(record.route, &Operation::Describe, DESCRIBE_TIMEOUT),
             cluster.call_operation(
                 record.route,
@@ -231,10 +259,16 @@ impl Catalog {
             }
             _ => None,
         };
-        if database.as_ref().is_none_or(|status| status.revision != record.revision)
+        if (record.move_target.is_some()
+            || database.as_ref().is_none_or(|status| status.revision != record.revision))
             && let Ok(latest) = self.fetch_database(name).await
         {
+            let described_route = record.route;
             record = latest.ok_or_else(|| build_not_found_error(name))?;
+            if record.route != described_route {
+                let operation = Operation::Shard(ShardOperation::Describe);
+                shard_result = cluster.call_operation(record.route, &operation, DESCRIBE_TIMEOUT).await;
+            }
         }
 
         let topology = self.get_topology();
@@ -254,6 +288,7 @@ impl Catalog {
             home_region: topology.get_region_name(record.home_region),
             survive: record.survive,
             settings: record.settings.clone(),
+            moving_to: record.move_target.map(|target| topology.get_region_name(target.shard.get_region())),
             leader: leader.map(|node| topology.get_node_name(node)),
             replicas: replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
             sequence: database.as_ref().map(|status| status.sequence),
@@ -319,10 +354,7 @@ fn validate_definitions(
                 return Err(build_error("the name occurs twice, expected unique names".into()));
             }
             settings.validate_ranges().map_err(|error| build_error(error.message))?;
-            topology.find_region(home_region).ok_or_else(|| {
-                let expected: Vec<_> = topology.regions.values().map(|region| &region.name).collect();
-                build_error(format!("home_region is {home_region:?}, expected one of {expected:?}"))
-            })
+            topology.parse_home_region(home_region).map_err(|error| build_error(error.message))
         });
     home_regions.collect()
 }
@@ -338,6 +370,7 @@ mod tests {
         require_send(catalog.resolve_database(""));
         require_send(catalog.create_databases(Vec::new()));
         require_send(catalog.delete_database(""));
+        require_send(catalog.move_database("", "", None));
         require_send(catalog.describe_database(""));
         require_send(catalog.list_databases(None, 1));
         require_send(catalog.resolve_token(""));

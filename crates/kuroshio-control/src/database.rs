@@ -9,7 +9,7 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Survive;
+use crate::{MoveTarget, Survive};
 
 /// The length of a database name.
 pub const MAX_DATABASE_NAME_BYTES: usize = 128;
@@ -87,12 +87,21 @@ pub struct DatabaseRecord {
     pub revision: u64,
     /// The stage of the database's life.
     pub state: DatabaseState,
+    /// The number of moves begun, which is the generation of the latest.
+    pub move_count: u64,
+    /// The destination of the latest move, until it has ended. `route` is its source.
+    pub move_target: Option<MoveTarget>,
 }
 
 impl DatabaseRecord {
     /// Returns a value that increases with every write of this name's record.
-    pub(crate) fn get_version(&self) -> (u64, bool) {
-        (self.revision, !self.state.is_pending())
+    pub(crate) fn get_version(&self) -> (u64, bool, u64, bool) {
+        (self.revision, !self.state.is_pending(), self.move_count, self.move_target.is_none())
+    }
+
+    /// Returns whether the database has this placement and is not moving.
+    pub(crate) fn is_settled_at(&self, home_region: RegionId, survive: Survive) -> bool {
+        (self.home_region, self.survive, self.move_target) == (home_region, survive, None)
     }
 
     /// Returns the operation that brings the shard to this record's revision.
@@ -205,9 +214,9 @@ impl DatabaseDefinition {
             return Ok(PlannedChange::Insert { home_region, survive, settings });
         };
         if current.state == DatabaseState::Deleted {
-            return self.plan_recreation(home_region, current);
+            return Ok(self.plan_recreation(home_region, current));
         }
-        self.require_same_placement(home_region, current, "exists")?;
+        self.require_same_placement(home_region, current)?;
         let settings = self.settings.apply_update(&current.settings);
         Ok(if settings == current.settings {
             PlannedChange::Keep
@@ -216,28 +225,17 @@ impl DatabaseDefinition {
         })
     }
 
-    /// Only the tombstone's shard knows the last sequence number, so the name is created there again. Another
-    /// placement requires a move of the empty database to follow, and is refused in this function alone.
-    fn plan_recreation(
-        &self,
-        home_region: RegionId,
-        tombstone: &DatabaseRecord,
-    ) -> Result<PlannedChange, RequestError> {
-        self.require_same_placement(
-            home_region,
-            tombstone,
-            "was deleted, and its name remains bound to a shard",
-        )?;
+    /// Only the tombstone's shard knows the last sequence number, so the name is created there again. A tombstone
+    /// with another placement is kept, and the caller moves it first.
+    fn plan_recreation(&self, home_region: RegionId, tombstone: &DatabaseRecord) -> PlannedChange {
+        if !tombstone.is_settled_at(home_region, self.survive.unwrap_or_default()) {
+            return PlannedChange::Keep;
+        }
         let settings = self.settings.build_initial_settings();
-        Ok(PlannedChange::Replace(tombstone.build_next_revision(DatabaseState::Creating, settings)))
+        PlannedChange::Replace(tombstone.build_next_revision(DatabaseState::Creating, settings))
     }
 
-    fn require_same_placement(
-        &self,
-        home_region: RegionId,
-        current: &DatabaseRecord,
-        situation: &str,
-    ) -> Result<(), Unknown> {
+    fn require_same_placement(&self, home_region: RegionId, current: &DatabaseRecord) -> Result<(), Unknown> {
         let difference = if current.home_region != home_region {
             format!("a home_region other than {:?}", self.home_region)
         } else if self.survive.is_some_and(|survive| survive != current.survive) {
@@ -245,7 +243,7 @@ impl DatabaseDefinition {
         } else {
             return Ok(());
         };
-        let message = format!("database {:?} {situation} with {difference}", self.name);
+        let message = format!("database {:?} exists with {difference}", self.name);
         Err(Unknown::new(UnknownReason::Conflict, message))
     }
 }
@@ -261,6 +259,8 @@ pub struct DatabaseDescription {
     pub survive: Survive,
     /// The quotas and retentions.
     pub settings: DatabaseSettings,
+    /// The name of the home region that an unfinished move leads to.
+    pub moving_to: Option<String>,
     /// The name of the leader's node, or `None` if no leader answered.
     pub leader: Option<String>,
     /// The names of the voters' nodes.
@@ -292,6 +292,8 @@ pub(crate) mod tests {
             },
             revision,
             state,
+            move_count: 0,
+            move_target: None,
         }
     }
 
@@ -334,20 +336,24 @@ pub(crate) mod tests {
         let tombstone = build_record(4, DatabaseState::Deleted);
         let expected =
             DatabaseRecord { settings: Default::default(), ..build_record(5, DatabaseState::Creating) };
-        let change = DatabaseDefinition::new("game", "europe").plan_change(HOME, Some(&tombstone));
+        let definition = DatabaseDefinition {
+            survive: Some(Survive::Region),
+            ..DatabaseDefinition::new("game", "europe")
+        };
+        let change = definition.plan_change(HOME, Some(&tombstone));
         assert_eq!(change, Ok(PlannedChange::Replace(expected)));
     }
 
     #[test]
-    fn another_placement_is_a_conflict() {
-        for state in [DatabaseState::Active, DatabaseState::Deleted] {
-            for (home_region, survive) in [(RegionId(2), None), (HOME, Some(Survive::Zone))] {
-                let definition = DatabaseDefinition { survive, ..DatabaseDefinition::new("game", "europe") };
-                let change = definition.plan_change(home_region, Some(&build_record(1, state)));
-                assert!(
-                    matches!(change, Err(RequestError::Unknown(error)) if error.reason == UnknownReason::Conflict)
-                );
-            }
+    fn another_placement_is_a_conflict_and_keeps_a_tombstone() {
+        for (home_region, survive) in [(RegionId(2), None), (HOME, Some(Survive::Zone))] {
+            let definition = DatabaseDefinition { survive, ..DatabaseDefinition::new("game", "europe") };
+            let plan_change = |state| definition.plan_change(home_region, Some(&build_record(1, state)));
+            assert!(matches!(
+                plan_change(DatabaseState::Active),
+                Err(RequestError::Unknown(error)) if error.reason == UnknownReason::Conflict
+            ));
+            assert_eq!(plan_change(DatabaseState::Deleted), Ok(PlannedChange::Keep));
         }
     }
 }

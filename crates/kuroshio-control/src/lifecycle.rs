@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_proto::{
-    Bounds, Bundle, CounterOperation, DatabaseId, InvalidRequest, Mutation, MutationResult, RegionId,
-    RequestError, Route, ShardRequest, Unknown, UnknownReason, Value,
+    Bounds, Bundle, CounterOperation, DatabaseId, Mutation, MutationResult, RegionId, RequestError, Route,
+    ShardRequest, Unknown, UnknownReason, Value,
 };
 
 use crate::cache::CatalogCache;
@@ -49,7 +49,7 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    fn get_record(&self) -> Option<&DatabaseRecord> {
+    pub(crate) fn get_record(&self) -> Option<&DatabaseRecord> {
         self.current.as_ref().map(|stored| &*stored.record)
     }
 
@@ -106,22 +106,28 @@ impl Lifecycle {
     pub(crate) async fn run_reconciliation(&self) {
         let mut previous_revisions = BTreeMap::new();
         loop {
-            self.client.cluster.sleep_for(RECONCILIATION_INTERVAL).await;
+            let is_chosen = self.wait_for_reconciliation().await;
             let revisions = self.cache.get_pending_revisions();
             let names: Vec<&str> = revisions
                 .iter()
                 .filter(|&(name, revision)| previous_revisions.get(name) == Some(revision))
                 .map(|(name, _)| name.as_str())
                 .collect();
-            let node_count = self.cache.get_topology().nodes.len().max(1) as u64;
             if !names.is_empty()
-                && self.client.generate_random_below(node_count) < RECONCILING_NODE_COUNT
+                && is_chosen
                 && let Err(error) = self.finish_changes(&names).await
             {
                 tracing::warn!(%error, database_count = names.len(), "cannot finish pending database changes");
             }
             previous_revisions = revisions;
         }
+    }
+
+    /// Waits for one interval, and returns whether this node is among the few that then reconcile.
+    pub(crate) async fn wait_for_reconciliation(&self) -> bool {
+        self.client.cluster.sleep_for(RECONCILIATION_INTERVAL).await;
+        let node_count = self.cache.get_topology().nodes.len().max(1) as u64;
+        self.client.generate_random_below(node_count) < RECONCILING_NODE_COUNT
     }
 
     async fn refresh_records(&self, names: &[&str], progress: &mut [Progress]) -> Result<(), Unknown> {
@@ -168,7 +174,17 @@ impl Lifecycle {
                 let (name, state) = (names[index].into(), DatabaseState::Creating);
                 Some((
                     index,
-                    DatabaseRecord { name, route, home_region, survive, settings, revision: 1, state },
+                    DatabaseRecord {
+                        name,
+                        route,
+                        home_region,
+                        survive,
+                        settings,
+                        revision: 1,
+                        state,
+                        move_count: 0,
+                        move_target: None,
+                    },
                 ))
             }
         });
@@ -185,17 +201,7 @@ impl Lifecycle {
         let mut counts = vec![(Table::IdCounter.build_key([]), groups.values().map(Vec::len).sum())];
         let mut shard_lists = Vec::new();
         for (&(region, survive), indexes) in &groups {
-            let shards = topology.list_open_shards(region, survive);
-            if shards.is_empty() {
-                return Err(InvalidRequest::new(format!(
-                    "home_region {:?} has no shard with survive \"{survive}\" (\"region\" requires 3 regions, \
-                     and the cluster has {})",
-                    topology.get_region_name(region),
-                    topology.regions.len()
-                ))
-                .into());
-            }
-            shard_lists.push(shards);
+            shard_lists.push(topology.require_open_shards(region, survive)?);
             counts.push((build_placement_key(region, survive), indexes.len()));
         }
 
@@ -300,8 +306,9 @@ fn plan_round(
     for (index, name) in progress.iter_mut().enumerate().filter(|(_, name)| !name.is_finished) {
         if let Some((revision, _)) = name.own_write {
             // A later revision exists only after this one was confirmed.
-            name.is_finished =
-                name.get_record().is_some_and(|record| record.get_version() > (revision, false));
+            name.is_finished = name
+                .get_record()
+                .is_some_and(|record| (record.revision, !record.state.is_pending()) > (revision, false));
         } else if name.get_pending_record().is_none() {
             match plan_change(index, name.get_record())? {
                 PlannedChange::Keep => name.is_finished = true,

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
+use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, ShardId};
 use kuroshio_routing::Router;
 use serde::{Deserialize, Serialize};
 
@@ -166,6 +166,14 @@ impl Topology {
         self.nodes.values().find(|node| node.spec.name == name)
     }
 
+    /// Like [`Self::find_region`], for the `home_region` of a request.
+    pub(crate) fn parse_home_region(&self, name: &str) -> Result<RegionId, InvalidRequest> {
+        self.find_region(name).ok_or_else(|| {
+            let expected: Vec<_> = self.regions.values().map(|region| &region.name).collect();
+            InvalidRequest::new(format!("home_region is {name:?}, expected one of {expected:?}"))
+        })
+    }
+
     /// Returns the name of a region, or its number if this topology predates it.
     pub fn get_region_name(&self, id: RegionId) -> String {
         self.regions.get(&id).map_or_else(|| id.0.to_string(), |region| region.name.clone())
@@ -195,6 +203,24 @@ impl Topology {
     /// Iterates over the shards in which `node` is, or may still be, a voter.
     pub fn iter_node_shards(&self, node: NodeId) -> impl Iterator<Item = &ShardRecord> {
         self.shards.values().filter(move |shard| shard.iter_nodes().any(|member| member == node))
+    }
+
+    /// Like [`Self::list_open_shards`], but fails if there is none.
+    pub(crate) fn require_open_shards(
+        &self,
+        home_region: RegionId,
+        survive: Survive,
+    ) -> Result<Vec<ShardId>, InvalidRequest> {
+        let shards = self.list_open_shards(home_region, survive);
+        if shards.is_empty() {
+            return Err(InvalidRequest::new(format!(
+                "home_region {:?} has no shard with survive \"{survive}\" (\"region\" requires 3 regions, and the \
+                 cluster has {})",
+                self.get_region_name(home_region),
+                self.regions.len()
+            )));
+        }
+        Ok(shards)
     }
 
     /// Returns, in id order, the shards over which new databases with this placement are spread.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use kuroshio_proto::{NodeId, Now};
-use kuroshio_routing::{ClusterClient, ResultSink, Router, RouterOutput, Submission};
+use kuroshio_routing::{ClusterClient, ResultSink, Router, RouterOutput, Submission, is_bulk_request};
 use kuroshio_transport::{MessageHandler, Priority};
 use rand::RngCore;
 
@@ -80,6 +80,9 @@ impl Node {
         let (mut messages, mut requests, mut results) = (Vec::new(), Vec::new(), Vec::new());
         for output in outputs {
             match output {
+                RouterOutput::Send(peer, message) if is_bulk_request(&message) => {
+                    self.get_transport().send_messages(peer, Priority::Bulk, vec![message]);
+                }
                 RouterOutput::Send(peer, message) => {
                     push_to_group(&mut messages, peer, message, PartialEq::eq)
                 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use kuroshio_control::{Catalog, ClusterSpec, FileControlStorage, Topology};
+use kuroshio_control::{Catalog, ClusterSpec, FileControlStorage, MoveConfig, MoveDriver, Topology};
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::{Replica, ReplicaConfig, Timing, should_open_replica};
@@ -60,6 +60,7 @@ pub(crate) struct Node {
     pub survey: StatusSurvey,
     /// The catalog and the transport both call back into the node, so they are set after its construction.
     catalog: OnceLock<Arc<Catalog>>,
+    pub move_driver: OnceLock<MoveDriver>,
     pub transport: OnceLock<Transport>,
     self_reference: Weak<Self>,
 }
@@ -130,12 +131,15 @@ impl Node {
             activity: Activity::default(),
             survey: StatusSurvey::default(),
             catalog: OnceLock::new(),
+            move_driver: OnceLock::new(),
             transport: OnceLock::new(),
             self_reference: self_reference.clone(),
             config,
         });
         let catalog_storage = Arc::new(FileControlStorage::new(node.directory.get_catalog_path()));
         node.catalog.get_or_init(|| Catalog::new(node.spec.clone(), node.clone(), catalog_storage));
+        let catalog = Some(node.get_catalog().clone());
+        node.move_driver.get_or_init(|| MoveDriver::new(node.clone(), catalog, MoveConfig::default()));
         Ok((node, recovered_shards))
     }
 

@@ -209,6 +209,10 @@ impl ShardTask {
                         router.set_local_group(now, *shard, term, leader, members)
                     });
                 }
+                ReplicaOutput::DriveMove(assignment) => {
+                    let node = node.clone();
+                    tokio::spawn(async move { node.move_driver.wait().drive_move(assignment).await });
+                }
                 ReplicaOutput::Removed => self.is_removed = true,
             }
         }

@@ -9,8 +9,9 @@ use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, ShardId};
 use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, WriteBatch};
 
+use crate::export::build_log_suffix;
 use crate::format::descriptor::Descriptor;
-use crate::format::entry::{BatchRecord, Position, RecordWrite, decode_entry};
+use crate::format::entry::{BatchKind, BatchRecord, Position, RecordWrite, decode_entry, iter_writes};
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::job::convert_blocking_error;
@@ -54,16 +55,22 @@ impl Applier {
             for batch in batches {
                 let batch = batch?;
                 let key_space = KeySpace { shard: self.shard, database: batch.database };
-                self.advance_position(StoreView { snapshot, key_space, mode: ReadMode::Blocking }, &batch)?;
-                if batch.is_deletion {
-                    for section in Section::CLEARED_BY_DELETION {
-                        writes.retain(|(database, write)| (*database, write.0) != (batch.database, section));
-                        let (start, end) =
-                            (key_space.build_key(section, &[]), key_space.build_end_key(section));
-                        write_batch.delete_range(section.get_table(), &start, &end);
-                    }
+                let descriptor = Descriptor::decode_record(batch.descriptor)?;
+                let view = StoreView { snapshot, key_space, mode: ReadMode::Blocking };
+                self.advance_position(view, &batch, Position::from(&descriptor))?;
+                for section in batch.kind.iter_cleared_sections() {
+                    writes.retain(|(database, write)| (*database, write.0) != (batch.database, section));
+                    let (start, end) = (key_space.build_key(section, &[]), key_space.build_end_key(section));
+                    write_batch.delete_range(section.get_table(), &start, &end);
                 }
-                collect_writes(&batch, |write| writes.push((batch.database, write)))?;
+                if descriptor.header.has_move_log() {
+                    let suffix = build_log_suffix(descriptor.batch_count, batch.kind == BatchKind::Deletion);
+                    let key = key_space.build_key(Section::MoveLog, &suffix);
+                    write_batch.put_key(Section::MoveLog.get_table(), &key, batch.writes);
+                }
+                writes.push((batch.database, (Section::Descriptor, &[], Some(batch.descriptor))));
+                let implies_rows = batch.kind != BatchKind::SnapshotPage;
+                visit_writes(batch.writes, implies_rows, |write| writes.push((batch.database, write)))?;
             }
         }
 
@@ -81,8 +88,12 @@ impl Applier {
         Ok(())
     }
 
-    fn advance_position(&mut self, view: StoreView<'_>, batch: &BatchRecord<'_>) -> Result<(), StorageError> {
-        let next_position = Position::from(&Descriptor::decode_record(batch.descriptor)?);
+    fn advance_position(
+        &mut self,
+        view: StoreView<'_>,
+        batch: &BatchRecord<'_>,
+        next_position: Position,
+    ) -> Result<(), StorageError> {
         let position = match self.positions.insert(batch.database, next_position) {
             Some(position) => position,
             None => Position::from(&Descriptor::load_from(view).map_err(convert_blocking_error)?),
@@ -97,15 +108,16 @@ impl Applier {
     }
 }
 
-fn collect_writes<'a>(
-    batch: &BatchRecord<'a>,
+/// Visits the encoded `writes`, and with `implies_rows` also the row writes of their feed records.
+pub(crate) fn visit_writes<'a>(
+    writes: &'a [u8],
+    implies_rows: bool,
     mut push_write: impl FnMut(RecordWrite<'a>),
 ) -> Result<(), StorageError> {
-    push_write((Section::Descriptor, &[], Some(batch.descriptor)));
-    for write in batch.iter_writes() {
+    for write in iter_writes(writes) {
         let write = write?;
         push_write(write);
-        if let (Section::Feed, _, Some(record)) = write {
+        if implies_rows && let (Section::Feed, _, Some(record)) = write {
             let mut reader = FeedRecordReader::new(record)?;
             while reader.peek_versionstamp().is_some() {
                 reader.read_event(|key, row| {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use kuroshio_proto::{Check, KeyRange, Mutation, Operation};
+use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, Operation};
 
 /// Fits more than 80,000 small bundles of one database.
 const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
@@ -159,6 +159,9 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
         }
         Operation::Changes(changes) => {
             add_operation(REQUEST_OVERHEAD_BYTES, changes.prefix.as_ref().map_or(0, |key| key.len()))
+        }
+        Operation::Move { step: MoveStep::WriteChunk(chunk), .. } => {
+            REQUEST_OVERHEAD_BYTES + chunk.writes.len()
         }
         _ => REQUEST_OVERHEAD_BYTES,
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kuroshio_proto::{DatabaseId, Now, ShardId};
+use kuroshio_proto::{DatabaseId, MoveAssignment, Now, ShardId};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
@@ -35,6 +35,9 @@ pub(crate) struct Context {
     pub ready_jobs: VecDeque<PipelineJob>,
     /// The jobs that are ready or running.
     pub unfinished_job_count: usize,
+    pub move_assignments: Vec<MoveAssignment>,
+    /// The databases whose move continues only after their batches are applied.
+    pub databases_awaiting_apply: BTreeSet<DatabaseId>,
     pub metrics: PipelineMetrics,
 }
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    ChangesRequest, DatabaseId, OperationResult, ReadRequest, ReplyAddress, RequestId, ShardReply, Unknown,
-    UnknownReason, codec,
+    ChangesRequest, DatabaseId, Forwarding, OperationResult, ReadRequest, ReplyAddress, RequestId,
+    ShardReply, Unknown, UnknownReason, codec,
 };
 use slab::Slab;
 
@@ -68,6 +68,10 @@ impl Gate {
     /// Sends an encoded `OperationResult`.
     pub fn send_reply(&mut self, waiter: Waiter, reply: Bytes) {
         self.replies.push((self.waiters.remove(waiter.0).1, ShardReply::Done(reply)));
+    }
+
+    pub fn forward_request(&mut self, waiter: Waiter, forwarding: Forwarding) {
+        self.replies.push((self.waiters.remove(waiter.0).1, ShardReply::Moved(forwarding)));
     }
 
     pub fn take_replies(&mut self) -> Vec<(ReplyAddress, ShardReply)> {

@@ -4,10 +4,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{DatabaseId, ReadRequest, RequestId, Response};
+use kuroshio_proto::{DatabaseId, MoveStatus, ReadRequest, RequestId, Response};
 use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use crate::chains::ChainGroup;
+use crate::export::ChunkRead;
 use crate::feed::FeedRead;
 use crate::fetch::Fetch;
 use crate::format::descriptor::Descriptor;
@@ -54,6 +55,12 @@ pub(crate) enum Task {
         id: RequestId,
         reply: Bytes,
     },
+    ReadChunk {
+        query: Query,
+        read: Box<ChunkRead>,
+        term: u64,
+        reply: Bytes,
+    },
     ScanForMaintenance(Box<MaintenanceScan>),
     ScanSchedule(ScheduleScan),
 }
@@ -77,6 +84,13 @@ impl Task {
                 if let Some(record) = find_records(view, std::slice::from_ref(id))?.pop().flatten() {
                     *reply = record.reply;
                 }
+            }
+            Self::ReadChunk { read, term, reply, .. } => {
+                let status = MoveStatus {
+                    chunk: Some(read.read_chunk(view)?),
+                    ..read.committed.get_move_status(*term)
+                };
+                *reply = encode_result(&Ok(Response::Move(Box::new(status))));
             }
             Self::ScanForMaintenance(scan) => scan.scan_records(view)?,
             Self::ScanSchedule(scan) => scan.scan_descriptors(view)?,

@@ -40,6 +40,9 @@ fn compute_trim_time_ms(oldest_time_ms: Option<u64>, retention_ms: u64) -> Optio
 impl Descriptor {
     /// Returns the quorum time at which the next maintenance run is due.
     pub fn get_maintenance_time_ms(&self) -> Option<u64> {
+        if self.header.is_sealed() {
+            return None;
+        }
         let trim_time_ms = select_earliest(self.get_feed_trim_time_ms(), self.get_request_trim_time_ms());
         select_earliest(self.get_expiry_time_ms(), trim_time_ms)
     }
@@ -214,7 +217,10 @@ impl ScheduleScan {
                 return Ok(Break(()));
             }
             descriptor_count += 1;
-            let time_ms = Descriptor::decode_record(record)?.get_maintenance_time_ms();
+            let descriptor = Descriptor::decode_record(record)?;
+            // Loading a moving database assigns its move to the new leader.
+            let time_ms =
+                if descriptor.header.is_moving() { Some(0) } else { descriptor.get_maintenance_time_ms() };
             self.due_times.extend(time_ms.map(|time_ms| (database, time_ms)));
             Ok(Continue(()))
         })

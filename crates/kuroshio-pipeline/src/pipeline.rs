@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use itertools::Itertools;
-use kuroshio_proto::{DatabaseId, Now, Operation, ReplyAddress, ShardId, ShardReply};
+use kuroshio_proto::{DatabaseId, MoveAssignment, Now, Operation, ReplyAddress, ShardId, ShardReply};
 use kuroshio_storage::{StateStore, StorageError};
 
 use crate::budget::BudgetShare;
@@ -69,6 +69,8 @@ impl Pipeline {
             poll_timers: BTreeSet::new(),
             ready_jobs: VecDeque::new(),
             unfinished_job_count: 0,
+            move_assignments: Vec::new(),
+            databases_awaiting_apply: BTreeSet::new(),
             metrics: PipelineMetrics::default(),
             config,
         };
@@ -204,6 +206,16 @@ impl Pipeline {
     /// Returns the replies that have passed the output gate.
     pub fn take_replies(&mut self) -> Vec<(ReplyAddress, ShardReply)> {
         self.context.gate.take_replies()
+    }
+
+    /// Returns the unfinished moves that the host must drive. Each is returned once per epoch.
+    pub fn take_move_assignments(&mut self) -> Vec<MoveAssignment> {
+        std::mem::take(&mut self.context.move_assignments)
+    }
+
+    /// Returns whether a move waits for an apply, so that the host should apply committed entries without delay.
+    pub fn is_apply_urgent(&self) -> bool {
+        !self.context.databases_awaiting_apply.is_empty()
     }
 
     /// Ends the epoch: discards all speculative state, and returns the unanswered requests in arrival order.

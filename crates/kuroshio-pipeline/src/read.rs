@@ -23,8 +23,8 @@ use crate::gate::encode_result;
 use crate::job::convert_blocking_error;
 use crate::overlay::Overlay;
 
-/// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database is not
-/// active in that state, because only the leader can tell whether it exists.
+/// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database has not
+/// moved and is not active in that state, because only the leader can tell whether it exists.
 pub fn serve_eventual_read(
     shard: ShardId,
     snapshot: &dyn StoreSnapshot,
@@ -34,7 +34,7 @@ pub fn serve_eventual_read(
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
     let header = Descriptor::load_from(view).map_err(convert_blocking_error)?.header;
     if !header.is_active() {
-        return Ok(None);
+        return Ok(header.get_forwarding().map(ShardReply::Moved));
     }
     let read = CapturedRead::capture_state(request, &mut Overlay::default(), &header, header.time_ms);
     let output = read.execute_read(request, view).map_err(convert_blocking_error)?;

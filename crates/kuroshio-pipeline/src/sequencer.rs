@@ -2,16 +2,17 @@
 //!
 //! A batch takes whatever is queued, up to its size limits, so batches grow with load and nothing waits for a
 //! timer. Every refusal happens here or earlier, so each stamped number reaches the writer and there is no
-//! gap. A change of settings and a deletion form a batch of their own.
+//! gap. A change of settings, a deletion and a step of a move each form a batch of their own.
 
 use std::collections::VecDeque;
 
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
-use kuroshio_proto::{DatabaseId, DatabaseSettings, Key, Mutation, Versionstamp};
+use kuroshio_proto::{DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, Versionstamp};
 
 use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
+use crate::format::entry::BatchKind;
 use crate::gate::Query;
 use crate::maintenance::TrimPlan;
 use crate::requests::{Request, RequestIndex, RequestTable};
@@ -28,6 +29,8 @@ pub(crate) enum Input {
     Trim(Box<TrimPlan>),
     /// Replaces the settings, or deletes the database if there are none. The query then reports the status.
     Control(Box<(u64, Option<DatabaseSettings>, Query)>),
+    /// `BeginExport`, `Seal` or `Abort`, with the generation of the move.
+    Move(u64, Box<MoveStep>),
 }
 
 /// Work with its position in the database's history.
@@ -47,6 +50,8 @@ pub(crate) enum FinalEffect {
     Deletion,
     /// Ends a maintenance run. The plan is `None` if the settings changed after it was made.
     Trim(Option<Box<TrimPlan>>),
+    /// A step of a move.
+    Move(BatchKind),
 }
 
 /// An output that waits for the commit of its batch, and is not the outcome of a bundle.
@@ -86,8 +91,9 @@ pub(crate) struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(header: Header) -> Self {
-        Self { header, ..Self::default() }
+    /// Continues after `header`, with the inputs that are queued.
+    pub fn restart_at(&mut self, header: Header) {
+        *self = Self { header, queue: self.take_inputs(), ..Self::default() };
     }
 
     pub fn push_input(&mut self, input: Input) {
@@ -103,6 +109,10 @@ impl Sequencer {
             }
             _ => self.queue.push_back(Input::Expiry(overdue_keys, vec![query])),
         }
+    }
+
+    pub fn take_inputs(&mut self) -> VecDeque<Input> {
+        std::mem::take(&mut self.queue)
     }
 
     pub fn resume_after_deletion(&mut self) {
@@ -121,7 +131,7 @@ impl Sequencer {
         refusals: &mut Vec<(RequestIndex, Refusal)>,
         context: &Context,
     ) -> Option<SequencedBatch> {
-        if self.is_paused || self.queue.is_empty() {
+        if self.is_paused || self.queue.is_empty() || self.header.is_sealed() {
             return None;
         }
         let config = &context.config;
@@ -136,9 +146,9 @@ impl Sequencer {
         let mut cost_bytes = 0;
         while batch.bundles.len() < config.max_batch_bundle_count
             && cost_bytes < config.max_entry_bytes
-            && let Some(input) = self
-                .queue
-                .pop_front_if(|input| batch.bundles.is_empty() || !matches!(input, Input::Control(_)))
+            && let Some(input) = self.queue.pop_front_if(|input| {
+                batch.bundles.is_empty() || !matches!(input, Input::Control(_) | Input::Move(..))
+            })
         {
             match input {
                 Input::Request(index) => {
@@ -177,6 +187,20 @@ impl Sequencer {
                     let (revision, settings, query) = *control;
                     batch.final_effect = self.change_state(revision, settings, time_ms, context.term);
                     batch.outputs.push(GatedOutput::Status(query));
+                    break;
+                }
+                Input::Move(generation, step) => {
+                    let was_active = self.header.is_active();
+                    batch.final_effect = FinalEffect::Move(self.header.apply_export_step(generation, &step));
+                    if was_active && self.header.is_sealed() {
+                        // The seal is a system bundle without changes.
+                        let versionstamp = self.stamp_next(time_ms, context.term);
+                        batch.bundles.push(StampedWork {
+                            work: Work::Expiry(Vec::new()),
+                            versionstamp,
+                            request: None,
+                        });
+                    }
                     break;
                 }
             }

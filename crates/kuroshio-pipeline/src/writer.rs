@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kuroshio_proto::{DatabaseId, Key, OperationResult, Outcome, RequestId, Response, Versionstamp, codec};
 
 use crate::format::descriptor::Descriptor;
-use crate::format::entry::{BatchRecord, Position, append_entry_header, append_write};
+use crate::format::entry::{BatchKind, BatchRecord, Position, append_entry_header, append_write};
 use crate::format::feed_record::FeedRecordBuilder;
 use crate::format::layout::{Section, join_suffix};
 use crate::format::request_record::{RequestRecord, encode_timed_records, get_bucket_ms};
@@ -64,6 +64,10 @@ impl BatchBuilder {
     /// Adds writes that are already encoded.
     pub fn append_writes(&mut self, writes: &[u8]) {
         self.writes.extend_from_slice(writes);
+    }
+
+    pub fn get_writes(&self) -> &[u8] {
+        &self.writes
     }
 
     /// Adds the write of the feed record, and returns the record.
@@ -140,7 +144,7 @@ impl Writer {
         database: DatabaseId,
         predecessor: Position,
         descriptor: &Descriptor,
-        is_deletion: bool,
+        kind: BatchKind,
     ) -> usize {
         let BatchBuilder { writes, value_buffer, .. } = &mut self.builder;
         value_buffer.clear();
@@ -152,7 +156,7 @@ impl Writer {
             self.payloads.push_back(payload);
             self.entries.push_back(Vec::new());
         }
-        let record = BatchRecord { database, predecessor, is_deletion, descriptor: value_buffer, writes };
+        let record = BatchRecord { database, predecessor, kind, descriptor: value_buffer, writes };
         record.encode_into(self.payloads.back_mut().expect("an entry is open"));
         self.entries.back_mut().expect("an entry is open").push(database);
         size_bytes

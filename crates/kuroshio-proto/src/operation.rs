@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleHash, ChangesRequest, ChangesResponse, Consistency, DatabaseId, NodeId, Outcome,
-    ReadRequest, ReadResponse, RequestError, RequestId, ShardId, codec,
+    Bundle, BundleHash, ChangesRequest, ChangesResponse, Consistency, DatabaseId, Forwarding, MoveStatus,
+    MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestError, RequestId, ShardId, codec,
 };
 
 /// An operation on one database, or on the shard itself.
@@ -46,6 +46,21 @@ pub enum Operation {
     },
     /// Acts on the shard's Raft group, and returns the [`ShardStatus`]. The database id is ignored.
     Shard(ShardOperation),
+    /// Performs a step of a move, and returns the [`MoveStatus`]. It is never forwarded.
+    Move {
+        /// The number of the move.
+        generation: u64,
+        /// The step.
+        step: MoveStep,
+    },
+    /// An operation that another shard answered with [`ShardReply::Moved`]. The shard holds it until the move
+    /// of `generation` has activated the database there.
+    Forwarded {
+        /// The `generation` of the [`Forwarding`].
+        generation: u64,
+        /// The encoded operation, which is not itself `Forwarded`.
+        operation: Bytes,
+    },
 }
 
 impl Operation {
@@ -144,6 +159,8 @@ pub enum Response {
     Database(DatabaseStatus),
     /// Answers `Shard`.
     Shard(ShardStatus),
+    /// Answers `Move`.
+    Move(Box<MoveStatus>),
 }
 
 /// The result of an [`Operation`].
@@ -179,6 +196,18 @@ impl ShardRequest {
         let wait_ms = if let Operation::Changes(changes) = operation { changes.wait_ms } else { 0 };
         Self { route, allows_follower, wait_ms, operation: codec::encode(operation) }
     }
+
+    /// Addresses the request to the shard that a [`ShardReply::Moved`] named.
+    pub fn follow_forwarding(&mut self, Forwarding { shard, generation }: Forwarding) {
+        let operation = match codec::decode(&self.operation) {
+            Ok(Operation::Forwarded { operation, .. }) => operation,
+            _ => self.operation.clone(),
+        };
+        self.route.shard = shard;
+        // A follower cannot hold the request until the activation.
+        self.allows_follower = false;
+        self.operation = codec::encode(&Operation::Forwarded { generation, operation });
+    }
 }
 
 /// A replica's answer to a [`ShardRequest`].
@@ -189,8 +218,8 @@ pub enum ShardReply {
     /// The replica does not lead the shard, or its epoch ended while it held the request. The router sends
     /// the request again, to the named leader if there is one.
     NotLeader(Option<NodeId>),
-    /// The database is sealed here. The router sends the request to the named shard.
-    Moved(ShardId),
+    /// The database is not served here. The router sends the request to the named shard.
+    Moved(Forwarding),
 }
 
 impl ShardReply {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kuroshio_pipeline::Applier;
+use kuroshio_pipeline::{Applier, Pipeline};
 use kuroshio_proto::ShardId;
 use kuroshio_storage::{LogRecord, StateStore, StorageError, Table, WriteBatch};
 
@@ -135,7 +135,10 @@ impl Replica {
             || log.measure_bytes(applied_index, last_index) >= self.config.apply_threshold_bytes
             || self.get_leader().is_none()
             || !self.is_caught_up()
-            || self.leadership.as_ref().is_some_and(|leadership| leadership.pipeline.is_none());
+            || self
+                .leadership
+                .as_ref()
+                .is_some_and(|leadership| leadership.pipeline.as_ref().is_none_or(Pipeline::is_apply_urgent));
         if !is_due || self.store.write_started_us.is_some() {
             return;
         }

@@ -11,13 +11,13 @@ use kuroshio_pipeline::{Pipeline, PipelineJobResult};
 use kuroshio_storage::StorageError;
 use raft::StateRole;
 
-use crate::Replica;
 use crate::entry_log::Entry;
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
 use crate::reconfiguration::Reconfiguration;
 use crate::replication::Peer;
 use crate::transfer::Transfer;
+use crate::{Replica, ReplicaOutput};
 
 /// The time after which a new read barrier starts a round although the previous round is unconfirmed.
 const BARRIER_ROUND_INTERVAL_US: u64 = 2_000;
@@ -233,6 +233,9 @@ impl Replica {
             entries.extend(std::iter::from_fn(|| pipeline.poll_entry()));
         }
         self.outbox.replies.append(&mut pipeline.take_replies());
+        self.outbox
+            .outputs
+            .extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
         let first_index = self.raft.store().get_last().index + 1;
         leadership.uncommitted_indexes.extend(first_index..first_index + entries.len() as u64);
         self.metrics.proposed_entry_count += entries.len() as u64;

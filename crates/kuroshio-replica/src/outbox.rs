@@ -1,7 +1,7 @@
 //! The outputs that accumulate until the next `Replica::advance`.
 
 use bytes::Bytes;
-use kuroshio_proto::{NodeId, ReplyAddress, ShardReply};
+use kuroshio_proto::{MoveAssignment, NodeId, ReplyAddress, ShardReply};
 use kuroshio_storage::{LogRecord, StorageError};
 
 use crate::job::{Completion, Job, JobKind};
@@ -40,6 +40,8 @@ pub enum ReplicaOutput {
         /// The nodes of the voters and learners.
         members: Vec<NodeId>,
     },
+    /// Starts a task on this node that drives a move (`MoveDriver::drive_move` of `kuroshio-control`).
+    DriveMove(MoveAssignment),
     /// The replica is no member and holds no data. The host drops it.
     Removed,
 }

@@ -17,7 +17,7 @@ mod router;
 mod timer_queue;
 
 pub use client::*;
-pub use message::encode_replica_message;
+pub use message::{encode_replica_message, is_bulk_request};
 pub use router::*;
 
 /// A hash map whose iteration order depends only on its history, as the simulator requires.

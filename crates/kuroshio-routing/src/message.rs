@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use kuroshio_proto::codec::{self, DecodeError};
-use kuroshio_proto::{NodeId, Route, ShardId, ShardReply, ShardRequest};
+use kuroshio_proto::{Forwarding, NodeId, Route, ShardId, ShardReply, ShardRequest};
 use serde::{Deserialize, Serialize};
 
 /// An upper bound on the size of every header but `Group`.
 const HEADER_CAPACITY_BYTES: usize = 48;
+/// The size above which a request that waits by design is a bulk transfer.
+const BULK_REQUEST_BYTES: usize = 128 * 1024;
 
 /// What a replica knows about its Raft group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +50,7 @@ pub(crate) enum Header {
     },
     Moved {
         token: u64,
-        shard: ShardId,
+        forwarding: Forwarding,
     },
     /// A large result follows, which needs more time than the retransmission timeout allows.
     ResultFollows {
@@ -87,8 +89,15 @@ pub(crate) fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
     match *reply {
         ShardReply::Done(ref result) => Header::Done { token, leader: None }.encode_message(result),
         ShardReply::NotLeader(leader) => Header::NotLeader { token, leader }.encode_message(&[]),
-        ShardReply::Moved(shard) => Header::Moved { token, shard }.encode_message(&[]),
+        ShardReply::Moved(forwarding) => Header::Moved { token, forwarding }.encode_message(&[]),
     }
+}
+
+/// Returns whether a router's `message` is a large request that tolerates delay, such as a chunk of a move. The
+/// host should send it at a low priority.
+pub fn is_bulk_request(message: &[u8]) -> bool {
+    message.len() > BULK_REQUEST_BYTES
+        && matches!(codec::decode_prefix(message), Ok((Header::Request { wait_ms: 1.., .. }, _)))
 }
 
 /// Wraps a replica's `message`, so that the receiving router delivers it to its replica of `shard`.

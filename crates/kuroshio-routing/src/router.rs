@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use kuroshio_proto::{
-    NodeId, Now, OperationResult, RegionId, ReplyAddress, Route, ShardId, ShardReply, ShardRequest, Unknown,
-    UnknownReason, codec,
+    Forwarding, NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardReply, ShardRequest,
+    Unknown, UnknownReason, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -231,7 +231,7 @@ impl<C> Router<C> {
             }
             Header::Done { token, leader } => self.handle_result(now_us, sender, token, leader, payload),
             Header::NotLeader { token, leader } => self.handle_not_leader(now_us, sender, token, leader),
-            Header::Moved { token, shard } => self.handle_moved(now_us, sender, token, shard),
+            Header::Moved { token, forwarding } => self.handle_moved(now_us, sender, token, forwarding),
             Header::ResultFollows { token } => {
                 if let Some(pending) = self.pending.get_mut(&token) {
                     pending.resend_at_us = now_us + LARGE_RESULT_US;
@@ -257,7 +257,7 @@ impl<C> Router<C> {
             }
             ShardReply::Done(result) => self.handle_result(now_us, node, token, None, result),
             ShardReply::NotLeader(leader) => self.handle_not_leader(now_us, node, token, leader),
-            ShardReply::Moved(shard) => self.handle_moved(now_us, node, token, shard),
+            ShardReply::Moved(forwarding) => self.handle_moved(now_us, node, token, forwarding),
         }
     }
 
@@ -597,13 +597,15 @@ impl<C> Router<C> {
         }
     }
 
-    fn handle_moved(&mut self, now_us: u64, sender: NodeId, token: u64, shard: ShardId) {
+    fn handle_moved(&mut self, now_us: u64, sender: NodeId, token: u64, forwarding: Forwarding) {
         let Some(pending) =
             self.pending.get_mut(&token).filter(|pending| pending.target == Target::Replica(sender))
         else {
             return;
         };
-        pending.request.route = Route { shard, ..pending.request.route };
+        self.pending_bytes -= get_memory_bytes(&pending.request);
+        pending.request.follow_forwarding(forwarding);
+        self.pending_bytes += get_memory_bytes(&pending.request);
         pending.send_count = 0;
         pending.hop_count = pending.hop_count.saturating_add(1).min(MAX_HOP_COUNT);
         if pending.hop_count < MAX_HOP_COUNT {

@@ -81,10 +81,14 @@ impl Network {
             return ShardReply::NotLeader(self.leader);
         }
         if request.route.shard == SHARD && self.is_sealed {
-            return ShardReply::Moved(OTHER_SHARD);
+            return ShardReply::Moved(kuroshio_proto::Forwarding { shard: OTHER_SHARD, generation: 7 });
         }
-        self.executed.push(request.operation.clone());
-        ShardReply::Done(request.operation)
+        let operation = match kuroshio_proto::codec::decode(&request.operation) {
+            Ok(kuroshio_proto::Operation::Forwarded { generation: 7, operation }) => operation,
+            _ => request.operation,
+        };
+        self.executed.push(operation.clone());
+        ShardReply::Done(operation)
     }
 
     fn perform_outputs(&mut self, node: NodeId) {

@@ -1,7 +1,11 @@
 //! The parameters of a run. Each seed draws its own, mostly far smaller than in production, so that snapshots,
 //! evictions, trimming and refusals occur within seconds.
 
-use kuroshio_control::{ClusterSpec, NodeSpec, PlacementConfig, RegionSpec, ShardSpec, Survive, TokenHash};
+use std::time::Duration;
+
+use kuroshio_control::{
+    ClusterSpec, MoveConfig, NodeSpec, PlacementConfig, RegionSpec, ShardSpec, Survive, TokenHash,
+};
 use kuroshio_pipeline::PipelineConfig;
 use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
 use kuroshio_replica::ReplicaConfig;
@@ -26,6 +30,8 @@ pub struct SimulationConfig {
     pub replica: ReplicaConfig,
     /// The settings of every router.
     pub router: RouterConfig,
+    /// The limits of every move driver.
+    pub moves: MoveConfig,
     /// The sizes of every log.
     pub log: LogOptions,
     /// The memory of a node's requests in flight.
@@ -81,6 +87,7 @@ impl SimulationConfig {
             placement: None,
             replica: ReplicaConfig::new(ShardId::CATALOG, NodeId(0), DiskId(0), 0),
             router: RouterConfig::default(),
+            moves: MoveConfig::default(),
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
             max_in_flight_bytes: 256 << 20,
             max_cache_bytes: 64 << 20,
@@ -128,6 +135,13 @@ impl SimulationConfig {
                 ingress_count: random.random_range(1..=3),
                 prefers_leader: random.random(),
                 max_pending_bytes: random.choose_value(&[8 << 10, 256 << 20, 256 << 20]),
+            },
+            moves: MoveConfig {
+                max_snapshot_bytes_per_s: random.choose_value(&[32 << 10, 48 << 20]),
+                max_transfer_count: random.choose_value(&[1, 8]),
+                chunk_bytes: random.choose_value(&[256, 2 << 10, 512 << 10]),
+                stall_timeout: Duration::from_secs(random.choose_value(&[2, 60])),
+                max_log_bytes: random.choose_value(&[2 << 10, 16 << 30, 16 << 30]),
             },
             log: LogOptions {
                 segment_bytes: random.choose_value(&[1 << 10, 4 << 10, 16 << 10]),

@@ -54,6 +54,14 @@ pub enum RarePath {
     RequestIdExpired,
     FeedTrimmed,
     DiskFullRefusal,
+    ExportBegun,
+    ImportBegun,
+    MoveChunkWritten,
+    SourceSealed,
+    TargetActivated,
+    SourceReleased,
+    MoveAborted,
+    ImportDiscarded,
 }
 
 /// Something that the simulator counts.

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
-use crate::workload::{CatalogWorkload, LifecycleWorkload};
+use crate::workload::{CatalogWorkload, LifecycleWorkload, MoveWorkload};
 use crate::{Coverage, DatabaseClient, Load, LoadOptions, Simulation, SimulationConfig, trace};
 
 /// The first id of a database that the catalog does not know. The catalog's ids stay far below it.
@@ -62,11 +62,14 @@ fn simulate_seed(seed: u64) -> RunReport {
     let duration_s = random.choose_value(&[4, 8, 16]);
     let database_count = random.random_range(shards.len()..=shards.len() + 1);
     let operations_per_s = random.choose_value(&[100, 300, 700]) / (duration_s * database_count as u64);
-    let (mut creations, mut loads) = (Vec::new(), Vec::new());
+    let (mut creations, mut loads, mut movers) = (Vec::new(), Vec::new(), Vec::new());
     for (id, &shard) in (FIRST_DATABASE_ID..).zip(shards.iter().cycle()).take(database_count) {
         let route = Route { shard, database: DatabaseId(id) };
         let client = DatabaseClient::new(&simulation, route, draw_settings(&mut random));
         creations.push(simulation.spawn_task(None, client.clone().create_database()));
+        if shards.len() > 1 && random.random() {
+            movers.push(MoveWorkload::start(&mut simulation, client.clone(), shards.clone()));
+        }
         loads.push(Load::start(&mut simulation, client, draw_load_options(operations_per_s, &mut random)));
     }
     let catalog_workload = runs_catalog.then(|| CatalogWorkload::start(&mut simulation));
@@ -81,6 +84,7 @@ fn simulate_seed(seed: u64) -> RunReport {
     simulation.run_for(Duration::from_secs(duration_s));
     simulation.end_faults();
     loads.iter().for_each(Load::stop_operations);
+    movers.iter().for_each(MoveWorkload::stop_moves);
     catalog_workload.iter().for_each(CatalogWorkload::stop_operations);
 
     creations.into_iter().for_each(|creation| simulation.wait_for_task(creation));
@@ -88,6 +92,7 @@ fn simulate_seed(seed: u64) -> RunReport {
     if let Some(workload) = lifecycle_workload {
         workload.finish_cycle(&mut simulation);
     }
+    movers.into_iter().for_each(|mover| mover.wait_until_ended(&mut simulation));
     let mut history = Summary::default();
     for load in loads {
         history.merge_counts(&load.check_history(&mut simulation));

@@ -19,7 +19,7 @@ use crate::event::Event;
 use crate::fault::FaultSchedule;
 use crate::handle::Command;
 use crate::node::{Node, Process, ProcessInput};
-use crate::{ClusterHandle, Coverage, SimulationConfig, trace};
+use crate::{ClusterHandle, Coverage, RarePath, SimulationConfig, trace};
 
 /// The time in which a cluster without faults must finish its work.
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -101,6 +101,11 @@ impl Simulation {
     /// Returns the access of the process on `node` to the cluster, for a task that the node owns.
     pub fn get_cluster_client(&self, node: NodeId) -> Option<Arc<dyn ClusterClient>> {
         Some(self.get_process(node)?.client.clone())
+    }
+
+    /// Returns the committed steps of all moves, in order.
+    pub fn list_move_steps(&self) -> &[RarePath] {
+        &self.environment.auditor.moves.steps
     }
 
     /// Runs `future` as a task. With an `owner`, it pauses and ends with that node's current process.
@@ -260,6 +265,7 @@ impl Simulation {
     /// Fails if a replica is not settled, and otherwise compares the states. A shard must have applied
     /// what was committed when it was first examined, which `required_indexes` records.
     fn check_settled(&mut self, required_indexes: &mut BTreeMap<ShardId, u64>) -> Result<(), String> {
+        self.environment.auditor.moves.check_finished()?;
         let mut idle_replicas = Vec::new();
         for (shard, audit) in self.environment.auditor.iter_shards() {
             let required_index = *required_indexes.entry(shard).or_insert(audit.get_commit_index());

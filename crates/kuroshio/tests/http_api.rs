@@ -147,6 +147,7 @@ async fn check_databases(client: &ValidatingClient) {
         ["game", "a", "a-1", "a-2", "b", "c"].map(|name| json!({"name": name, "home_region": "us-east"}));
     let reply = client.expect_reply("POST", "/v1/databases", json!({"databases": definitions}), 200).await;
     assert_eq!(reply["created"], json!([false, true, true, true, true, true]));
+    client.expect_reply("POST", "/v1/databases/b/move", json!({"home_region": "us-east"}), 202).await;
     client.expect_reply("DELETE", "/v1/databases/b", Json::Null, 200).await;
     let page = client.expect_reply("GET", "/v1/databases?after=a-1&limit=2", Json::Null, 200).await;
     assert_eq!(
@@ -322,6 +323,7 @@ async fn check_tokens(client: &ValidatingClient) {
         ("POST", "/v1/databases/a-1/commit", json!({"request_id": "a"}), 403),
         ("POST", "/v1/databases/a-1/cancel", json!({"request_id": "a"}), 403),
         ("PUT", "/v1/databases/a-3", json!({"home_region": "us-east"}), 403),
+        ("POST", "/v1/databases/a-1/move", json!({"home_region": "us-west"}), 403),
         ("DELETE", "/v1/databases/a-1", Json::Null, 403),
         ("POST", "/v1/databases/c/read", json!({}), 403),
         ("GET", "/v1/databases/c/changes?after=0", Json::Null, 403),

@@ -12,16 +12,20 @@ fn parse_enumeration<T: TryFrom<i32>>(field: &str, number: i32) -> Result<T, Inv
     T::try_from(number).map_err(|_| InvalidRequest::new(format!("{field} has the unknown value {number}")))
 }
 
+pub fn parse_survive(number: Option<i32>) -> Result<Option<Survive>, InvalidRequest> {
+    let survive = number.map(|number| parse_enumeration("survive", number)).transpose()?;
+    Ok(survive.map(|survive| match survive {
+        v1::Survive::Zone => Survive::Zone,
+        v1::Survive::Region => Survive::Region,
+    }))
+}
+
 pub fn parse_definition(definition: v1::DatabaseDefinition) -> Result<DatabaseDefinition, InvalidRequest> {
-    let survive = definition.survive.map(|number| parse_enumeration("survive", number)).transpose()?;
     let settings = definition.settings.unwrap_or_default();
     Ok(DatabaseDefinition {
         name: definition.name,
         home_region: definition.home_region,
-        survive: survive.map(|survive| match survive {
-            v1::Survive::Zone => Survive::Zone,
-            v1::Survive::Region => Survive::Region,
-        }),
+        survive: parse_survive(definition.survive)?,
         settings: SettingsUpdate {
             max_size_bytes: settings.max_size_bytes,
             max_commits_per_s: settings.max_commits_per_s.map(|rate| (rate > 0).then_some(rate)),
@@ -66,10 +70,11 @@ pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDesc
         replicas,
         sequence,
         size_bytes,
+        moving_to,
         ..
     } = description;
     let definition = Some(build_definition(name, home_region, survive, settings));
-    v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes }
+    v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes, moving_to }
 }
 
 pub fn parse_token_definition(definition: v1::TokenDefinition) -> Result<TokenDefinition, InvalidRequest> {

@@ -199,6 +199,17 @@ impl Kuroshio for GrpcApi {
         .await
     }
 
+    async fn move_database(&self, request: Request<v1::MoveDatabaseRequest>) -> CallResult<v1::Empty> {
+        self.handle_call(request, |session, message| async move {
+            let survive = admin::parse_survive(message.survive)?;
+            self.0
+                .move_database(&session, &message.name, &message.home_region, survive)
+                .await
+                .map(|()| v1::Empty {})
+        })
+        .await
+    }
+
     async fn delete_database(&self, request: Request<v1::DatabaseName>) -> CallResult<v1::Empty> {
         self.handle_call(request, |session, message| async move {
             self.0.delete_database(&session, &message.name).await.map(|()| v1::Empty {})

@@ -1,4 +1,4 @@
-//! Creation, description, listing and deletion of databases.
+//! Creation, description, listing, moving and deletion of databases.
 
 use std::sync::Arc;
 
@@ -57,6 +57,15 @@ struct UnnamedDefinition(DatabaseDefinition);
 impl FromJson for UnnamedDefinition {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
         parse_definition(String::new(), &element.parse_object(&DEFINITION_FIELDS[1..])?).map(Self)
+    }
+}
+
+/// The body of a move, whose only fields are `home_region` and `survive`.
+struct Placement(DatabaseDefinition);
+
+impl FromJson for Placement {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        parse_definition(String::new(), &element.parse_object(&["home_region", "survive"])?).map(Self)
     }
 }
 
@@ -140,11 +149,27 @@ pub async fn describe_database(
             database.survive,
             &database.settings,
         );
+        object.add_field("moving_to", &database.moving_to);
         object.add_field("leader", &database.leader);
         object.add_field("replicas", &database.replicas);
         object.add_field("sequence", &database.sequence);
         object.add_field("size_bytes", &database.size_bytes);
     }))
+}
+
+pub async fn move_database(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(name): PathParameters<String>,
+    body: Body,
+) -> HttpResult {
+    let (Placement(placement), _reservation) = read_json(&service, body).await?;
+    service.move_database(&session, &name, &placement.home_region, placement.survive).await?;
+    let response = reply_with_object(|object| {
+        object.add_field("name", &name);
+        object.add_field("moving_to", &placement.home_region);
+    });
+    Ok((StatusCode::ACCEPTED, response).into_response())
 }
 
 pub async fn delete_database(

@@ -39,6 +39,7 @@ pub fn build_router(service: Arc<Service>, inspector: Arc<dyn NodeInspector>) ->
             "/v1/databases/{name}",
             get(databases::describe_database).put(databases::put_database).delete(databases::delete_database),
         )
+        .route("/v1/databases/{name}/move", post(databases::move_database))
         .route("/v1/databases/{name}/commit", post(data::commit_bundle))
         .route("/v1/databases/{name}/cancel", post(data::cancel_request))
         .route("/v1/databases/{name}/requests/{*request_id}", get(data::look_up_request))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kuroshio_control::{
     Access, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant,
-    MAX_LIST_DATABASE_COUNT,
+    MAX_LIST_DATABASE_COUNT, Survive,
 };
 use kuroshio_proto::{InvalidRequest, RequestError, UnknownReason};
 
@@ -41,6 +41,18 @@ impl Service {
     pub async fn delete_database(&self, session: &Session, name: &str) -> Result<(), RequestError> {
         session.authorize_access(name, Access::Admin)?;
         self.catalog.delete_database(name).await
+    }
+
+    /// Starts a move of the database `name`.
+    pub async fn move_database(
+        &self,
+        session: &Session,
+        name: &str,
+        home_region: &str,
+        survive: Option<Survive>,
+    ) -> Result<(), RequestError> {
+        session.authorize_access(name, Access::Admin)?;
+        self.catalog.move_database(name, home_region, survive).await
     }
 
     /// Lists the databases that the token reaches. Neither the page nor its continuation names any other.

@@ -52,6 +52,13 @@ impl Database {
                 control = Some((revision, None));
                 QueryKind::Describe
             }
+            Operation::Move { generation, step } => {
+                return self.admit_move_step(waiter, generation, step, cost_bytes, context);
+            }
+            Operation::Forwarded { generation, operation } => {
+                self.request_count -= 1;
+                return self.admit_forwarded_request(waiter, generation, &operation, context);
+            }
             Operation::Shard(_) => {
                 let error = InvalidRequest::new("operation is Shard, expected an operation on a database");
                 return context.gate.send_reply(waiter, encode_result(&Err(error.into())));
@@ -92,7 +99,12 @@ impl Database {
     }
 
     /// Charges `cost_bytes` and returns the waiter, or refuses the request.
-    fn reserve_memory(&mut self, waiter: Waiter, cost_bytes: usize, context: &mut Context) -> Option<Waiter> {
+    pub(super) fn reserve_memory(
+        &mut self,
+        waiter: Waiter,
+        cost_bytes: usize,
+        context: &mut Context,
+    ) -> Option<Waiter> {
         if context.budget.can_admit(self.in_flight_bytes + cost_bytes) {
             self.charge_memory(cost_bytes, context);
             return Some(waiter);

@@ -15,9 +15,10 @@ use super::Database;
 use crate::chains::ChainGroup;
 use crate::context::Context;
 use crate::evaluator::{Access, Evaluation, Missing};
+use crate::export::LoggedBatch;
 use crate::fetch::Fetch;
 use crate::format::descriptor::{Contents, Descriptor, Header, select_earliest};
-use crate::format::entry::Position;
+use crate::format::entry::{BatchKind, Position};
 use crate::format::request_record::RequestRecord;
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::job::Task;
@@ -52,13 +53,15 @@ pub(super) struct EvaluatedBatch {
     /// Empty if the batch has no feed event.
     pub feed_record: Bytes,
     pub floors: Floors,
+    /// Set while the database has a move log.
+    pub logged_batch: Option<Box<LoggedBatch>>,
     bundle_count: u64,
     size_bytes: usize,
     /// Moved to the request table at commit.
     records: Vec<(RequestIndex, RequestRecord)>,
     requests: Vec<RequestIndex>,
     outputs: Vec<GatedOutput>,
-    is_deletion: bool,
+    kind: BatchKind,
     ends_maintenance: bool,
 }
 
@@ -311,7 +314,7 @@ impl Database {
     }
 
     /// Closes the writer's open batch, whose header is `self.evaluated.header`.
-    fn write_batch(
+    pub(super) fn write_batch(
         &mut self,
         predecessor: Position,
         bundle_count: u64,
@@ -339,6 +342,7 @@ impl Database {
                     feed_trimmed_sequence: header.sequence,
                     request_floor_ms: contents.request_floor_ms,
                     oldest_request_time_ms: contents.oldest_request_time_ms,
+                    move_log_bytes: contents.move_log_bytes,
                     ..Contents::default()
                 };
             }
@@ -349,11 +353,25 @@ impl Database {
                     &self.maintenance_floors.expect("a maintenance run is active"),
                 );
             }
-            FinalEffect::Trim(None) | FinalEffect::None => {}
+            FinalEffect::Trim(None) | FinalEffect::None | FinalEffect::Move(_) => {}
         }
 
-        let is_deletion = matches!(final_effect, FinalEffect::Deletion);
-        let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, is_deletion);
+        let kind = match final_effect {
+            FinalEffect::Deletion => BatchKind::Deletion,
+            FinalEffect::Move(kind) => kind,
+            _ => BatchKind::Ordinary,
+        };
+        let logged_batch = header.has_move_log().then(|| {
+            let writes = Bytes::copy_from_slice(builder.get_writes());
+            Box::new(LoggedBatch {
+                batch_number: *batch_count,
+                is_deletion: kind == BatchKind::Deletion,
+                writes,
+            })
+        });
+        contents.move_log_bytes =
+            logged_batch.as_ref().map_or(0, |batch| contents.move_log_bytes + batch.writes.len() as u64);
+        let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, kind);
         self.unapplied_bytes += size_bytes;
         self.charge_memory(size_bytes, context);
         context.metrics.batch_count += 1;
@@ -367,7 +385,8 @@ impl Database {
             requests: records.iter().map(|(index, _)| *index).collect(),
             records,
             outputs,
-            is_deletion,
+            logged_batch,
+            kind,
             ends_maintenance: matches!(final_effect, FinalEffect::Trim(_)),
         });
     }
@@ -410,7 +429,8 @@ impl Database {
                 let request = self.remove_request(index, context);
                 self.recent_ids.insert_id(&request.id, context.now.monotonic_us);
             }
-            if batch.is_deletion {
+            self.reset_moved_stages(batch.kind, &batch.descriptor);
+            if batch.kind == BatchKind::Deletion {
                 self.overlay = Overlay::default();
                 self.sequencer.resume_after_deletion();
             }

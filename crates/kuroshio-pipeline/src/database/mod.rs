@@ -5,6 +5,7 @@
 
 mod admission;
 mod batches;
+mod moves;
 mod queries;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,9 +15,10 @@ use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::{ReadError, ReadMode, StorageError};
 
 use self::batches::{EvaluatedBatch, UnresolvedBatch};
+use self::moves::MoveState;
 use crate::DatabaseLoad;
 use crate::context::{Context, PollKey};
-use crate::format::descriptor::Descriptor;
+use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::StoreView;
 use crate::gate::Query;
 use crate::job::{PipelineJob, Task};
@@ -72,6 +74,7 @@ pub(crate) struct Database {
     /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not
     /// applied at the start.
     maintenance_floors: Option<Floors>,
+    move_state: Option<Box<MoveState>>,
 
     in_flight_bytes: usize,
     accounted_cache_bytes: usize,
@@ -105,6 +108,7 @@ impl Database {
             running_job_count: 0,
             inline_read_count: 0,
             maintenance_floors: None,
+            move_state: None,
             in_flight_bytes: 0,
             accounted_cache_bytes: 0,
             request_count: 0,
@@ -121,7 +125,7 @@ impl Database {
             self.dispatch_task(Task::LoadDescriptor(Descriptor::default()), Some(1), context)?;
         }
         let mut has_more_work = false;
-        if self.load_state == LoadState::Loaded {
+        if self.load_state == LoadState::Loaded && self.advance_move(context)? {
             self.deduplicate_arrivals(context)?;
             self.execute_queries(context)?;
             self.start_due_maintenance(context)?;
@@ -140,6 +144,8 @@ impl Database {
     /// Returns whether [`Self::advance_stages`] may have work after a commit or an apply.
     pub fn has_queued_work(&self) -> bool {
         !(self.ready_queries.is_empty() && self.sequencer.is_empty() && self.unresolved_batches.is_empty())
+            || self.move_state.is_some()
+            || self.committed.header.is_moving()
     }
 
     pub fn handle_job_result(&mut self, task: Task, context: &mut Context) {
@@ -219,8 +225,7 @@ impl Database {
         match task {
             Task::LoadDescriptor(descriptor) => {
                 self.load_state = LoadState::Loaded;
-                self.recent_ids = RecentIds::new(descriptor.header.id_time_limit_ms);
-                self.sequencer = Sequencer::new(descriptor.header.clone());
+                self.start_stages(&descriptor.header);
                 self.evaluated = descriptor.clone();
                 self.committed = descriptor.clone();
                 self.applied = descriptor;
@@ -233,7 +238,9 @@ impl Database {
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
             Task::EvaluateChains { batch_number, group } => self.complete_chains(batch_number, group),
             Task::Read { query, output, .. } => self.complete_read(query, output, is_inline, context),
-            Task::ReadFeed { query, reply, .. } | Task::Lookup { query, reply, .. } => {
+            Task::ReadFeed { query, reply, .. }
+            | Task::Lookup { query, reply, .. }
+            | Task::ReadChunk { query, reply, .. } => {
                 self.answer_query(query, reply, context);
             }
             Task::ScanForMaintenance(scan) => {
@@ -244,6 +251,12 @@ impl Database {
             }
             Task::ScanSchedule(_) => unreachable!("the pipeline completes the schedule scan"),
         }
+    }
+
+    /// Starts the dedupe filter and the sequencer on a store whose state has `header`.
+    fn start_stages(&mut self, header: &Header) {
+        self.recent_ids = RecentIds::new(header.id_time_limit_ms);
+        self.sequencer.restart_at(header.clone());
     }
 
     fn start_due_maintenance(&mut self, context: &mut Context) -> Result<(), StorageError> {

@@ -1,6 +1,6 @@
 //! The descriptor: the per-database state that every batch replaces atomically with its effects.
 
-use kuroshio_proto::{DatabaseSettings, DatabaseStatus, RequestId, codec};
+use kuroshio_proto::{DatabaseSettings, DatabaseStatus, Forwarding, MoveStatus, RequestId, Residence, codec};
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,11 @@ pub(crate) enum DatabaseState {
 /// The part of a descriptor that the sequencer decides, before evaluation.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Header {
-    /// The number of moves between shards. With the Raft term it forms the epoch.
+    /// The latest move known to have activated its target. With the Raft term it forms the epoch.
     pub generation: u64,
+    /// The latest move in which this shard has begun to take part. The steps of earlier ones have no effect.
+    pub move_generation: u64,
+    pub residence: Residence,
     pub state: DatabaseState,
     pub revision: u64,
     pub settings: DatabaseSettings,
@@ -37,7 +40,33 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn is_active(&self) -> bool {
-        self.state == DatabaseState::Active
+        self.state == DatabaseState::Active && self.get_forwarding().is_none()
+    }
+
+    /// Returns where requests go, if this shard does not serve the database.
+    pub fn get_forwarding(&self) -> Option<Forwarding> {
+        match self.residence {
+            Residence::Resident | Residence::Exporting { .. } => None,
+            Residence::Sealed { target } => {
+                Some(Forwarding { shard: target, generation: self.move_generation })
+            }
+            Residence::Importing { source: shard, .. } | Residence::Departed { successor: shard } => {
+                Some(Forwarding { shard, generation: self.generation })
+            }
+        }
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.residence, Residence::Sealed { .. })
+    }
+
+    pub fn has_move_log(&self) -> bool {
+        matches!(self.residence, Residence::Exporting { .. } | Residence::Sealed { .. })
+    }
+
+    /// Returns whether a move is unfinished on this shard.
+    pub fn is_moving(&self) -> bool {
+        !matches!(self.residence, Residence::Resident | Residence::Departed { .. })
     }
 
     pub fn is_behind_horizon(&self, request_id: &RequestId) -> bool {
@@ -63,6 +92,7 @@ pub(crate) struct Contents {
     pub earliest_deadline_ms: Option<u64>,
     /// The time by which removals are deferred, so that one system bundle removes many keys.
     pub expiry_delay_ms: u64,
+    pub move_log_bytes: u64,
 }
 
 /// The state of a database after one of its batches.
@@ -90,6 +120,17 @@ impl Descriptor {
         match view.get_record(Section::Descriptor, &[])? {
             Some(record) => Ok(Self::decode_record(&record)?),
             None => Ok(Self::default()),
+        }
+    }
+
+    pub fn get_move_status(&self, term: u64) -> MoveStatus {
+        MoveStatus {
+            term,
+            generation: self.header.generation,
+            move_generation: self.header.move_generation,
+            residence: self.header.residence.clone(),
+            log_bytes: self.contents.move_log_bytes,
+            chunk: None,
         }
     }
 

@@ -25,14 +25,40 @@ impl From<&Descriptor> for Position {
     }
 }
 
+/// What a batch does besides its writes. Add variants at the end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum BatchKind {
+    Ordinary,
+    /// The deletion of the database.
+    Deletion,
+    /// The writes are copied records, so a feed record among them implies no row writes.
+    SnapshotPage,
+    /// The abort of an export.
+    LogRemoval,
+    /// The removal of everything but the descriptor from this shard.
+    Removal,
+}
+
+impl BatchKind {
+    /// Returns the sections that the batch first empties.
+    pub fn iter_cleared_sections(self) -> impl Iterator<Item = Section> {
+        let sections: &[Section] = match self {
+            Self::Deletion => &Section::CLEARED_BY_DELETION,
+            Self::Removal => &Section::COPIED_BY_MOVE,
+            Self::Ordinary | Self::SnapshotPage | Self::LogRemoval => &[],
+        };
+        let clears_log = matches!(self, Self::LogRemoval | Self::Removal);
+        sections.iter().copied().chain(clears_log.then_some(Section::MoveLog))
+    }
+}
+
 /// One batch of an entry.
 #[derive(serde::Deserialize)]
 pub(crate) struct BatchRecord<'a> {
     pub database: DatabaseId,
     /// The only position at which the batch applies.
     pub predecessor: Position,
-    /// Whether the batch first empties [`Section::CLEARED_BY_DELETION`].
-    pub is_deletion: bool,
+    pub kind: BatchKind,
     pub descriptor: &'a [u8],
     /// The output of [`append_write`].
     pub writes: &'a [u8],
@@ -41,16 +67,17 @@ pub(crate) struct BatchRecord<'a> {
 /// The section, the key suffix and the value (`None` removes the record) of a store write.
 pub(crate) type RecordWrite<'a> = (Section, &'a [u8], Option<&'a [u8]>);
 
-impl<'a> BatchRecord<'a> {
+impl BatchRecord<'_> {
     pub fn encode_into(&self, entry: &mut Vec<u8>) {
-        codec::encode_into(&(self.database, self.predecessor, self.is_deletion), entry);
+        codec::encode_into(&(self.database, self.predecessor, self.kind), entry);
         append_slice(self.descriptor, entry);
         append_slice(self.writes, entry);
     }
+}
 
-    pub fn iter_writes(&self) -> impl Iterator<Item = Result<RecordWrite<'a>, StorageError>> + use<'a> {
-        Reader(self.writes).into_values()
-    }
+/// Reverses [`append_write`].
+pub(crate) fn iter_writes(writes: &[u8]) -> impl Iterator<Item = Result<RecordWrite<'_>, StorageError>> {
+    Reader(writes).into_values()
 }
 
 pub(crate) fn append_write((section, suffix, value): RecordWrite<'_>, writes: &mut Vec<u8>) {

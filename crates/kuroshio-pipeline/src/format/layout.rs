@@ -30,18 +30,23 @@ pub(crate) enum Section {
     PermanentRequests,
     /// Suffix: the deadline, then the tenant's key. There is exactly one record per row with a deadline.
     Deadlines,
+    /// Suffix: the number of a batch, then whether it is a deletion. The value is the batch's writes.
+    MoveLog,
 }
 
 impl Section {
     /// The sections that the deletion of a database empties. Request records remain, so that a late retry is
     /// not executed in a database that is created again.
     pub const CLEARED_BY_DELETION: [Self; 3] = [Self::Rows, Self::Feed, Self::Deadlines];
+    /// The sections that a move copies, in key order.
+    pub const COPIED_BY_MOVE: [Self; 5] =
+        [Self::Rows, Self::Feed, Self::TimedRequests, Self::PermanentRequests, Self::Deadlines];
 
     pub fn get_table(self) -> Table {
         match self {
             Self::Descriptor => Table::Metadata,
             Self::Rows => Table::Data,
-            Self::Feed => Table::Feed,
+            Self::Feed | Self::MoveLog => Table::Feed,
             Self::TimedRequests | Self::PermanentRequests | Self::Deadlines => Table::Requests,
         }
     }

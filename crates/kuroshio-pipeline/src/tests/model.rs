@@ -349,7 +349,7 @@ impl Model {
             };
             owners.insert(outcome.get_sequence(), (id, hash, outcome, reply.len()));
         };
-        for write in batch.iter_writes() {
+        for write in crate::format::entry::iter_writes(batch.writes) {
             match write.unwrap() {
                 (Section::Feed, _, Some(record)) => feed_record = Some(record),
                 (Section::PermanentRequests, id, Some(record)) => {

@@ -323,7 +323,7 @@ impl Cluster {
                     "term {term} has two leaders"
                 );
             }
-            ReplicaOutput::GroupChanged { .. } => {}
+            ReplicaOutput::GroupChanged { .. } | ReplicaOutput::DriveMove(_) => {}
             ReplicaOutput::Removed => process.replica = None,
         }
     }

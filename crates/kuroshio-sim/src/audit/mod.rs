@@ -8,8 +8,10 @@
 //! | committed prefix | All replicas commit the same entry at each index |
 //! | visibility | A reply depends on no sequence number that is not committed |
 //! | equal state | A store equals a reference that applies the committed entries one at a time |
+//! | exact move | A move activates exactly the sealed state, on the sealed target, and frees the other copy |
 
 mod log;
+mod moves;
 mod reference;
 mod shard;
 
@@ -19,18 +21,20 @@ use kuroshio_control::{ClusterSpec, ShardRecord, ShardState};
 use kuroshio_proto::ShardId;
 
 pub(crate) use self::log::LogAudit;
+use self::moves::MoveAudit;
 pub(crate) use self::shard::ShardAudit;
 
 pub(crate) struct Auditor {
     shards: BTreeMap<ShardId, ShardAudit>,
     abandoned_shards: BTreeSet<ShardId>,
+    pub moves: MoveAudit,
 }
 
 impl Auditor {
     pub fn new(spec: &ClusterSpec) -> Self {
         let audits =
             spec.shards.iter().map(|shard| (shard.id, ShardAudit::new(shard.id, shard.founders.clone())));
-        Self { shards: audits.collect(), abandoned_shards: BTreeSet::new() }
+        Self { shards: audits.collect(), abandoned_shards: BTreeSet::new(), moves: MoveAudit::default() }
     }
 
     /// Records a shard that a controller may have founded or abandoned.

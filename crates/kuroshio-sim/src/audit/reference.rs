@@ -38,7 +38,7 @@ pub(super) fn compute_checksum(shard: ShardId, state: &dyn StoreSnapshot) -> u64
 pub(super) struct ReferenceState {
     pub checksum: u64,
     shard: ShardId,
-    store: MemoryStore,
+    pub store: MemoryStore,
     applier: Applier,
     item_hashes: BTreeMap<(Table, Vec<u8>), u64>,
 }

@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_proto::{DatabaseId, NodeId, OperationResult, Response, ShardId};
+use kuroshio_pipeline::list_move_statuses;
+use kuroshio_proto::{DatabaseId, NodeId, OperationResult, Response, Route, ShardId};
 use kuroshio_replica::{EntryContent, decode_log_entry};
-use kuroshio_storage::StoreSnapshot;
+use kuroshio_storage::{StateStore, StoreSnapshot};
 
+use super::moves::MoveBatch;
 use super::reference::{ReferenceState, compute_checksum};
 use crate::node::ProcessId;
 
@@ -39,6 +41,8 @@ pub(crate) struct ShardAudit {
     reference: ReferenceState,
     /// A lower bound of the committed sequence number of each database.
     known_sequences: HashMap<DatabaseId, u64>,
+    /// The committed batches that the audit of moves has yet to take.
+    pub move_batches: Vec<MoveBatch>,
 }
 
 fn decode_entry(index: u64, payload: Bytes) -> (u64, EntryContent) {
@@ -58,6 +62,7 @@ impl ShardAudit {
             sequencers: HashMap::default(),
             reference: ReferenceState::new(shard),
             known_sequences: HashMap::default(),
+            move_batches: Vec::new(),
         }
     }
 
@@ -133,8 +138,12 @@ impl ShardAudit {
             EntryContent::Membership { voters, target } => (self.voters, self.target) = (voters, target),
             EntryContent::Data(data) => {
                 self.reference
-                    .apply_entry(term, data)
+                    .apply_entry(term, data.clone())
                     .unwrap_or_else(|error| panic!("unique stamps: index {index} does not apply: {error}"));
+                for (database, status) in list_move_statuses(&data).expect("the entry applies") {
+                    let (route, state) = (Route { shard, database }, self.reference.store.take_snapshot());
+                    self.move_batches.push(MoveBatch { route, status, state });
+                }
             }
         }
         self.committed_entries.push(CommittedEntry { payload, checksum: self.reference.checksum });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::{FutureExt, StreamExt};
-use kuroshio_control::{Catalog, DatabaseSample, NodeSample, ShardSample, ShardState, Topology};
+use kuroshio_control::{Catalog, DatabaseSample, MoveDriver, NodeSample, ShardSample, ShardState, Topology};
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
 use kuroshio_replica::{
@@ -77,6 +77,7 @@ pub(crate) struct Process {
     pub job_faults: BTreeMap<JobKind, JobFault>,
     /// The shards that this process has opened.
     pub opened_shards: BTreeSet<ShardId>,
+    move_driver: Arc<MoveDriver>,
     clock: Arc<Mutex<Clock>>,
     disk: DiskId,
     store: Arc<MemoryStore>,
@@ -106,6 +107,7 @@ impl Process {
             replicas: BTreeMap::new(),
             log: LogHost::new(id, log),
             budget: NodeBudget::with_limits(config.max_in_flight_bytes, config.max_cache_bytes),
+            move_driver: Arc::new(MoveDriver::new(client.clone(), catalog.clone(), config.moves.clone())),
             client,
             catalog,
             job_faults: BTreeMap::new(),
@@ -276,6 +278,12 @@ impl Process {
             return Ok(());
         }
         let outputs = host.run_turn(now, &*self.store, environment)?;
+        for batch in std::mem::take(&mut environment.auditor.get_shard(key.shard).move_batches) {
+            if let Some(step) = environment.auditor.moves.record_batch(batch) {
+                environment.coverage.record_path(step);
+                environment.draw_transition_fault(key.shard, self.id.node);
+            }
+        }
         let deadline_us = host.replica.get_next_deadline_us();
         let delay_us = self.convert_deadline(now, deadline_us);
         self.find_host(key).expect("the replica has just run").set_timer(delay_us, environment);
@@ -312,6 +320,11 @@ impl Process {
                 led_shards.remove(&key.shard);
                 led_shards.extend((leader == Some(self.id.node)).then_some(key.shard));
                 self.router.set_local_group(now, key.shard, term, leader, members);
+            }
+            ReplicaOutput::DriveMove(assignment) => {
+                let driver = self.move_driver.clone();
+                let task = async move { driver.drive_move(assignment).await };
+                environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
             }
             ReplicaOutput::Removed => {
                 self.close_replica(key.shard, environment);

@@ -1,6 +1,6 @@
-//! Creates, deletes and resolves databases through the production catalog of random nodes.
+//! Creates, moves, deletes and resolves databases through the production catalog of random nodes.
 //!
-//! A database whose creation was acknowledged, and that is never deleted, must resolve to the same usable route on
+//! A database whose creation was acknowledged, and that is never deleted, must resolve to the same id and a usable route on
 //! every node. After the faults, every node's copy must agree with the shards on every name.
 
 use std::cell::{Cell, RefCell};
@@ -28,7 +28,7 @@ pub(crate) struct CatalogWorkload(Rc<Observations>);
 
 #[derive(Default)]
 struct Observations {
-    /// The route of each name that has resolved. A name keeps it forever.
+    /// The first route of each name that has resolved. It remains usable forever.
     routes: RefCell<BTreeMap<&'static str, Route>>,
     created_names: RefCell<Vec<&'static str>>,
     is_stopped: Cell<bool>,
@@ -77,7 +77,7 @@ impl CatalogWorkload {
         let Some(route) = self.0.routes.borrow().get(name).copied() else { return record.is_none() };
         let result = handle.call_operation(*gateway, route, &Operation::Describe, DESCRIBE_TIMEOUT).await;
         match record {
-            Some(_) => result.is_ok(),
+            Some(record) => result.is_ok() && record.move_target.is_none(),
             None => get_unknown_reason(&result) == Some(UnknownReason::DatabaseNotFound),
         }
     }
@@ -90,21 +90,25 @@ impl CatalogWorkload {
         if let Some(catalog) = simulation.get_catalog(node) {
             let name = random.choose_value(&[&PERMANENT_NAMES[..], &DELETED_NAMES].concat());
             let spec = &simulation.environment.spec;
-            let shard =
-                spec.shards.iter().find(|shard| shard.id != ShardId::CATALOG).expect("a tenant shard exists");
+            let shards: Vec<_> = spec.shards.iter().filter(|shard| shard.id != ShardId::CATALOG).collect();
+            let shard = random.choose_value(&shards);
+            let target = shard.id;
             let home_region = &spec.regions[usize::from(shard.id.get_region().0)].name;
             let definition = DatabaseDefinition {
                 survive: Some(shard.survive),
                 ..DatabaseDefinition::new(name, home_region)
             };
             let (workload, handle, choice) =
-                (self.clone(), simulation.get_handle(), random.random_range(0..3));
+                (self.clone(), simulation.get_handle(), random.random_range(0..4));
             simulation.spawn_task(Some(node), async move {
                 if choice == 0 && catalog.create_databases(vec![definition]).await.is_ok() {
                     workload.0.created_names.borrow_mut().push(name);
                 } else if choice == 1 && DELETED_NAMES.contains(&name) {
                     let result = catalog.delete_database(name).await;
                     tracing::debug!(name, ?result, "a deletion ended");
+                } else if choice == 2 {
+                    let result = catalog.move_database_to_shard(name, target).await;
+                    tracing::debug!(name, ?result, "a move was requested");
                 }
                 workload.resolve_name(name, &catalog, node, &handle).await;
             });
@@ -131,7 +135,7 @@ impl CatalogWorkload {
         check_existence(get_unknown_reason(&result));
         let Ok(record) = result else { return };
         let first_route = *self.0.routes.borrow_mut().entry(name).or_insert(record.route);
-        assert_eq!(record.route, first_route, "catalog: the route of {name} has changed");
+        assert_eq!(record.route.database, first_route.database, "catalog: the id of {name} has changed");
         let is_shared = self
             .0
             .routes

@@ -20,7 +20,8 @@ const MAX_RETRY_DELAY_US: u64 = 400_000;
 const MAX_READING_AGE_MS: u64 = 2_000;
 
 struct Recorder {
-    route: Route,
+    /// The location after each completed move, beginning with the first one.
+    routes: RefCell<Vec<Route>>,
     settings: DatabaseSettings,
     handle: ClusterHandle,
     gateways: Vec<NodeId>,
@@ -46,7 +47,7 @@ impl DatabaseClient {
     pub fn new(simulation: &Simulation, route: Route, settings: DatabaseSettings) -> Self {
         let handle = simulation.get_handle();
         Self(Rc::new(Recorder {
-            route,
+            routes: RefCell::new(vec![route]),
             settings,
             random: RefCell::new(handle.fork_random()),
             handle,
@@ -58,7 +59,25 @@ impl DatabaseClient {
 
     /// Returns the location of the database.
     pub fn get_route(&self) -> Route {
-        self.0.route
+        *self.0.routes.borrow().last().expect("there is a first route")
+    }
+
+    pub(super) fn record_move(&self, shard: ShardId) {
+        let route = Route { shard, ..self.get_route() };
+        self.0.routes.borrow_mut().push(route);
+    }
+
+    pub(super) fn get_handle(&self) -> &ClusterHandle {
+        &self.0.handle
+    }
+
+    /// Returns the current route or, like a gateway with a stale catalog, sometimes an earlier one.
+    fn draw_route(&self) -> Route {
+        let (routes, mut random) = (self.0.routes.borrow(), self.0.random.borrow_mut());
+        if routes.len() > 1 && rand::Rng::random_ratio(&mut *random, 1, 4) {
+            return random.choose_value(&routes);
+        }
+        self.get_route()
     }
 
     /// Creates the database, without the catalog.
@@ -75,15 +94,17 @@ impl DatabaseClient {
         operation: Operation,
         timeout: Duration,
     ) -> OperationResult {
-        let Recorder { route, handle, is_created, calls, .. } = &*self.0;
+        let Recorder { handle, is_created, calls, .. } = &*self.0;
         let (start_us, was_created) = (handle.get_time_us(), is_created.get());
-        let result = handle.call_operation(gateway, *route, &operation, timeout).await;
+        let is_step = matches!(operation, Operation::Move { .. });
+        let route = if is_step { self.get_route() } else { self.draw_route() };
+        let result = handle.call_operation(gateway, route, &operation, timeout).await;
         tracing::debug!(database = route.database.0, %gateway, start_us, ?result, ?operation, "a call ended");
         assert!(
             !was_created || get_unknown_reason(&result) != Some(UnknownReason::DatabaseNotFound),
             "history: {operation:?} did not find a database whose creation was acknowledged"
         );
-        if !matches!(operation, Operation::Configure { .. }) {
+        if !is_step && !matches!(operation, Operation::Configure { .. }) {
             calls.borrow_mut().push(Call {
                 operation,
                 start_us,
@@ -125,7 +146,8 @@ impl DatabaseClient {
             request_retention_ms: settings.request_retention_ms,
             allows_feed_trimming: settings.feed_retention_ms < settings.request_retention_ms
                 || settings.max_feed_bytes < DatabaseSettings::default().max_feed_bytes,
-            clock: Some(measure_clock_bounds(simulation, self.0.route.shard)),
+            clock: Some(measure_clock_bounds(simulation, &self.0.routes.borrow())),
+            max_move_count: self.0.routes.borrow().len() - 1,
         });
         let client = self.clone();
         let history = simulation.block_on(async move {
@@ -141,18 +163,20 @@ impl DatabaseClient {
             }
         });
         check_history(&history)
-            .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.0.route))
+            .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.get_route()))
     }
 }
 
 /// One fast clock must not advance the commit time, unless its node was the only voter.
-fn measure_clock_bounds(simulation: &mut Simulation, shard: ShardId) -> ClockBounds {
+fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockBounds {
     let (mut leads_us, mut has_fast_clock) = (vec![0], false);
     for node in simulation.nodes.values() {
         let mut clock = node.clock.lock();
         clock.move_base(simulation.environment.time_us);
         has_fast_clock |= clock.max_rate > NOMINAL_RATE;
-        let was_sole_voter = simulation.environment.auditor.get_shard(shard).sole_voters.contains(&node.id);
+        let auditor = &mut simulation.environment.auditor;
+        let was_sole_voter =
+            routes.iter().any(|route| auditor.get_shard(route.shard).sole_voters.contains(&node.id));
         leads_us.extend(std::iter::repeat_n(clock.max_lead_us, 1 + usize::from(was_sole_voter)));
     }
     leads_us.sort_unstable();

@@ -4,8 +4,10 @@ mod catalog;
 mod database;
 mod lifecycle;
 mod load;
+mod moves;
 
 pub(crate) use self::catalog::CatalogWorkload;
 pub use self::database::DatabaseClient;
 pub(crate) use self::lifecycle::LifecycleWorkload;
 pub use self::load::{Load, LoadOptions};
+pub(crate) use self::moves::MoveWorkload;

@@ -5,6 +5,7 @@ mod clocks;
 mod disks;
 mod feed;
 mod membership;
+mod moves;
 mod reads;
 mod retries;
 mod scenario;

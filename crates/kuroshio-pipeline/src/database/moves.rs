@@ -1,0 +1,439 @@
+//! The source and the target of a move (`docs/moves.md`).
+//!
+//! ```text
+//! source:  Resident -BeginExport-> Exporting -Seal-> Sealed -Release-> Departed
+//!                   <----Abort----
+//! target:  absent or Departed -BeginImport-> Importing -last chunk-> Resident
+//!                             <---Discard---
+//! ```
+//!
+//! A step waits here until the descriptors show that it has happened or cannot happen, and is then answered with
+//! the committed status. The steps of a serving database pass through its sequencer. While a database forwards,
+//! none of its stages runs, and the steps write their batches directly. The stages restart with empty caches
+//! once the activation is applied, so no lookup or read ever sees a partial copy.
+
+use bytes::Bytes;
+use kuroshio_proto::{
+    Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStep, Operation, Residence,
+    Response, Route, ShardId, UnknownReason, Versionstamp, codec,
+};
+use kuroshio_storage::StorageError;
+
+use super::Database;
+use crate::budget::estimate_cost_bytes;
+use crate::context::Context;
+use crate::export::{ChunkRead, validate_chunk};
+use crate::format::descriptor::{Contents, DatabaseState, Descriptor, Header};
+use crate::format::entry::{BatchKind, Position};
+use crate::gate::{Query, QueryKind, Waiter, encode_result, encode_unknown};
+use crate::job::Task;
+use crate::maintenance::Floors;
+use crate::overlay::Overlay;
+use crate::sequencer::{FinalEffect, Input};
+
+/// The memory of the waiting steps of one database. Beyond it, the chunk that is needed last is refused.
+const MAX_WAITING_STEP_BYTES: usize = 64 << 20;
+/// The bound on the `max_bytes` of `ReadChunk`.
+const MAX_CHUNK_BYTES: usize = 4 << 20;
+
+/// The state of a database that takes part in a move, or has requests that wait for one.
+#[derive(Default)]
+pub(super) struct MoveState {
+    /// Chunks come last, in transfer order.
+    steps: Vec<WaitingStep>,
+    /// In arrival order.
+    held_requests: Vec<HeldRequest>,
+    /// The lowest generation of `held_requests`.
+    min_held_generation: u64,
+    assigned_generation: u64,
+}
+
+struct WaitingStep {
+    generation: u64,
+    step: MoveStep,
+    query: Query,
+    /// Whether the step is in the sequencer's queue or has passed it.
+    is_queued: bool,
+}
+
+/// A forwarded request, which waits until the move of `generation` has activated this shard.
+struct HeldRequest {
+    generation: u64,
+    operation: Operation,
+    waiter: Waiter,
+    cost_bytes: usize,
+}
+
+fn encode_invalid_request(message: String) -> Bytes {
+    encode_result(&Err(InvalidRequest::new(message).into()))
+}
+
+impl Header {
+    fn is_exporting(&self, generation: u64) -> bool {
+        self.move_generation == generation && matches!(self.residence, Residence::Exporting { .. })
+    }
+
+    fn has_log_of(&self, generation: u64) -> bool {
+        self.move_generation == generation && self.has_move_log()
+    }
+
+    fn get_import_cursor(&self, generation: u64) -> Option<&MoveCursor> {
+        match &self.residence {
+            Residence::Importing { cursor, .. } if self.move_generation == generation => Some(cursor),
+            _ => None,
+        }
+    }
+
+    fn can_begin_export(&self, generation: u64) -> bool {
+        self.move_generation < generation
+            && self.residence == Residence::Resident
+            && self.state != DatabaseState::Absent
+    }
+
+    /// A sealed source may import: the catalog starts a move only after the previous one has ended.
+    fn can_begin_import(&self, generation: u64) -> bool {
+        self.move_generation < generation
+            && (self.get_forwarding().is_some() || self.state == DatabaseState::Absent)
+    }
+
+    /// Performs a `step` that the sequencer orders, if it is possible, and returns the kind of its batch.
+    pub fn apply_export_step(&mut self, generation: u64, step: &MoveStep) -> BatchKind {
+        match (step, &self.residence) {
+            (&MoveStep::BeginExport { target }, _) if self.can_begin_export(generation) => {
+                (self.move_generation, self.residence) = (generation, Residence::Exporting { target });
+            }
+            (MoveStep::Seal, &Residence::Exporting { target }) if self.move_generation == generation => {
+                self.residence = Residence::Sealed { target };
+            }
+            (MoveStep::Abort, _) if self.is_exporting(generation) => {
+                self.residence = Residence::Resident;
+                return BatchKind::LogRemoval;
+            }
+            _ => {}
+        }
+        BatchKind::Ordinary
+    }
+}
+
+impl Database {
+    /// Accepts a step. Admission control does not apply, because held requests must not keep out the chunk that
+    /// releases them.
+    pub(super) fn admit_move_step(
+        &mut self,
+        waiter: Waiter,
+        generation: u64,
+        step: MoveStep,
+        cost_bytes: usize,
+        context: &mut Context,
+    ) {
+        let refusal = match &step {
+            MoveStep::WriteChunk(chunk) => match validate_chunk(chunk) {
+                Err(error) => Some(encode_invalid_request(format!("chunk is malformed: {error}"))),
+                Ok(()) if matches!(chunk.start, MoveCursor::Snapshot(_)) && context.budget.is_disk_full() => {
+                    let message = "the disk of the target's leader is at its free-space reserve";
+                    Some(encode_unknown(UnknownReason::DiskFull, message.to_owned()))
+                }
+                Ok(()) => None,
+            },
+            &MoveStep::BeginExport { target: peer } | &MoveStep::BeginImport { source: peer, .. } => {
+                let message =
+                    || format!("the source and the target are both shard {peer}, expected two shards");
+                (peer == context.shard).then(|| encode_invalid_request(message()))
+            }
+            _ => None,
+        };
+        if let Some(reply) = refusal {
+            return context.gate.send_reply(waiter, reply);
+        }
+
+        self.charge_memory(cost_bytes, context);
+        let query = Query { waiter, kind: QueryKind::Describe, cost_bytes, is_confirmed: false };
+        let steps = &mut self.move_state.get_or_insert_default().steps;
+        let index = steps.partition_point(|other| get_chunk_start(&other.step) <= get_chunk_start(&step));
+        steps.insert(index, WaitingStep { generation, step, query, is_queued: false });
+        if steps.iter().map(|step| step.query.cost_bytes).sum::<usize>() > MAX_WAITING_STEP_BYTES {
+            let query = steps.pop().expect("a step was inserted").query;
+            let message = format!("the waiting steps of the move exceed {MAX_WAITING_STEP_BYTES} bytes");
+            self.answer_query(query, encode_unknown(UnknownReason::Overloaded, message), context);
+        }
+    }
+
+    /// Accepts a request that another shard forwarded to the database of `generation`.
+    pub(super) fn admit_forwarded_request(
+        &mut self,
+        waiter: Waiter,
+        generation: u64,
+        encoded_operation: &[u8],
+        context: &mut Context,
+    ) {
+        let operation = match codec::decode(encoded_operation) {
+            Ok(Operation::Forwarded { .. }) | Err(_) => {
+                let message = "the forwarded operation is malformed".to_owned();
+                return context.gate.send_reply(waiter, encode_unknown(UnknownReason::Unavailable, message));
+            }
+            Ok(operation) => operation,
+        };
+        if generation <= self.applied.header.generation {
+            return self.handle_request(waiter, operation, context);
+        }
+        let cost_bytes = estimate_cost_bytes(&operation);
+        let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
+        let state = self.move_state.get_or_insert_default();
+        if state.held_requests.is_empty() || generation < state.min_held_generation {
+            state.min_held_generation = generation;
+        }
+        state.held_requests.push(HeldRequest { generation, operation, waiter, cost_bytes });
+    }
+
+    /// Returns where requests go, unless the stages serve them. A seal takes effect once it is committed, an
+    /// import at once, and an activation once it is applied.
+    fn get_forwarding(&self) -> Option<Forwarding> {
+        let speculative =
+            self.evaluated.header.get_forwarding().filter(|_| !self.evaluated.header.is_sealed());
+        speculative.or(self.committed.header.get_forwarding()).or(self.applied.header.get_forwarding())
+    }
+
+    /// Performs the possible steps, and forwards the queued requests if the database is not served here.
+    /// Returns whether it is.
+    pub(super) fn advance_move(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+        if self.move_state.is_none() && self.committed.header.residence == Residence::Resident {
+            return Ok(self.applied.header.get_forwarding().is_none());
+        }
+        self.release_held_requests(context);
+        let mut state = self.move_state.take().unwrap_or_default();
+        for step in std::mem::take(&mut state.steps) {
+            state.steps.extend(self.advance_step(step, context)?);
+        }
+
+        let (header, is_served) = (&self.committed.header, self.get_forwarding().is_none());
+        if header.is_moving() && state.assigned_generation < header.move_generation {
+            state.assigned_generation = header.move_generation;
+            let route = Route { shard: context.shard, database: self.id };
+            let assignment = MoveAssignment { route, generation: header.move_generation, term: context.term };
+            context.move_assignments.push(assignment);
+        }
+        let awaits_apply = !is_served && !self.evaluated_batches.is_empty();
+        if awaits_apply {
+            context.databases_awaiting_apply.insert(self.id);
+        } else {
+            context.databases_awaiting_apply.remove(&self.id);
+        }
+        if header.is_moving() || awaits_apply || !state.steps.is_empty() || !state.held_requests.is_empty() {
+            self.move_state = Some(state);
+        }
+        if let Some(forwarding) = self.get_forwarding() {
+            self.forward_requests(forwarding, context);
+        }
+        Ok(is_served)
+    }
+
+    /// Drops what the stages have cached if `descriptor`, which is being applied, starts or ends a residence.
+    pub(super) fn reset_moved_stages(&mut self, kind: BatchKind, descriptor: &Descriptor) {
+        let is_activation =
+            self.applied.header.get_forwarding().is_some() && descriptor.header.get_forwarding().is_none();
+        if is_activation || kind == BatchKind::Removal {
+            (self.overlay, self.maintenance_floors) = (Overlay::default(), None);
+        }
+        if is_activation {
+            self.start_stages(&descriptor.header);
+        }
+    }
+
+    fn release_held_requests(&mut self, context: &mut Context) {
+        let generation = self.applied.header.generation;
+        let Some(state) = self.move_state.as_mut().filter(|state| state.min_held_generation <= generation)
+        else {
+            return;
+        };
+        let released: Vec<_> =
+            state.held_requests.extract_if(.., |held| held.generation <= generation).collect();
+        state.min_held_generation = state.held_requests.iter().map(|held| held.generation).min().unwrap_or(0);
+        for HeldRequest { operation, waiter, cost_bytes, .. } in released {
+            self.release_memory(cost_bytes, context);
+            self.handle_request(waiter, operation, context);
+        }
+    }
+
+    fn forward_requests(&mut self, forwarding: Forwarding, context: &mut Context) {
+        let mut queries = std::mem::take(&mut self.ready_queries);
+        for input in self.sequencer.take_inputs().into_iter().chain(std::mem::take(&mut self.arrivals)) {
+            match input {
+                Input::Request(index) => {
+                    for (waiter, _) in self.remove_request(index, context).waiters {
+                        context.gate.forward_request(waiter, forwarding);
+                    }
+                }
+                Input::Expiry(_, reads) => queries.extend(reads),
+                Input::Control(control) => queries.push(control.2),
+                Input::Trim(_) | Input::Move(..) => {}
+            }
+        }
+        for query in queries {
+            self.release_memory(query.cost_bytes, context);
+            context.gate.forward_request(query.waiter, forwarding);
+        }
+    }
+
+    /// Starts or answers `waiting`, and returns it if it has to wait.
+    fn advance_step(
+        &mut self,
+        mut waiting: WaitingStep,
+        context: &mut Context,
+    ) -> Result<Option<WaitingStep>, StorageError> {
+        let generation = waiting.generation;
+        let (committed, applied) = (&self.committed.header, &self.applied.header);
+        let is_unfinished = match &waiting.step {
+            MoveStep::Describe => false,
+            MoveStep::BeginExport { .. } => committed.can_begin_export(generation),
+            MoveStep::Seal | MoveStep::Abort => committed.is_exporting(generation),
+            MoveStep::ReadChunk { start, max_bytes } => {
+                if committed.has_log_of(generation) && applied.has_log_of(generation) {
+                    self.start_chunk_read(start.clone(), *max_bytes, waiting.query, context)?;
+                    return Ok(None);
+                }
+                committed.has_log_of(generation)
+            }
+            MoveStep::Release => committed.move_generation == generation && committed.is_sealed(),
+            MoveStep::BeginImport { .. } => applied.can_begin_import(generation),
+            MoveStep::WriteChunk(chunk) => {
+                applied.get_import_cursor(generation).is_some_and(|cursor| *cursor < chunk.end)
+            }
+            MoveStep::Discard => applied.get_import_cursor(generation).is_some(),
+        };
+        if !is_unfinished {
+            let status = self.committed.get_move_status(context.term);
+            self.answer_query(waiting.query, encode_result(&Ok(Response::Move(Box::new(status)))), context);
+            return Ok(None);
+        }
+        self.start_step(&mut waiting, context)?;
+        Ok(Some(waiting))
+    }
+
+    /// Starts an unfinished step, unless it is started or its precondition is missing.
+    fn start_step(&mut self, waiting: &mut WaitingStep, context: &mut Context) -> Result<(), StorageError> {
+        let (generation, header) = (waiting.generation, &self.evaluated.header);
+        let cursor = header.get_import_cursor(generation);
+        match (&waiting.step, &header.residence) {
+            (MoveStep::BeginExport { .. } | MoveStep::Seal | MoveStep::Abort, _)
+                if !waiting.is_queued && self.get_forwarding().is_none() =>
+            {
+                waiting.is_queued = true;
+                self.sequencer.push_input(Input::Move(generation, Box::new(waiting.step.clone())));
+            }
+            (MoveStep::Release, &Residence::Sealed { target }) if header.move_generation == generation => {
+                self.remove_data(generation, generation, Residence::Departed { successor: target }, context);
+            }
+            (MoveStep::Discard, &Residence::Importing { source, .. }) if cursor.is_some() => {
+                self.remove_data(
+                    header.generation,
+                    generation,
+                    Residence::Departed { successor: source },
+                    context,
+                );
+            }
+            // The result of an earlier job must not reach the stages after the activation.
+            (&MoveStep::BeginImport { source, source_generation }, _)
+                if header.can_begin_import(generation)
+                    && self.running_job_count == 0
+                    && self.unresolved_batches.is_empty()
+                    && self.evaluated_batches.is_empty() =>
+            {
+                let cursor = Box::new(MoveCursor::Snapshot(Bytes::new()));
+                self.remove_data(
+                    source_generation,
+                    generation,
+                    Residence::Importing { source, cursor },
+                    context,
+                );
+            }
+            // Repeating writes is harmless, so chunks that two drivers cut differently may overlap.
+            (MoveStep::WriteChunk(chunk), &Residence::Importing { source, .. })
+                if cursor.is_some_and(|cursor| (&chunk.start..&chunk.end).contains(&cursor)) =>
+            {
+                self.write_chunk(source, chunk, context)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn start_chunk_read(
+        &mut self,
+        start: MoveCursor,
+        max_bytes: u32,
+        query: Query,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let applied_batch_count = self.applied.batch_count;
+        let unapplied_batches = (self.evaluated_batches.range(..self.committed_batch_count))
+            .filter_map(|batch| batch.logged_batch.as_deref())
+            .filter(
+                |batch| matches!(start, MoveCursor::Log(first_number) if first_number <= batch.batch_number),
+            )
+            .cloned()
+            .collect();
+        let read_count = (start > MoveCursor::Log(applied_batch_count)).then_some(0);
+        let (max_bytes, committed) = ((max_bytes as usize).clamp(1, MAX_CHUNK_BYTES), self.committed.clone());
+        let read =
+            Box::new(ChunkRead { start, max_bytes, applied_batch_count, unapplied_batches, committed });
+        let task = Task::ReadChunk { query, read, term: context.term, reply: Bytes::new() };
+        self.dispatch_task(task, read_count, context)
+    }
+
+    /// Replaces the database by a descriptor without data.
+    fn remove_data(
+        &mut self,
+        generation: u64,
+        move_generation: u64,
+        residence: Residence,
+        context: &mut Context,
+    ) {
+        let header = Header { generation, move_generation, residence, ..Header::default() };
+        // Range deletions slow the store, so an empty database gets none.
+        let kind = if self.evaluated.header.is_moving() { BatchKind::Removal } else { BatchKind::Ordinary };
+        self.write_move_batch(header, Contents::default(), kind, &[], context);
+    }
+
+    fn write_chunk(
+        &mut self,
+        source: ShardId,
+        chunk: &MoveChunk,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let kind = match chunk.start {
+            MoveCursor::Snapshot(_) => BatchKind::SnapshotPage,
+            _ if chunk.is_deletion => BatchKind::Deletion,
+            _ => BatchKind::Ordinary,
+        };
+        let (header, contents) = if chunk.end == MoveCursor::End {
+            let Descriptor { header, contents, .. } = Descriptor::decode_record(&chunk.descriptor)?;
+            let (generation, residence) = (self.evaluated.header.move_generation, Residence::Resident);
+            let header = Header { generation, move_generation: generation, residence, ..header };
+            (header, Contents { move_log_bytes: 0, ..contents })
+        } else {
+            let residence = Residence::Importing { source, cursor: Box::new(chunk.end.clone()) };
+            (Header { residence, ..self.evaluated.header.clone() }, Contents::default())
+        };
+        self.write_move_batch(header, contents, kind, &chunk.writes, context);
+        Ok(())
+    }
+
+    fn write_move_batch(
+        &mut self,
+        header: Header,
+        contents: Contents,
+        kind: BatchKind,
+        writes: &[u8],
+        context: &mut Context,
+    ) {
+        let predecessor = Position::from(&self.evaluated);
+        (self.evaluated.header, self.evaluated.contents) = (header, contents);
+        context.writer.builder.begin_batch(Versionstamp { sequence: 0, term: 0 }, 0);
+        context.writer.builder.append_writes(writes);
+        self.write_batch(predecessor, 0, Floors::default(), FinalEffect::Move(kind), Vec::new(), context);
+    }
+}
+
+fn get_chunk_start(step: &MoveStep) -> Option<&MoveCursor> {
+    if let MoveStep::WriteChunk(chunk) = step { Some(&chunk.start) } else { None }
+}

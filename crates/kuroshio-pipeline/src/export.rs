@@ -1,0 +1,149 @@
+//! Reads the chunks of a move on its source, and validates them on its target.
+//!
+//! The pages of the snapshot come from different states of the store, all at or after the start of the move log.
+//! Every write in the log is unconditional, so replaying the log over those pages yields the exact state at the
+//! seal. Reading therefore keeps no state, and continues at any cursor on any leader.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use bytes::Bytes;
+use kuroshio_proto::{MoveChunk, MoveCursor};
+use kuroshio_storage::{Direction, ReadError, StorageError};
+
+use crate::applier::visit_writes;
+use crate::format::descriptor::Descriptor;
+use crate::format::entry::append_write;
+use crate::format::layout::{Section, StoreKey, StoreView, join_suffix, split_suffix};
+
+/// One batch of the move log.
+#[derive(Clone)]
+pub(crate) struct LoggedBatch {
+    pub batch_number: u64,
+    pub is_deletion: bool,
+    pub writes: Bytes,
+}
+
+/// Returns the key suffix of a batch in [`Section::MoveLog`].
+pub(crate) fn build_log_suffix(batch_number: u64, is_deletion: bool) -> StoreKey {
+    join_suffix(batch_number, &[is_deletion.into()])
+}
+
+/// A request for the chunk at `start`.
+pub(crate) struct ChunkRead {
+    pub start: MoveCursor,
+    pub max_bytes: usize,
+    /// The snapshot holds the log up to this batch.
+    pub applied_batch_count: u64,
+    /// The committed, unapplied batches from `start` on.
+    pub unapplied_batches: Vec<LoggedBatch>,
+    pub committed: Descriptor,
+}
+
+impl ChunkRead {
+    pub fn read_chunk(&self, view: StoreView<'_>) -> Result<MoveChunk, ReadError> {
+        let mut writes = Vec::new();
+        let mut chunk = MoveChunk {
+            start: self.start.clone(),
+            end: self.start.clone(),
+            is_current: false,
+            is_deletion: false,
+            writes: Bytes::new(),
+            descriptor: Bytes::new(),
+        };
+        match &self.start {
+            MoveCursor::Snapshot(key) => chunk.end = self.read_page(key, view, &mut writes)?,
+            MoveCursor::Log(batch_number) => self.read_log(*batch_number, view, &mut chunk, &mut writes)?,
+            MoveCursor::End => {}
+        }
+        Ok(MoveChunk { writes: writes.into(), ..chunk })
+    }
+
+    /// `start_key` is a section byte followed by a suffix. Returns the end of the page.
+    fn read_page(
+        &self,
+        start_key: &[u8],
+        view: StoreView<'_>,
+        writes: &mut Vec<u8>,
+    ) -> Result<MoveCursor, ReadError> {
+        let (&start_section, start_suffix) = start_key.split_first().unwrap_or((&0, &[]));
+        for section in Section::COPIED_BY_MOVE.into_iter().filter(|&section| section as u8 >= start_section) {
+            let start_suffix = if section as u8 == start_section { start_suffix } else { &[] };
+            let mut end_key = None;
+            view.scan_section(section, start_suffix, None, Direction::Forward, |suffix, value| {
+                if writes.len() >= self.max_bytes {
+                    end_key = Some([&[section as u8], suffix].concat());
+                    return Ok(Break(()));
+                }
+                append_write((section, suffix, Some(value)), writes);
+                Ok(Continue(()))
+            })?;
+            if let Some(end_key) = end_key {
+                return Ok(MoveCursor::Snapshot(end_key.into()));
+            }
+        }
+        Ok(MoveCursor::Log(0))
+    }
+
+    fn read_log(
+        &self,
+        first_batch_number: u64,
+        view: StoreView<'_>,
+        chunk: &mut MoveChunk,
+        writes: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        let mut append_batch =
+            |batch_number: u64, is_deletion: bool, batch_writes: &[u8]| -> ControlFlow<()> {
+                let is_first = chunk.end == chunk.start;
+                // The target applies a deletion before all writes of its chunk.
+                if !is_first && (is_deletion || writes.len() + batch_writes.len() > self.max_bytes) {
+                    return Break(());
+                }
+                chunk.is_deletion |= is_deletion;
+                chunk.end = MoveCursor::Log(batch_number + 1);
+                writes.extend_from_slice(batch_writes);
+                Continue(())
+            };
+        let mut flow = Continue(());
+        if first_batch_number <= self.applied_batch_count {
+            let (start, end) =
+                (first_batch_number.to_be_bytes(), (self.applied_batch_count + 1).to_be_bytes());
+            view.scan_section(Section::MoveLog, &start, Some(&end), Direction::Forward, |suffix, value| {
+                let (batch_number, is_deletion) = split_suffix(suffix)?;
+                flow = append_batch(batch_number, is_deletion == [1], value);
+                Ok(flow)
+            })?;
+        }
+        if flow.is_continue() {
+            let _ = (self.unapplied_batches.iter())
+                .try_for_each(|batch| append_batch(batch.batch_number, batch.is_deletion, &batch.writes));
+        }
+
+        chunk.is_current = chunk.end > MoveCursor::Log(self.committed.batch_count);
+        if chunk.is_current && self.committed.header.is_sealed() {
+            let mut descriptor = Vec::new();
+            self.committed.encode_into(&mut descriptor);
+            (chunk.end, chunk.descriptor) = (MoveCursor::End, descriptor.into());
+        }
+        Ok(())
+    }
+}
+
+/// Fails unless every replica can apply `chunk`. A malformed entry would stop all of them.
+pub(crate) fn validate_chunk(chunk: &MoveChunk) -> Result<(), StorageError> {
+    let mut foreign_section = None;
+    visit_writes(&chunk.writes, matches!(chunk.start, MoveCursor::Log(_)), |(section, ..)| {
+        if !Section::COPIED_BY_MOVE.contains(&section) {
+            foreign_section = Some(section);
+        }
+    })?;
+    if let Some(section) = foreign_section {
+        return Err(StorageError::Corruption(format!(
+            "a write has section {section:?}, expected one of {:?}",
+            Section::COPIED_BY_MOVE
+        )));
+    }
+    if chunk.end == MoveCursor::End {
+        Descriptor::decode_record(&chunk.descriptor)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! Read-only views of entries and stored databases, for tools that audit moves.
+
+use std::ops::ControlFlow;
+
+use kuroshio_proto::{DatabaseId, MoveStatus, Route, codec};
+use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::format::descriptor::{Contents, Descriptor, Header};
+use crate::format::entry::decode_entry;
+use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::job::convert_blocking_error;
+
+/// A summary of what one shard stores about one database.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DatabaseDigest {
+    /// A hash of all state that a move must preserve.
+    pub checksum: u64,
+    /// The stored records, without the descriptor and the move log.
+    pub record_count: u64,
+    /// The batches in the move log.
+    pub logged_batch_count: u64,
+}
+
+/// Returns the status after each batch of `entry` whose database has taken part in a move.
+pub fn list_move_statuses(entry: &[u8]) -> Result<Vec<(DatabaseId, MoveStatus)>, StorageError> {
+    let (term, batches) = decode_entry(entry)?;
+    let mut statuses = Vec::new();
+    for batch in batches {
+        let batch = batch?;
+        let status = Descriptor::decode_record(batch.descriptor)?.get_move_status(term);
+        statuses.extend((status.move_generation > 0).then_some((batch.database, status)));
+    }
+    Ok(statuses)
+}
+
+/// Reads the whole database at `route`. It blocks.
+pub fn compute_database_digest(
+    route: Route,
+    snapshot: &dyn StoreSnapshot,
+) -> Result<DatabaseDigest, StorageError> {
+    let key_space = KeySpace { shard: route.shard, database: route.database };
+    let view = StoreView { snapshot, key_space, mode: ReadMode::Blocking };
+    let Descriptor { header, contents, .. } = Descriptor::load_from(view).map_err(convert_blocking_error)?;
+    let header = Header { generation: 0, move_generation: 0, residence: Default::default(), ..header };
+    let checksum = xxh3_64(&codec::encode(&(header, Contents { move_log_bytes: 0, ..contents })));
+    let mut digest = DatabaseDigest { checksum, record_count: 0, logged_batch_count: 0 };
+    for section in Section::COPIED_BY_MOVE.into_iter().chain([Section::MoveLog]) {
+        view.scan_section(section, &[], None, Direction::Forward, |suffix, value| {
+            if section == Section::MoveLog {
+                digest.logged_batch_count += 1;
+            } else {
+                digest.record_count += 1;
+                digest.checksum =
+                    xxh3_64_with_seed(value, xxh3_64_with_seed(suffix, digest.checksum ^ section as u64));
+            }
+            Ok(ControlFlow::Continue(()))
+        })
+        .map_err(convert_blocking_error)?;
+    }
+    Ok(digest)
+}

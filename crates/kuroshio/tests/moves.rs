@@ -1,0 +1,143 @@
+//! Online moves on real processes.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use common::{TestCluster, wait_until};
+use futures::future::{join, join_all};
+use futures::{StreamExt, TryStreamExt};
+use kuroshio_client::{
+    Bundle, BundleBuilder, Commit, CommitOutcome, Database, MutationResult, RequestId, Survive, Value,
+    generate_request_id, key,
+};
+use serde_json::{Value as Json, json};
+
+fn build_increment() -> Bundle {
+    BundleBuilder::new().add_to_counter(key!["count"], 1).into()
+}
+
+async fn commit_bundle(database: &Database, request_id: RequestId, bundle: Bundle) -> Commit {
+    match database.commit_with_id(request_id, bundle).await {
+        CommitOutcome::Committed(commit) => commit,
+        outcome => panic!("expected a commit, got {outcome:?}"),
+    }
+}
+
+async fn wait_for_home(cluster: &TestCluster, node: &str, name: &str, home_region: &str) -> Json {
+    wait_until("the database has its new home", async || {
+        let description = cluster.send_request(node, "GET", &format!("/v1/databases/{name}"), None).await.1;
+        (description["home_region"] == home_region).then_some(description)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn repeated_moves_with_killed_leaders_lose_and_double_nothing() {
+    let flags = ["--regions=3", "--rtt-ms=40", "--loss-percent=1", "--fsync-delay-ms=2"];
+    let mut cluster = TestCluster::start(&flags).await;
+    let database = cluster.create_database("game", "us-east").await;
+    for index in 0..200 {
+        let value = Value::Bytes(vec![index as u8; 30_000].into());
+        let bundle = BundleBuilder::new().set_value(key!["save", index], value).into();
+        commit_bundle(&database, generate_request_id(), bundle).await;
+    }
+    let (admin, is_stopped) = (cluster.connect_client("brazil").await, AtomicBool::new(false));
+    let databases = [database.clone(), admin.get_database("game")];
+    let run_writer = async |database: &Database| {
+        let mut commits = Vec::new();
+        while !is_stopped.load(Ordering::Relaxed) {
+            let request_id = generate_request_id();
+            commits.push((request_id.clone(), commit_bundle(database, request_id, build_increment()).await));
+        }
+        commits
+    };
+    let moves = [
+        ("us-west", Survive::Zone, None),
+        ("us-east", Survive::Zone, Some("source")),
+        ("brazil", Survive::Zone, Some("brazil-1")),
+        ("brazil", Survive::Region, Some("source")),
+        ("us-east", Survive::Zone, None),
+    ];
+    let run_moves = async {
+        for (home_region, survive, victim) in moves {
+            let source_leader = cluster.find_leader("game").await;
+            let victim = victim.map(|victim| if victim == "source" { &source_leader } else { victim });
+            admin.move_database("game", home_region, Some(survive)).await.unwrap();
+            if let Some(victim) = victim {
+                cluster.kill_node(victim).await;
+            }
+            let record = admin.wait_for_move("game").await.unwrap().record;
+            assert_eq!((record.home_region.as_str(), record.survive), (home_region, survive));
+            victim.inspect(|victim| cluster.restart_node(victim));
+            cluster.wait_until_ready().await;
+        }
+        is_stopped.store(true, Ordering::Relaxed);
+    };
+    let (commits, ()) = join(join_all(databases.iter().cycle().take(16).map(run_writer)), run_moves).await;
+
+    // The increments returned 1, 2, 3, ... in sequence order, and only the seals took other numbers.
+    let mut commits = commits.concat();
+    commits.sort_by_key(|(_, commit)| commit.versionstamp);
+    for (count, (_, commit)) in (1..).zip(&commits) {
+        assert_eq!(commit.results, [MutationResult::Value(Value::Int(count))]);
+    }
+    let last_sequence = 200 + commits.len() + moves.len();
+    let description = admin.describe_database("game").await.unwrap();
+    assert_eq!(description.sequence, Some(last_sequence as u64));
+    for (request_id, commit) in commits.iter().step_by(commits.len().div_ceil(300)) {
+        assert_eq!(commit_bundle(&database, request_id.clone(), build_increment()).await, *commit);
+    }
+    let events: Vec<_> =
+        database.watch_changes(Some(0), None).take(last_sequence).try_collect().await.unwrap();
+    assert!(events.iter().map(|event| event.versionstamp.sequence).eq(1..=last_sequence as u64));
+    let versionstamps: BTreeSet<_> = events.iter().map(|event| event.versionstamp).collect();
+    assert!(commits.iter().all(|(_, commit)| versionstamps.contains(&commit.versionstamp)));
+    for index in 0..200 {
+        let entry = database.get_entry(key!["save", index]).await.unwrap().unwrap();
+        assert_eq!(entry.value, Value::Bytes(vec![index as u8; 30_000].into()));
+    }
+}
+
+#[tokio::test]
+async fn move_and_recreation_keep_numbers_records_and_deadlines() {
+    let cluster = TestCluster::start(&["--regions=2", "--nodes-per-region=1", "--rtt-ms=20"]).await;
+    let send = async |method, path: &str, body: Json| {
+        let body = Some(body).filter(|body| !body.is_null());
+        cluster.send_request("us-west-1", method, &format!("/v1/databases/{path}"), body).await
+    };
+    assert_eq!(send("PUT", "game", json!({"home_region": "us-east", "max_size_bytes": 5000})).await.0, 201);
+    let mutation = json!({"op": "set", "key": ["lock"], "value": {"int": 1}, "ttl_ms": 3_600_000});
+    let bundle = json!({"request_id": "quest-1", "mutations": [mutation]});
+    let outcome = send("POST", "game/commit", bundle.clone()).await;
+    let entries = send("POST", "game/read", json!({"keys": [["lock"]]})).await.1["entries"].clone();
+    let before = send("GET", "game", Json::Null).await.1;
+
+    for (path, body, status_code) in [
+        ("game/move", json!({"home_region": "mars"}), 400),
+        ("game/move", json!({"home_region": "us-west", "survive": "region"}), 400),
+        ("game/move", json!({"home_region": "us-west", "max_size_bytes": 1}), 400),
+        ("other/move", json!({"home_region": "us-west"}), 404),
+        ("game/move", json!({"home_region": "us-east"}), 202),
+        ("game/move", json!({"home_region": "us-west"}), 202),
+        ("game/move", json!({"home_region": "us-west"}), 202),
+    ] {
+        assert_eq!(send("POST", path, body.clone()).await.0, status_code, "{path} {body}");
+    }
+    let after = wait_for_home(&cluster, "us-east-1", "game", "us-west").await;
+    assert_eq!((&after["leader"], &after["sequence"]), (&json!("us-west-1"), &json!(2)));
+    for field in ["size_bytes", "max_size_bytes", "moving_to"] {
+        assert_eq!(after[field], before[field], "{field}");
+    }
+    assert_eq!(send("POST", "game/commit", bundle.clone()).await, outcome);
+    assert_eq!(send("POST", "game/read", json!({"keys": [["lock"]]})).await.1["entries"], entries);
+
+    assert_eq!(send("DELETE", "game", Json::Null).await.0, 200);
+    assert_eq!(send("POST", "game/move", json!({"home_region": "us-east"})).await.0, 404);
+    assert_eq!(send("PUT", "game", json!({"home_region": "us-east"})).await.0, 201);
+    assert_eq!(send("GET", "game", Json::Null).await.1["leader"], "us-east-1");
+    assert_eq!(send("POST", "game/commit", bundle).await, outcome);
+    assert_eq!(send("POST", "game/read", json!({"keys": [["lock"]]})).await.1["entries"], json!([null]));
+    assert_eq!(send("POST", "game/commit", json!({"request_id": "quest-2"})).await.1["sequence"], 4);
+}
