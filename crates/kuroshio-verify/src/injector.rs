@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use crate::disk::{copy_directory, flip_bit, list_files, reset_directory};
 use crate::nodes::NodeControl;
+use crate::replacement::Replacement;
 use crate::run::Run;
 
 const MIN_NODES_PER_REGION: usize = 3;
@@ -54,6 +55,8 @@ pub(crate) enum FaultKind {
     OldDisk,
     /// One node restarts with flipped bits in its files.
     BitFlip,
+    /// A node joins while another drains; the next time they swap roles, and then the new node is removed.
+    ReplaceNode,
 }
 
 impl FaultKind {
@@ -64,7 +67,8 @@ impl FaultKind {
     /// Faults that need a running node come first, and a pause last, because stopping a node resumes it.
     fn get_injection_order(self) -> u8 {
         match self {
-            Self::Partition
+            Self::ReplaceNode
+            | Self::Partition
             | Self::OneWayPartition
             | Self::DiskStall
             | Self::StageFailure
@@ -87,19 +91,22 @@ pub(crate) struct Injector {
     stopped_nodes: Vec<usize>,
     /// The node with flipped bits, and the number of times that it has exited since.
     corrupt_node: Option<(usize, u32)>,
+    replacement: Option<Replacement>,
     pub(crate) fault_counts: BTreeMap<FaultKind, u64>,
 }
 
 impl Injector {
     pub(crate) fn new(run: Arc<Run>, nodes: NodeControl) -> Result<Self> {
-        let needs_majority = |kind: &FaultKind| kind.is_destructive() || *kind == FaultKind::ClockJump;
+        let needs_majority = |kind: &FaultKind| {
+            kind.is_destructive() || matches!(kind, FaultKind::ClockJump | FaultKind::ReplaceNode)
+        };
         for region in &nodes.file.regions {
             let node_count = nodes.file.get_gateway_urls(region).len();
             ensure!(
                 node_count >= MIN_NODES_PER_REGION
                     || !run.arguments.list_fault_kinds().iter().any(needs_majority),
-                "region {region} has {node_count} nodes, expected at least {MIN_NODES_PER_REGION} for disk damage \
-                 and clock jumps; choose other --faults"
+                "region {region} has {node_count} nodes, expected at least {MIN_NODES_PER_REGION} for disk damage, \
+                 clock jumps and replacements; choose other --faults"
             );
         }
         Ok(Self {
@@ -110,6 +117,7 @@ impl Injector {
             active_faults: BTreeMap::new(),
             stopped_nodes: Vec::new(),
             corrupt_node: None,
+            replacement: None,
             fault_counts: BTreeMap::new(),
         })
     }
@@ -119,6 +127,7 @@ impl Injector {
         let stop = self.run.stop.clone();
         while stop.run_until_cancelled(self.sleep_randomly(500..2500)).await.is_some() {
             self.wait_until_ready().await?;
+            self.refresh_topologies().await?;
             let mut result = Ok(());
             for kind in self.choose_kinds() {
                 *self.fault_counts.entry(kind).or_default() += 1;
@@ -138,7 +147,7 @@ impl Injector {
                 .clock
                 .print_event(format_args!("recovered in {duration:.1?} (ready in {ready_duration:.1?})"));
         }
-        Ok(())
+        self.finish_replacement().await
     }
 
     /// Kills every node, including those that were restarted and so are unknown to `kuroshio dev`.
@@ -162,7 +171,8 @@ impl Injector {
         }
         let mut kinds = Vec::from_iter(self.pending_kinds.pop());
         let can_overlap = |kind: &&FaultKind| {
-            !kind.is_destructive() && !matches!(kind, FaultKind::ClockJump | FaultKind::KillAll)
+            !kind.is_destructive()
+                && !matches!(kind, FaultKind::ClockJump | FaultKind::KillAll | FaultKind::ReplaceNode)
         };
         if self.random.random() {
             kinds.extend(all_kinds.choose(&mut self.random).filter(can_overlap));
@@ -202,6 +212,7 @@ impl Injector {
             FaultKind::EmptyDisk => self.erase_disk(index).await.map(|()| name)?,
             FaultKind::OldDisk => self.roll_back_disk(index).await?,
             FaultKind::BitFlip => self.flip_bits(index).await?,
+            FaultKind::ReplaceNode => self.advance_replacement(index).await?,
         };
         self.run.clock.print_event(format_args!("{kind:?}: {description}"));
         Ok(())
@@ -294,6 +305,40 @@ impl Injector {
             flipped_paths.push(path.strip_prefix(data_directory)?.to_owned());
         }
         Ok(format!("{} in {flipped_paths:?}", self.nodes.get_name(index)))
+    }
+
+    async fn advance_replacement(&mut self, index: usize) -> Result<String> {
+        let Some(replacement) = &mut self.replacement else {
+            let spare_name = format!("spare-{:08x}", rand::random::<u32>());
+            let description = format!("{spare_name} joins and {} drains", self.nodes.get_name(index));
+            self.replacement = Some(Replacement::start(&mut self.nodes, index, spare_name).await?);
+            self.wait_until_ready().await?;
+            return self.refresh_topologies().await.map(|()| description);
+        };
+        if replacement.reverse_direction(&mut self.nodes).await? {
+            return Ok("the spare drains".into());
+        }
+        self.finish_replacement().await.map(|()| "the spare is removed".into())
+    }
+
+    async fn finish_replacement(&mut self) -> Result<()> {
+        let Some(replacement) = self.replacement.take() else { return Ok(()) };
+        // A node that exits on a flipped bit would never take its replicas back.
+        if let Some((index, _)) = self.corrupt_node {
+            self.erase_disk(index).await?;
+            self.end_faults().await?;
+            self.wait_until_ready().await?;
+        }
+        replacement.finish(&mut self.nodes, self.run.get_recovery_timeout()).await
+    }
+
+    /// A partition names the spare, so every node must know it.
+    async fn refresh_topologies(&self) -> Result<()> {
+        let has_no_flipped_bits =
+            |index: &usize| self.corrupt_node.is_none_or(|(corrupt, _)| corrupt != *index);
+        let indexes =
+            self.list_nodes().into_iter().filter(has_no_flipped_bits).filter(|_| self.replacement.is_some());
+        futures::future::try_join_all(indexes.map(|index| self.nodes.refresh_topology(index))).await.map(drop)
     }
 
     async fn end_faults(&mut self) -> Result<()> {

@@ -10,6 +10,7 @@ mod disk;
 mod injector;
 mod nodes;
 mod recorder;
+mod replacement;
 mod run;
 mod workload;
 

@@ -104,7 +104,7 @@ impl NodeControl {
         Ok(())
     }
 
-    /// Starts a stopped node, and records its new pid in the cluster file.
+    /// Starts a stopped or a newly added node, and records its new pid in the cluster file.
     pub(crate) fn start_node(&mut self, index: usize) -> Result<()> {
         let log_file = File::options().create(true).append(true).open(self.get_log_path(index))?;
         let node = &mut self.file.nodes[index];
@@ -113,12 +113,37 @@ impl NodeControl {
         command.args(&arguments[1..]).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         let mut child = command.spawn().with_context(|| format!("cannot start node {}", node.name))?;
         node.pid = child.id();
-        self.pidfds[index] = open_pidfd(node.pid.expect("the child was not awaited"))?;
+        let pidfd = open_pidfd(node.pid.expect("the child was not awaited"))?;
+        match self.pidfds.get_mut(index) {
+            Some(previous) => *previous = pidfd,
+            None => self.pidfds.push(pidfd),
+        }
         tokio::spawn(async move { child.wait().await });
         let new_file = tempfile::NamedTempFile::new_in(self.path.with_file_name("."))?;
         std::fs::write(&new_file, serde_json::to_vec_pretty(&self.file)?)?;
         new_file.persist(&self.path)?;
         Ok(())
+    }
+
+    /// Runs `kuroshio cluster` with `arguments`, which may add or remove the last node of the cluster file.
+    pub(crate) async fn run_cluster_command(&mut self, arguments: &[&str]) -> Result<()> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["cluster", "--directory"]).arg(self.path.with_file_name(".")).args(arguments);
+        let output = command.kill_on_drop(true).output().await?;
+        ensure!(
+            output.status.success(),
+            "`kuroshio cluster {}` failed: {}",
+            arguments.join(" "),
+            String::from_utf8_lossy(&output.stderr).trim_end()
+        );
+        self.file = ClusterFile::load(&self.path)?;
+        self.pidfds.truncate(self.file.nodes.len());
+        Ok(())
+    }
+
+    /// Waits until the node's copy of the catalog lists every current node.
+    pub(crate) async fn refresh_topology(&self, index: usize) -> Result<()> {
+        self.send_request(index, self.http.get(format!("{}/v1/cluster", self.file.nodes[index].url))).await
     }
 
     /// Replaces the node's injected faults with `faults`, the body of `PUT /v1/node/faults`.

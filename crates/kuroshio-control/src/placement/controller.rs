@@ -18,6 +18,8 @@ use crate::{ShardState, Topology, get_control_shard};
 
 /// The timeout of a request to a shard. It covers an election and a round trip to any region.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// The rounds per interval after one that acted, because a change takes several rounds. The rate then decays.
+const BUSY_ROUND_RATIO: u32 = 8;
 
 /// The liveness of the region's nodes, and that of the other regions' while the planner needs it.
 struct Observer {
@@ -49,7 +51,9 @@ impl Placement<'_> {
         tracing::info!("controlling the placement of the region");
         let mut hysteresis = Hysteresis::default();
         let mut observer = Observer { local: Liveness::new(self.config.interval_ms), remote: None };
+        let mut delay = self.config.get_interval();
         while self.is_controller() {
+            delay = self.config.get_interval().min(2 * delay);
             let topology = self.catalog.get_topology();
             if let Some(observation) = self.observe_region(&topology, region, &mut observer).await? {
                 hysteresis.begin_round(self.read_time_ms());
@@ -62,11 +66,14 @@ impl Placement<'_> {
                     &observation,
                     &mut hysteresis,
                 );
+                if plan != Plan::default() {
+                    delay = self.config.get_interval() / BUSY_ROUND_RATIO;
+                }
                 if let Err(error) = self.execute_plan(&topology, region, plan).await {
                     tracing::warn!(%error, "the controller cannot record its plan");
                 }
             }
-            cluster.sleep_for(self.config.get_interval()).await;
+            cluster.sleep_for(delay).await;
         }
         Ok(())
     }
