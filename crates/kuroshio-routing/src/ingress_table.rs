@@ -74,9 +74,9 @@ impl IngressTable {
             .collect()
     }
 
-    /// Returns the first healthy node among the leader (if `prefers_leader` and it is an ingress), the
-    /// ingresses of the home region, and the members of a region-survivable shard. If none is healthy, it
-    /// returns the candidate at `rotation`.
+    /// Returns the first healthy node among the leader (if `prefers_leader` and it is an ingress or has
+    /// left the home region), the ingresses of the home region, and the members of a region-survivable shard.
+    /// If none is healthy, it returns the candidate at `rotation`.
     pub fn choose_ingress(
         &self,
         shard: ShardId,
@@ -86,7 +86,11 @@ impl IngressTable {
     ) -> Option<NodeId> {
         let ingresses = self.regions.get(&shard.get_region()).map_or(&[][..], |region| &region.ingresses);
         let candidates = || ingresses.iter().chain(&state.members).copied();
-        let leader = state.leader.filter(|leader| prefers_leader && candidates().any(|node| node == *leader));
+        // A link to the leader from every gateway would be cold, and their number would grow with the cluster.
+        let is_away =
+            |leader: &NodeId| leader.get_region() != shard.get_region() && state.members.contains(leader);
+        let leader =
+            state.leader.filter(|leader| prefers_leader && (ingresses.contains(leader) || is_away(leader)));
         let is_healthy = |node: &NodeId| self.peers.get(node).is_none_or(|peer| !peer.is_suspect);
         let healthy_node = leader.into_iter().chain(candidates()).find(is_healthy);
         healthy_node.or_else(|| candidates().nth(rotation.checked_rem(candidates().count())?))

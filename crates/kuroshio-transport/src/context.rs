@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub local_address: SocketAddr,
     pub handler: Arc<dyn MessageHandler>,
     pub tls: RwLock<TlsConfigs>,
+    pub addresses: RwLock<HashMap<NodeId, String>>,
+    /// The nodes that this one has had a reason to contact, or that have contacted it.
     pub peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
     pub blocked_peers: RwLock<BTreeSet<NodeId>>,
     pub revoked_peers: RwLock<BTreeSet<NodeId>>,
@@ -56,7 +58,11 @@ impl Context {
             return peer.clone();
         }
         let is_same_region = node.get_region() == self.node.get_region();
-        let create_peer = || Arc::new(Peer { node, is_same_region, state: Mutex::default() });
+        let create_peer = || {
+            let peer = Peer { node, is_same_region, state: Mutex::default() };
+            peer.state.lock().address = self.addresses.read().get(&node).cloned();
+            Arc::new(peer)
+        };
         self.peers.write().entry(node).or_insert_with(create_peer).clone()
     }
 

@@ -86,6 +86,7 @@ impl Transport {
             local_address: listener.local_addr().map_err(map_listen_error)?,
             handler,
             tls: RwLock::new(tls),
+            addresses: RwLock::default(),
             peers: RwLock::default(),
             blocked_peers: RwLock::default(),
             revoked_peers: RwLock::default(),
@@ -114,7 +115,8 @@ impl Transport {
     /// Sets the `host:port` for future connections to `node`. A peer without an address is reachable
     /// only through a connection that it opened, which in a region then carries both priorities.
     pub fn set_peer_address(&self, node: NodeId, address: String) {
-        let peer = self.context.get_or_create_peer(node);
+        self.context.addresses.write().insert(node, address.clone());
+        let Some(peer) = self.context.peers.read().get(&node).cloned() else { return };
         let mut state = peer.state.lock();
         state.address = Some(address);
         resume_channel(&self.context, &peer, &mut state, Channel::Primary);
@@ -125,6 +127,7 @@ impl Transport {
 
     /// Closes the connections to `node`, and forgets its address and queues. It may connect again.
     pub fn remove_peer(&self, node: NodeId) {
+        self.context.addresses.write().remove(&node);
         let peer = self.context.peers.write().remove(&node);
         if let Some(peer) = peer {
             peer.state.lock().mark_removed();
@@ -181,12 +184,12 @@ impl Transport {
         resume_channel(&self.context, &peer, &mut state, channel);
     }
 
-    /// Returns the state of the link to `node`, or `None` if the node is unknown.
+    /// Returns the state of the link to `node`, or `None` if it was never used.
     pub fn get_link_status(&self, node: NodeId) -> Option<LinkStatus> {
         self.context.peers.read().get(&node).map(|peer| peer.get_status())
     }
 
-    /// Returns the state of the link to every known peer, in the order of their ids.
+    /// Returns the state of every link that has been used, in the order of their ids.
     pub fn list_links(&self) -> Vec<(NodeId, LinkStatus)> {
         let mut links: Vec<_> =
             self.context.peers.read().values().map(|peer| (peer.node, peer.get_status())).collect();
