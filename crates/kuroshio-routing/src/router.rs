@@ -336,15 +336,17 @@ impl<C> Router<C> {
         hop_count: u8,
     ) {
         let target = self.choose_target(request.route.shard, request.allows_follower, 0);
-        let refusal = match target {
+        let gateway = if let Origin::Gateway(address) = origin { Some(address.node) } else { None };
+        let ingress = if let Target::Ingress(peer) = target { Some(peer) } else { None };
+        let congested_peer =
+            gateway.into_iter().chain(ingress).find(|&peer| self.ingresses.get_peer(peer).is_congested);
+        let refusal = match congested_peer {
             _ if self.pending_bytes >= self.config.max_pending_bytes => Some(format!(
                 "node {} holds {} bytes of pending requests, expected less than {}",
                 self.node, self.pending_bytes, self.config.max_pending_bytes
             )),
-            Target::Ingress(peer) if self.ingresses.get_peer(peer).is_congested => {
-                Some(format!("the link from node {} to node {peer} is congested", self.node))
-            }
-            _ => None,
+            Some(peer) => Some(format!("the link from node {} to node {peer} is congested", self.node)),
+            None => None,
         };
         if let Some(message) = refusal {
             self.metrics.refused_count += 1;
@@ -475,6 +477,14 @@ impl<C> Router<C> {
             && state.last_message_us + RELAY_MARGIN_US <= now_us
         {
             self.suspect_ingress(now_us, peer);
+        } else if let Target::Ingress(peer) | Target::Replica(peer) = target
+            && let state = self.ingresses.get_peer(peer)
+            && state.is_congested
+            && !state.is_suspect
+        {
+            // The request is probably still queued. Copies would keep the link congested after the cause ends.
+            pending.resend_at_us = now_us + RELAY_MARGIN_US;
+            self.schedule_check(now_us, token);
         } else {
             self.resend_request(now_us, token);
         }

@@ -239,6 +239,28 @@ fn requests_over_the_memory_bound_or_for_a_congested_link_are_refused() {
     assert_eq!(network.get_unknown_reason(3), UnknownReason::Overloaded);
 }
 
+#[test]
+fn congested_link_gets_no_retransmission_until_it_recovers() {
+    let mut network = Network::new(RouterConfig::default());
+    network.submit_request(GATEWAY, 1, false);
+    network.get_router(GATEWAY).take_outputs();
+    network.get_router(GATEWAY).set_link_status(MEMBERS[0], RTT_US, true);
+    for _ in 0..20 {
+        let now = network.now;
+        network.get_router(GATEWAY).handle_message(
+            now,
+            MEMBERS[0],
+            encode_replica_message(SHARD, b"heartbeat"),
+        );
+        assert_eq!(network.get_router(GATEWAY).take_outputs().len(), 1);
+        network.run_for_ms(50);
+    }
+    assert_eq!(network.get_router(GATEWAY).get_metrics().retransmitted_count, 0);
+    network.get_router(GATEWAY).set_link_status(MEMBERS[0], RTT_US, false);
+    network.run_for_ms(300);
+    assert!(network.get_completion_ms(1) < 1300);
+}
+
 proptest! {
     #[test]
     fn arbitrary_messages_leave_the_router_working(
