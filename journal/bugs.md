@@ -44,3 +44,21 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
 - **Cause:** two bundles were sent under one id, only a cancellation returned the outcome, both bundles explained it,
   and the feed was trimmed. The model continued with the wrong bundle.
 - **Fix:** the closing operations retry such bundles, which identifies the recorded one. No check was relaxed.
+
+## Commits were lost when the leader's disk was rolled back just after a promotion
+
+- **Found by:** the simulator, as diverging committed prefixes in 2 of 15,000 seeds. One old disk sufficed.
+- **Cause:** with voters A and B, as during every repair of a three-replica shard, the leader A promoted the learner C.
+  A and C committed the promotion and further bundles while B lagged. A then came back with an old disk. The restart
+  rule asked only the voter B, which knew C as a learner, so A and B elected a leader without those commits.
+- **Fix:** if a membership has an even number of voters, a restarted replica also waits for its learners. With an odd
+  number, every quorum after a promotion includes an undamaged old voter. This replaces `list_consulted_learners`,
+  whose case it includes. Test: `restarted_voter_finds_the_promotion_that_only_the_promoted_learner_holds`.
+
+## A node that missed a move of the catalog's shard never found it again
+
+- **Found by:** the simulator with controllers, as a live node that stayed marked dead, in 1 of 15,000 seeds.
+- **Cause:** a node learns the members of every shard from the catalog, the catalog's own shard included. Once all
+  members that it knew had been replaced, its router had nobody to ask.
+- **Fix:** a router repeats an unanswered request to a system database through the other nodes of its region, in turn.
+  Test: `node_reaches_a_system_database_whose_members_it_does_not_know`.

@@ -3,7 +3,7 @@
 //!
 //! 1. The replica steps no Raft message until every other voter has answered its `Recover(nonce)`. The voters are
 //!    those of the newest membership that any answer knows to be committed, and of every uncommitted successor
-//!    that any answer holds.
+//!    that any answer holds. If a membership has an even number of voters, its learners must answer too.
 //! 2. Once per nonce, a replica steps down and durably raises its term, which voids every vote and
 //!    acknowledgment that the requester sent before. It answers with its term, last position and memberships.
 //! 3. The requester adopts the highest term and votes only in later ones. It neither votes for nor campaigns with
@@ -149,25 +149,23 @@ impl Replica {
         let has_quorum =
             self.iter_relevant_memberships(round).any(|membership| membership.has_quorum(is_present));
         let voters = self.iter_relevant_memberships(round).flat_map(|membership| &membership.voters);
-        let awaited_nodes: BTreeSet<NodeId> = voters
+        let mut awaited_nodes: BTreeSet<NodeId> = voters
             .filter(|&&voter| voter.node != self.config.node && !is_present(voter))
             .filter(|voter| !has_quorum || !round.answers.contains_key(&voter.node))
             .map(|voter| voter.node)
             .collect();
+        // With an even number of voters, a promoted learner and half of them are a quorum. If that half has old
+        // disks, only the learner knows of its promotion and of all that was committed afterwards.
+        let even_memberships =
+            self.iter_relevant_memberships(round).filter(|membership| membership.voters.len() % 2 == 0);
+        let learners = even_memberships.flat_map(|membership| &membership.learners);
+        awaited_nodes.extend(
+            learners
+                .filter(|&&learner| learner.node != self.config.node && !is_waived(learner))
+                .map(|learner| learner.node)
+                .filter(|node| !round.answers.contains_key(node)),
+        );
         awaited_nodes.into_iter().collect()
-    }
-
-    /// Returns the learners to ask, once a voter has answered as lost. Only a learner may still hold the entry that
-    /// promoted it, and with it the membership in which the remaining voters are a majority.
-    fn list_consulted_learners(&self) -> Vec<NodeId> {
-        let Some(round) = &self.recovery.round else { return Vec::new() };
-        let is_lost =
-            |voter: &Address| round.answers.get(&voter.node).is_some_and(|answer| answer.id != voter.id);
-        self.iter_relevant_memberships(round)
-            .filter(|membership| membership.voters.iter().any(is_lost))
-            .flat_map(|membership| membership.learners.iter().map(|learner| learner.node))
-            .filter(|node| *node != self.config.node && !round.answers.contains_key(node))
-            .collect()
     }
 
     pub(crate) fn advance_recovery(&mut self) {
@@ -185,7 +183,7 @@ impl Replica {
                 self.begin_round();
             }
         }
-        let (awaited_nodes, learner_nodes) = (self.list_awaited_nodes(), self.list_consulted_learners());
+        let awaited_nodes = self.list_awaited_nodes();
         let (Some(round), Some(first_version)) = (&mut self.recovery.round, self.identity.first_version)
         else {
             return;
@@ -193,7 +191,7 @@ impl Replica {
         if awaited_nodes.is_empty() {
             return self.complete_round();
         }
-        for node in awaited_nodes.into_iter().chain(learner_nodes) {
+        for node in awaited_nodes {
             if round
                 .request_times_us
                 .get(&node)

@@ -31,6 +31,9 @@ struct Region {
 pub(crate) struct IngressTable {
     regions: DeterministicMap<RegionId, Region>,
     peers: DeterministicMap<NodeId, PeerState>,
+    /// The other nodes of the local region, and the number of times that one was chosen.
+    neighbors: Vec<NodeId>,
+    neighbor_choice_count: usize,
 }
 
 impl IngressTable {
@@ -46,9 +49,18 @@ impl IngressTable {
     ) -> Vec<NodeId> {
         let first_index = usize::from(local_node.get_index()) % nodes.len().max(1);
         let rotated_nodes = nodes[first_index..].iter().chain(&nodes[..first_index]);
+        if region == local_node.get_region() {
+            self.neighbors = rotated_nodes.clone().copied().filter(|&node| node != local_node).collect();
+        }
         let ingresses: Vec<NodeId> = rotated_nodes.take(ingress_count).copied().collect();
         self.regions.insert(region, Region { rtt_us, ingresses: ingresses.clone() });
         ingresses
+    }
+
+    /// Returns each other node of the local region in turn.
+    pub fn choose_neighbor(&mut self) -> Option<NodeId> {
+        self.neighbor_choice_count += 1;
+        Some(self.neighbors[self.neighbor_choice_count.checked_rem(self.neighbors.len())?])
     }
 
     pub fn get_rtt_us(&self, peer: NodeId) -> u64 {

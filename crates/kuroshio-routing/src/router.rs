@@ -485,6 +485,8 @@ impl<C> Router<C> {
             // The request is probably still queued. Copies would keep the link congested after the cause ends.
             pending.resend_at_us = now_us + RELAY_MARGIN_US;
             self.schedule_check(now_us, token);
+        } else if let Some(neighbor) = self.choose_detour(token) {
+            self.transmit_request(now_us, token, Target::Ingress(neighbor));
         } else {
             self.resend_request(now_us, token);
         }
@@ -493,6 +495,21 @@ impl<C> Router<C> {
         if target == Target::Parked || (matches!(target, Target::Replica(_)) && is_leader_silent) {
             self.query_group(now_us, shard);
         }
+    }
+
+    /// Returns a neighbor through which to repeat an unanswered request to a system database. This node learns the
+    /// topology from such requests, so its own may be too old to name any node of their shard.
+    fn choose_detour(&mut self, token: u64) -> Option<NodeId> {
+        let Pending { origin, request, target, .. } = &self.pending[&token];
+        let is_unanswered = match *target {
+            Target::Ingress(peer) => {
+                peer.get_region() != self.node.get_region() && self.ingresses.get_peer(peer).is_suspect
+            }
+            Target::Parked | Target::Replica(_) => true,
+        };
+        let is_eligible =
+            is_unanswered && matches!(origin, Origin::Caller(_)) && request.route.database.is_system();
+        is_eligible.then(|| self.ingresses.choose_neighbor())?
     }
 
     fn expire_request(&mut self, token: u64) {

@@ -1,8 +1,8 @@
 //! Membership changes under faults, and the operator's override of the restart rule.
 
-use kuroshio_proto::{Consistency, Operation, ShardOperation};
+use kuroshio_proto::{Consistency, DatabaseId, Operation, Route, ShardId, ShardOperation};
 use kuroshio_replica::Role;
-use kuroshio_sim::{LinkFault, RollbackScope};
+use kuroshio_sim::{LinkFault, RollbackScope, Simulation, SimulationConfig};
 
 use crate::scenario::*;
 
@@ -52,20 +52,30 @@ fn restart_beside_a_dead_node_waits_for_it_until_the_operator_overrides() {
 
 #[test]
 fn restarted_voter_finds_the_promotion_that_only_the_promoted_learner_holds() {
-    let mut scenario = Scenario::start(|setup| setup.founders = vec![A, B]);
-    scenario.commit_increments(5);
-    scenario.simulation.set_members(scenario.shard, vec![A, B, C]);
-    scenario
-        .wait_for_status(A, |status| status.members.contains(&C) && status.commit_index == status.last_index);
-    scenario.simulation.cut_power(B);
-    scenario
-        .wait_for_status(A, |status| status.voters.contains(&C) && status.commit_index == status.last_index);
+    for is_erased in [true, false] {
+        let mut scenario = Scenario::start(|setup| setup.founders = vec![A, B]);
+        let old_image = scenario.simulation.take_disk_image(A);
+        scenario.simulation.set_members(scenario.shard, vec![A, B, C]);
+        scenario.wait_for_status(A, |status| {
+            status.members.contains(&C) && status.commit_index == status.last_index
+        });
+        scenario.simulation.cut_power(B);
+        scenario.commit_increments(5);
 
-    scenario.simulation.erase_disk(A);
-    scenario.simulation.end_faults();
-    scenario.simulation.wait_until_settled();
-    assert_eq!(scenario.read_gold(), 5);
-    scenario.finish();
+        scenario.simulation.partition_nodes(&[C], LinkFault::Drop);
+        match is_erased {
+            true => scenario.simulation.erase_disk(A),
+            false => scenario.simulation.roll_back_disk(A, old_image, RollbackScope::Directory),
+        }
+        [A, B].into_iter().for_each(|node| scenario.simulation.start_node(node));
+        expect_unknown(scenario.call_operation(SPARE, &build_gold_read(Consistency::Strong)));
+        assert!(scenario.get_status(B).waiting_for.contains(&C));
+
+        scenario.simulation.heal_network();
+        scenario.simulation.wait_until_settled();
+        assert_eq!(scenario.read_gold(), 5);
+        scenario.finish();
+    }
 }
 
 #[test]
@@ -101,4 +111,22 @@ fn isolated_replica_leaves_after_every_member_that_it_knew_has_left() {
     scenario.simulation.heal_network();
     scenario.simulation.wait_until("C leaves", |simulation| simulation.get_status(shard, C).is_none());
     scenario.finish();
+}
+
+#[test]
+fn node_reaches_a_system_database_whose_members_it_does_not_know() {
+    let mut config = SimulationConfig::new(&[4], 0.0);
+    config.add_catalog(vec![A]);
+    let mut simulation = Simulation::new(config, 0);
+    simulation.partition_nodes(&[GATEWAY], LinkFault::Drop);
+    // Unlike `set_members`, this tells no node that is not involved.
+    let change = Operation::Shard(ShardOperation::SetMembers { revision: 1, nodes: vec![B] });
+    let (handle, route) =
+        (simulation.get_handle(), Route { shard: ShardId::CATALOG, database: DatabaseId::CATALOG });
+    simulation.block_on(async move { handle.call_operation(A, route, &change, 3 * SECOND).await }).unwrap();
+    simulation.wait_until("A leaves", |simulation| simulation.get_status(ShardId::CATALOG, A).is_none());
+
+    simulation.heal_network();
+    let catalog = simulation.get_catalog(GATEWAY).unwrap();
+    simulation.wait_until("the node has a copy of the catalog", |_| catalog.is_ready());
 }
