@@ -158,6 +158,7 @@ impl Simulation {
         let (node, _) = self.get_node(node);
         tracing::info!(?fault, "injecting an I/O fault");
         node.has_io_fault = true;
+        node.needs_restart |= matches!(fault, IoFault::StoreWrite | IoFault::StoreFlush);
         let error = || StorageError::Io(format!("injected {fault:?}"));
         match fault {
             IoFault::Log(operation) => node.disk.file_system.inject_error(operation),
@@ -238,6 +239,9 @@ impl Simulation {
             self.set_clock_rate(node, NOMINAL_RATE);
             self.set_disk_full(node, false);
             self.update_process(node, |process| process.job_faults.clear());
+            if self.nodes[&node].needs_restart || self.nodes[&node].has_corruption_fault {
+                self.kill_node(node);
+            }
             self.start_node(node);
         }
     }

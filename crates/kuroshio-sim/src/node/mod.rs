@@ -52,6 +52,8 @@ pub(crate) struct Node {
     pub loses_power_on_error: bool,
     /// Whether an injected fault explains a corruption error. Any other corruption is a violation.
     pub has_corruption_fault: bool,
+    /// Whether the process has a fault that only its end removes: a handover, or an error that has not occurred yet.
+    pub needs_restart: bool,
     /// While the process is stopped on a running machine, the peers that have seen their connection refused.
     refused_peers: Option<BTreeSet<NodeId>>,
     /// The shards that earlier processes opened.
@@ -70,6 +72,7 @@ impl Node {
             has_io_fault: false,
             loses_power_on_error: false,
             has_corruption_fault: false,
+            needs_restart: false,
             refused_peers: Some(BTreeSet::new()),
             former_shards: BTreeSet::new(),
             pause: None,
@@ -97,6 +100,7 @@ impl Node {
         }
         tracing::info!("starting the process");
         self.start_count += 1;
+        self.needs_restart = false;
         self.clock.lock().reset_monotonic(environment.time_us);
         self.disk.reopen_store(environment.config.not_cached_probability, &mut environment.random);
         let id = ProcessId { node: self.id, start_count: self.start_count };
