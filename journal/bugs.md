@@ -62,3 +62,11 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
   members that it knew had been replaced, its router had nobody to ask.
 - **Fix:** a router repeats an unanswered request to a system database through the other nodes of its region, in turn.
   Test: `node_reaches_a_system_database_whose_members_it_does_not_know`.
+
+## A drain never finished because its only destination was drained too
+
+- **Found by:** the simulator with controllers, as a liveness failure in 1 of 12,000 seeds.
+- **Cause:** a node without replicas could always be drained. If it had just joined to take over from a draining node,
+  the region was left with two active nodes, and the first drain waited forever.
+- **Fix:** the drain is refused while a draining node of the region still has replicas. Test:
+  `only_destination_of_a_draining_node_cannot_be_drained`.

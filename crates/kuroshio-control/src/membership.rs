@@ -141,7 +141,12 @@ fn plan_draining(
     }
     let other_nodes = topology.iter_region_nodes(id.get_region()).filter(|other| other.spec.id != *id);
     let remaining_count = other_nodes.filter(|other| other.is_active()).count();
-    if is_draining && remaining_count < REPLICA_COUNT && topology.iter_node_shards(*id).next().is_some() {
+    // A node without replicas may be the only destination of those of a node that is still draining.
+    let must_move_replicas = topology.iter_region_nodes(id.get_region()).any(|other| {
+        (other.is_draining || other.spec.id == *id)
+            && topology.iter_node_shards(other.spec.id).next().is_some()
+    });
+    if is_draining && remaining_count < REPLICA_COUNT && must_move_replicas {
         return Err(build_conflict(format!(
             "region {:?} has {remaining_count} active nodes besides {name:?}, expected at least \
              {REPLICA_COUNT}; add a node first",
@@ -265,6 +270,15 @@ pub(crate) mod tests {
         let founders = &topology.shards[&get_control_shard(RegionId(2))].founders;
         assert_eq!(*founders, [(NodeId::new(RegionId(2), 0), DiskId(7))]);
         assert_eq!(topology.list_open_shards(RegionId(2), Survive::Zone), []);
+    }
+
+    #[test]
+    fn only_destination_of_a_draining_node_cannot_be_drained() {
+        let mut topology = build_topology(&[3]);
+        apply_change(&mut topology, &AddNode(define_node("new", "region-0")));
+        apply_change(&mut topology, &DrainNode("node-0.1".into()));
+        let error = DrainNode("new".into()).plan_records(&topology).unwrap_err().to_string();
+        assert!(error.contains("has 2 active nodes besides"), "{error}");
     }
 
     #[test]
