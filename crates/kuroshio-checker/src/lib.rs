@@ -12,7 +12,8 @@
 //! The model is written from the specification, and shares no code with the server's evaluator. It does not
 //! model size quotas, `MAX_RANGE_KEY_COUNT`, `MAX_RESULT_BYTES` or `READ_PAGE_BYTES`: a workload must stay
 //! below them, as that of [`Generator`] does. Time is O(n log n) and memory O(n) in the number of calls, so a
-//! long run uses many short-lived databases. This crate performs no I/O and is deterministic.
+//! long run uses many short-lived databases. Each event of an unresolved request also costs a pass over those
+//! requests. This crate performs no I/O and is deterministic.
 
 mod feed;
 mod generator;

@@ -1,27 +1,92 @@
 //! Assigns feed events to unresolved requests. Each request may explain at most one event, so a history is
 //! valid exactly if this bipartite graph has a matching that covers every event (Kuhn's algorithm).
+//!
+//! After a long outage, most of 100,000 unresolved requests can explain any event without changes. An event
+//! with as many candidates as there are events is matched whatever the others take, so it is left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kuroshio_proto::{Bundle, FeedEvent, Mutation, Outcome};
+
+use crate::model::Model;
+use crate::requests::Request;
+
+/// A bundle that an unresolved request may have executed. Without `bundle`, it is a cancellation or a seal.
+struct Attempt<'a> {
+    start_us: u64,
+    request_index: usize,
+    bundle: Option<&'a Bundle>,
+}
+
+impl Attempt<'_> {
+    fn can_explain(&self, event: &FeedEvent, model: &Model) -> bool {
+        let Some(bundle) = self.bundle else { return event.changes.is_empty() };
+        // This test only saves most evaluations.
+        let can_write = |key: &[u8]| {
+            bundle.mutations.iter().any(|mutation| match mutation {
+                Mutation::Set { key: written, .. } | Mutation::Counter { key: written, .. } => {
+                    **written == *key
+                }
+                Mutation::Push { prefix, .. }
+                | Mutation::SetVersionstamped { prefix, .. }
+                | Mutation::Pop { into: Some(prefix), .. } => key.starts_with(prefix),
+                _ => false,
+            })
+        };
+        event.changes.iter().all(|change| change.value.is_none() || can_write(&change.key))
+            && match model.evaluate_bundle(bundle, event.versionstamp) {
+                (Outcome::Committed(_), writes) => model.find_wrong_change(&writes, &event.changes).is_none(),
+                (Outcome::NotCommitted(_), _) => event.changes.is_empty(),
+            }
+    }
+}
+
 /// A matching that grows by one event at a time.
-#[derive(Default)]
-pub(crate) struct Matching {
+pub(crate) struct Matching<'a> {
+    /// In the order of `start_us`.
+    attempts: Vec<Attempt<'a>>,
+    max_event_count: usize,
     /// For each event, the indexes of the requests that can explain it.
     candidates: Vec<Vec<usize>>,
     event_by_request: BTreeMap<usize, usize>,
 }
 
-impl Matching {
-    /// Adds an event, and returns whether all events still have distinct requests.
-    pub(crate) fn add_event(&mut self, request_indexes: Vec<usize>) -> bool {
-        self.candidates.push(request_indexes);
+impl<'a> Matching<'a> {
+    /// Starts a matching to which at most `max_event_count` events are added.
+    pub(crate) fn new(unresolved: &[Request<'a>], seal_count: usize, max_event_count: usize) -> Self {
+        let build_seal = |request_index| Attempt { start_us: 0, request_index, bundle: None };
+        let mut attempts: Vec<_> = (unresolved.len()..).take(seal_count).map(build_seal).collect();
+        for (request_index, request) in unresolved.iter().enumerate() {
+            let commits = request.list_candidates().into_iter().map(|(bundle, call)| (Some(bundle), call));
+            for (bundle, call) in commits.chain(request.find_first_cancellation().map(|call| (None, call))) {
+                attempts.push(Attempt { start_us: call.start_us, request_index, bundle });
+            }
+        }
+        attempts.sort_by_key(|attempt| attempt.start_us);
+        Self { attempts, max_event_count, candidates: Vec::new(), event_by_request: BTreeMap::new() }
+    }
+
+    /// Adds `event`, which follows the state of `model` and was durable at `visible_us`. Returns whether all
+    /// events still have distinct requests.
+    pub(crate) fn add_event(&mut self, event: &FeedEvent, model: &Model, visible_us: u64) -> bool {
+        let started_count = self.attempts.partition_point(|attempt| attempt.start_us <= visible_us);
+        let mut requests = BTreeSet::new();
+        for attempt in
+            self.attempts[..started_count].iter().filter(|attempt| attempt.can_explain(event, model))
+        {
+            requests.insert(attempt.request_index);
+            if requests.len() >= self.max_event_count {
+                return true;
+            }
+        }
+        self.candidates.push(requests.into_iter().collect());
         self.assign_event(self.candidates.len() - 1, &mut BTreeSet::new())
     }
 
     fn assign_event(&mut self, event: usize, visited_requests: &mut BTreeSet<usize>) -> bool {
         let mut requests = self.candidates[event].clone();
         // Trying free requests first keeps the recursion shallow.
-        requests.sort_by_key(|request| self.event_by_request.contains_key(request));
+        requests.sort_by_cached_key(|request| self.event_by_request.contains_key(request));
         for request in requests {
             let owner = self.event_by_request.get(&request).copied();
             if visited_requests.insert(request)

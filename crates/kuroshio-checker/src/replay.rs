@@ -1,8 +1,8 @@
 //! Replays a history on the model, one sequence number at a time.
 //!
 //! A number that a known outcome names must reproduce that outcome and its feed event. Any other number must
-//! be a system bundle, which only removes expired keys, the seal of a move, or the only
-//! effect of an unresolved request.
+//! be a system bundle, which only removes expired keys, the seal of a move, or the only effect of an
+//! unresolved request.
 
 use std::collections::BTreeMap;
 
@@ -35,13 +35,12 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
             reads.entry(response.sequence).or_default().push((call, request, response));
         }
     }
+    let unclaimed_count = events.keys().filter(|sequence| !requests.resolved.contains_key(sequence)).count();
     let mut replay = Replay {
         model: Model::default(),
         timeline,
         clock: history.options.clock,
-        unresolved: &requests.unresolved,
-        max_move_count: history.options.max_move_count,
-        matching: Matching::default(),
+        matching: Matching::new(&requests.unresolved, history.options.max_move_count, unclaimed_count),
         has_used_expiry: false,
         term: None,
         summary,
@@ -127,9 +126,7 @@ struct Replay<'a> {
     model: Model,
     timeline: Timeline<'a>,
     clock: Option<ClockBounds>,
-    unresolved: &'a [Request<'a>],
-    max_move_count: usize,
-    matching: Matching,
+    matching: Matching<'a>,
     /// Until a key has had a deadline, the server has no cause for a system bundle.
     has_used_expiry: bool,
     term: Option<u16>,
@@ -137,10 +134,13 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
+    fn get_visible_us(&self, sequence: u64) -> u64 {
+        self.timeline.find_first_observer(sequence).expect("a call observed the last sequence").end_us
+    }
+
     fn advance_time(&mut self, sequence: u64, time_ms: u64) -> Result<(), Violation> {
-        let observer =
-            self.timeline.find_first_observer(sequence).expect("a call observed the last sequence");
-        let max_time_ms = self.clock.map_or(u64::MAX, |clock| clock.get_max_time_ms(observer.end_us));
+        let max_time_ms =
+            self.clock.map_or(u64::MAX, |clock| clock.get_max_time_ms(self.get_visible_us(sequence)));
         require!(
             (self.model.time_ms..=max_time_ms).contains(&time_ms),
             CommitTime,
@@ -161,19 +161,17 @@ impl Replay<'_> {
             (None, Outcome::NotCommitted(_)) => Versionstamp { sequence, term: self.term.unwrap_or(0) },
         };
         let explanations = self.list_explanations(request, versionstamp);
-        // Each explanation fails with a violation; the request is correct if any one does not.
-        let mut result = Err(build_violation!(
-            UnstableOutcome,
-            "no single call of request {} can have caused {outcome:?}: {}",
-            request.id,
-            if explanations.is_empty() { request.describe_calls() } else { String::new() }
-        ));
-        for (call, expected, writes) in explanations {
-            result = self.check_explanation(call, outcome, &expected, &writes, event).map(|()| writes);
-            if result.is_ok() {
-                break;
-            }
-        }
+        // The request is correct if any one explanation is.
+        let results = explanations.into_iter().map(|(call, expected, writes)| {
+            self.check_explanation(call, outcome, &expected, &writes, event).map(|()| writes)
+        });
+        let result = results.reduce(Result::or).unwrap_or_else(|| {
+            let (id, calls) = (request.id, request.describe_calls());
+            Err(build_violation!(
+                UnstableOutcome,
+                "no single call of request {id} can have caused {outcome:?}: {calls}"
+            ))
+        });
         let writes = result?;
         match event {
             Some(event) => self.apply_changes(&event.changes, versionstamp),
@@ -194,26 +192,21 @@ impl Replay<'_> {
         request: &Request<'a>,
         versionstamp: Versionstamp,
     ) -> Vec<(&'a Call, Outcome, Writes)> {
-        let mut explanations = Vec::new();
         if !request.is_cancelled() {
-            for (bundle, call) in request.list_candidates() {
+            let evaluate_candidate = |(bundle, call)| {
                 let (outcome, writes) = self.model.evaluate_bundle(bundle, versionstamp);
-                explanations.push((call, outcome, writes));
-            }
-        }
-        if let Some(call) = request.find_first_cancellation()
-            && (request.is_cancelled() || request.outcome.is_none())
-        {
-            let rejection = Rejection {
-                sequence: versionstamp.sequence,
-                time_ms: self.model.time_ms,
-                reason: RejectionReason::Cancelled,
-                mutation_index: None,
-                failed_checks: Vec::new(),
+                (call, outcome, writes)
             };
-            explanations.push((call, Outcome::NotCommitted(rejection), Writes::new()));
+            return request.list_candidates().into_iter().map(evaluate_candidate).collect();
         }
-        explanations
+        let outcome = Outcome::NotCommitted(Rejection {
+            sequence: versionstamp.sequence,
+            time_ms: self.model.time_ms,
+            reason: RejectionReason::Cancelled,
+            mutation_index: None,
+            failed_checks: Vec::new(),
+        });
+        Vec::from_iter(request.find_first_cancellation().map(|call| (call, outcome, Writes::new())))
     }
 
     fn check_explanation(
@@ -270,16 +263,8 @@ impl Replay<'_> {
         if self.has_used_expiry && self.model.find_wrong_change(&Writes::new(), &event.changes).is_none() {
             self.summary.system_bundle_count += 1;
         } else {
-            let can_explain = |request: &Request| {
-                self.list_explanations(request, event.versionstamp).iter().any(|(call, outcome, writes)| {
-                    self.check_explanation(call, outcome, outcome, writes, Some(event)).is_ok()
-                })
-            };
-            let candidates = (0..self.unresolved.len()).filter(|&index| can_explain(&self.unresolved[index]));
-            // Each seal can explain one event without changes, like a further unresolved request.
-            let seal_count = if event.changes.is_empty() { self.max_move_count } else { 0 };
-            let seals = (self.unresolved.len()..).take(seal_count);
-            let is_matched = self.matching.add_event(candidates.chain(seals).collect());
+            let visible_us = self.get_visible_us(event.versionstamp.sequence);
+            let is_matched = self.matching.add_event(event, &self.model, visible_us);
             require!(
                 is_matched || !event.changes.is_empty(),
                 SequenceGap,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::{ValueEnum, value_parser};
 
-use crate::injector::FaultKind;
+use crate::fault_kind::FaultKind;
 
 /// The flags of `kuroshio verify`.
 #[derive(Debug, clap::Args)]
@@ -25,7 +25,7 @@ pub struct VerifyArguments {
     /// The time after which the load moves to fresh databases. Memory grows with this times the rate.
     #[arg(long, value_name = "S", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     pub(crate) round_s: u32,
-    /// The kinds of fault to inject, separated by commas [default: all]
+    /// The kinds of fault to inject, separated by commas [default: all that the cluster's size permits]
     #[arg(long, value_name = "KIND", value_delimiter = ',', conflicts_with = "no_faults")]
     pub(crate) faults: Vec<FaultKind>,
     /// Inject nothing, for a cluster whose faults come from outside.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -20,75 +21,28 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::disk::{copy_directory, flip_bit, list_files, reset_directory};
+use crate::fault_kind::FaultKind;
+use crate::moves::Move;
 use crate::nodes::NodeControl;
 use crate::replacement::Replacement;
 use crate::run::Run;
 
-const MIN_NODES_PER_REGION: usize = 3;
+const MOVES_PER_FAULT: usize = 6;
 /// The exits after which a node with a flipped bit gets an empty disk, as an operator would give it.
 const MAX_CORRUPT_EXIT_COUNT: u32 = 3;
-
-/// A kind of fault.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
-pub(crate) enum FaultKind {
-    /// SIGKILL of one node, and a restart.
-    Kill,
-    /// SIGTERM of one node, and a restart.
-    Terminate,
-    /// SIGKILL of every node, and a restart.
-    KillAll,
-    /// SIGSTOP of one node.
-    Pause,
-    /// A node, a pair of nodes or a region is cut off, in both directions.
-    Partition,
-    /// The same, in one direction.
-    OneWayPartition,
-    /// The fsyncs of one node take up to 3 s.
-    DiskStall,
-    /// The sequencers or writers of one node fail.
-    StageFailure,
-    /// The wall clock of one node jumps by an hour or a few seconds, in either direction.
-    ClockJump,
-    /// One node restarts with an empty data directory.
-    EmptyDisk,
-    /// One node restarts with an older copy of its data directory.
-    OldDisk,
-    /// One node restarts with flipped bits in its files.
-    BitFlip,
-    /// A node joins while another drains; the next time they swap roles, and then the new node is removed.
-    ReplaceNode,
-}
-
-impl FaultKind {
-    fn is_destructive(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::BitFlip)
-    }
-
-    /// Faults that need a running node come first, and a pause last, because stopping a node resumes it.
-    fn get_injection_order(self) -> u8 {
-        match self {
-            Self::ReplaceNode
-            | Self::Partition
-            | Self::OneWayPartition
-            | Self::DiskStall
-            | Self::StageFailure
-            | Self::ClockJump => 0,
-            Self::EmptyDisk | Self::OldDisk | Self::BitFlip => 1,
-            Self::Kill | Self::Terminate | Self::KillAll => 2,
-            Self::Pause => 3,
-        }
-    }
-}
 
 pub(crate) struct Injector {
     run: Arc<Run>,
     nodes: NodeControl,
     random: SmallRng,
+    kinds: Vec<FaultKind>,
     /// The kinds that are yet to start an episode in this pass, so that a short run has all of them.
     pending_kinds: Vec<FaultKind>,
     /// The bodies of `PUT /v1/node/faults` that are in effect, by node index.
     active_faults: BTreeMap<usize, Json>,
     stopped_nodes: Vec<usize>,
+    moves: Vec<Move>,
+    pub(crate) completed_move_count: usize,
     /// The node with flipped bits, and the number of times that it has exited since.
     corrupt_node: Option<(usize, u32)>,
     replacement: Option<Replacement>,
@@ -97,25 +51,29 @@ pub(crate) struct Injector {
 
 impl Injector {
     pub(crate) fn new(run: Arc<Run>, nodes: NodeControl) -> Result<Self> {
-        let needs_majority = |kind: &FaultKind| {
-            kind.is_destructive() || matches!(kind, FaultKind::ClockJump | FaultKind::ReplaceNode)
-        };
-        for region in &nodes.file.regions {
-            let node_count = nodes.file.get_gateway_urls(region).len();
+        let region_sizes = run.regions.iter().map(|region| nodes.file.get_gateway_urls(region).len());
+        let (region_count, node_count) = (run.regions.len(), region_sizes.min().unwrap_or(0));
+        let mut kinds = Vec::new();
+        for &kind in run.arguments.list_fault_kinds() {
+            let (min_region_count, min_node_count) = kind.get_min_cluster_size();
+            let is_possible = region_count >= min_region_count && node_count >= min_node_count;
             ensure!(
-                node_count >= MIN_NODES_PER_REGION
-                    || !run.arguments.list_fault_kinds().iter().any(needs_majority),
-                "region {region} has {node_count} nodes, expected at least {MIN_NODES_PER_REGION} for disk damage, \
-                 clock jumps and replacements; choose other --faults"
+                is_possible || run.arguments.faults.is_empty(),
+                "the cluster has {region_count} regions of {node_count} nodes, expected at least \
+                 {min_region_count} of {min_node_count} for the fault {kind:?}"
             );
+            kinds.extend(is_possible.then_some(kind));
         }
         Ok(Self {
             random: SmallRng::seed_from_u64(run.seed),
             run,
             nodes,
+            kinds,
             pending_kinds: Vec::new(),
             active_faults: BTreeMap::new(),
             stopped_nodes: Vec::new(),
+            moves: Vec::new(),
+            completed_move_count: 0,
             corrupt_node: None,
             replacement: None,
             fault_counts: BTreeMap::new(),
@@ -146,6 +104,7 @@ impl Injector {
             self.run
                 .clock
                 .print_event(format_args!("recovered in {duration:.1?} (ready in {ready_duration:.1?})"));
+            self.wait_for_moves().await?;
         }
         self.finish_replacement().await
     }
@@ -164,18 +123,13 @@ impl Injector {
     }
 
     fn choose_kinds(&mut self) -> Vec<FaultKind> {
-        let all_kinds = self.run.arguments.list_fault_kinds();
         if self.pending_kinds.is_empty() {
-            self.pending_kinds = all_kinds.to_vec();
+            self.pending_kinds = self.kinds.clone();
             self.pending_kinds.shuffle(&mut self.random);
         }
         let mut kinds = Vec::from_iter(self.pending_kinds.pop());
-        let can_overlap = |kind: &&FaultKind| {
-            !kind.is_destructive()
-                && !matches!(kind, FaultKind::ClockJump | FaultKind::KillAll | FaultKind::ReplaceNode)
-        };
         if self.random.random() {
-            kinds.extend(all_kinds.choose(&mut self.random).filter(can_overlap));
+            kinds.extend(self.kinds.choose(&mut self.random).filter(|kind| kind.can_overlap()));
         }
         kinds.sort_by_key(|kind| kind.get_injection_order());
         kinds
@@ -213,8 +167,30 @@ impl Injector {
             FaultKind::OldDisk => self.roll_back_disk(index).await?,
             FaultKind::BitFlip => self.flip_bits(index).await?,
             FaultKind::ReplaceNode => self.advance_replacement(index).await?,
+            FaultKind::Move => self.start_moves().await?,
         };
         self.run.clock.print_event(format_args!("{kind:?}: {description}"));
+        Ok(())
+    }
+
+    /// Returns at a random step of the moves, at which the episode's next fault then occurs.
+    async fn start_moves(&mut self) -> Result<String> {
+        let mut databases = Vec::from_iter(self.run.loaded_databases.lock().values().cloned());
+        databases.retain(|database| self.moves.iter().all(|other| other.database != database.get_name()));
+        let (chosen, _) = databases.partial_shuffle(&mut self.random, MOVES_PER_FAULT);
+        let moves: Vec<_> =
+            chosen.iter().map(|database| Move::plan_move(&self.run, database, &mut self.random)).collect();
+        try_join_all(moves.iter().map(|planned| planned.start_move(&self.run))).await?;
+        let description = format!("{} databases", moves.len());
+        self.moves.extend(moves);
+        self.sleep_randomly(0..2000).await;
+        Ok(description)
+    }
+
+    async fn wait_for_moves(&mut self) -> Result<()> {
+        for started in std::mem::take(&mut self.moves) {
+            self.completed_move_count += usize::from(started.wait_for_completion(&self.run).await?);
+        }
         Ok(())
     }
 
@@ -338,7 +314,7 @@ impl Injector {
             |index: &usize| self.corrupt_node.is_none_or(|(corrupt, _)| corrupt != *index);
         let indexes =
             self.list_nodes().into_iter().filter(has_no_flipped_bits).filter(|_| self.replacement.is_some());
-        futures::future::try_join_all(indexes.map(|index| self.nodes.refresh_topology(index))).await.map(drop)
+        try_join_all(indexes.map(|index| self.nodes.refresh_topology(index))).await.map(drop)
     }
 
     async fn end_faults(&mut self) -> Result<()> {
@@ -372,7 +348,7 @@ impl Injector {
             self.list_nodes().into_iter().try_for_each(|index| self.check_process(index))?;
             self.restart_corrupt_node().await?;
             let checks = self.list_nodes().into_iter().map(|index| self.nodes.check_readiness(index));
-            let results = futures::future::join_all(checks).await;
+            let results = join_all(checks).await;
             let problems: Vec<_> =
                 results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
             if problems.is_empty() {

@@ -7,7 +7,9 @@
 mod arguments;
 mod dev_cluster;
 mod disk;
+mod fault_kind;
 mod injector;
+mod moves;
 mod nodes;
 mod recorder;
 mod replacement;

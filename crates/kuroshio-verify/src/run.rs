@@ -1,5 +1,6 @@
 //! One run: its shared state, the order of its phases, and its report.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use kuroshio_checker::{ClockBounds, Summary};
 use kuroshio_client::{Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition};
-use kuroshio_proto::{Bundle, RequestError, UnknownReason};
+use kuroshio_proto::{Bundle, RequestError};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -18,9 +19,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::VerifyArguments;
 use crate::dev_cluster::DevCluster;
-use crate::injector::{FaultKind, Injector};
+use crate::fault_kind::FaultKind;
+use crate::injector::Injector;
+use crate::moves::allow_deleted;
 use crate::nodes::NodeControl;
-use crate::recorder::RunClock;
+use crate::recorder::{RecordedDatabase, RunClock};
 use crate::workload::Workload;
 
 /// The share of the load that goes to long rounds, whose databases live through many more faults.
@@ -29,6 +32,8 @@ const LONG_ROUND_FACTOR: u32 = 30;
 const PROBE_DATABASES_PER_REGION: usize = 6;
 /// The most by which the quorum's time may trail correct clocks, for example after a pause.
 const MAX_QUORUM_LAG_MS: u64 = 30_000;
+/// The replicas of a `survive = "region"` database need this many regions.
+const MIN_SURVIVING_REGION_COUNT: usize = 3;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The state that all tasks of a run share.
@@ -47,6 +52,8 @@ pub(crate) struct Run {
     pub(crate) short_timeout_clients: Vec<Client>,
     /// Ends the load and the faults.
     pub(crate) stop: CancellationToken,
+    /// The databases that receive load now, by name.
+    pub(crate) loaded_databases: Mutex<BTreeMap<String, Arc<RecordedDatabase>>>,
     pub(crate) summary: Mutex<Summary>,
     failures: Mutex<Vec<anyhow::Error>>,
 }
@@ -101,6 +108,7 @@ async fn verify_cluster(arguments: VerifyArguments, cluster_path: &Path, directo
     }
     if let Some(injector) = &injector {
         println!("faults               {:?}", injector.fault_counts);
+        println!("completed moves      {}", injector.completed_move_count);
         if run.arguments.cluster.is_none() {
             injector.kill_all_nodes().await?;
         }
@@ -137,6 +145,7 @@ impl Run {
             clients: connect_clients(2000, 10_000).await?,
             short_timeout_clients: connect_clients(70, 400).await?,
             stop: CancellationToken::new(),
+            loaded_databases: Mutex::default(),
             summary: Mutex::default(),
             failures: Mutex::default(),
             arguments,
@@ -145,6 +154,10 @@ impl Run {
 
     pub(crate) fn get_recovery_timeout(&self) -> Duration {
         Duration::from_secs(self.arguments.recovery_timeout_s.into())
+    }
+
+    pub(crate) fn can_survive_region(&self) -> bool {
+        self.regions.len() >= MIN_SURVIVING_REGION_COUNT
     }
 
     /// Prints an error, and ends the load because of it.
@@ -189,10 +202,10 @@ impl Run {
     }
 
     /// Repeats `attempt` through each region in turn, while it fails with a retryable reason.
-    async fn retry_until_recovered<'a, Attempt: Future<Output = Result<(), RequestError>>>(
+    pub(crate) async fn retry_until_recovered<'a, T, Attempt: Future<Output = Result<T, RequestError>>>(
         &'a self,
         attempt: impl Fn(&'a Client) -> Attempt,
-    ) -> Result<()> {
+    ) -> Result<T> {
         let deadline = Instant::now() + self.get_recovery_timeout();
         let mut client_index = 0;
         loop {
@@ -218,12 +231,7 @@ impl Run {
 
     pub(crate) async fn delete_database(&self, name: &str) -> Result<()> {
         let deletion = self.retry_until_recovered(|client| async {
-            match client.delete_database(name).await {
-                Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => {
-                    Ok(())
-                }
-                result => result,
-            }
+            allow_deleted(client.delete_database(name).await).map(drop)
         });
         deletion.await.with_context(|| format!("cannot delete database {name}"))
     }

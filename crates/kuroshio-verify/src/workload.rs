@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
-use kuroshio_checker::{Generator, GeneratorOptions, HistoryOptions};
+use anyhow::{Result, bail};
+use kuroshio_checker::{Generator, GeneratorOptions, HistoryOptions, ViolationKind};
 use kuroshio_client::{DatabaseDefinition, Survive};
 use kuroshio_proto::{RequestError, UnknownReason};
 use parking_lot::Mutex;
@@ -23,9 +23,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_BACKLOG_S: f64 = 5.0;
 /// The load pauses while this many rounds are unchecked, which bounds memory.
 const MAX_UNCHECKED_ROUND_COUNT: usize = 4;
+/// The moves that the placement controller may make in one round. Clients cannot observe them.
+const AUTOMATIC_MOVE_COUNT: usize = 2;
 const SHORT_REQUEST_RETENTION_MS: u64 = 5000;
-/// The replicas of a `survive = "region"` database need this many regions.
-const MIN_SURVIVING_REGION_COUNT: usize = 3;
 
 /// One sequence of rounds.
 pub(crate) struct Workload {
@@ -40,7 +40,7 @@ pub(crate) struct Workload {
 /// The load on one database.
 struct DatabaseLoad {
     run: Arc<Run>,
-    database: RecordedDatabase,
+    database: Arc<RecordedDatabase>,
     generator: Mutex<Generator>,
     seed: u64,
     rate: f64,
@@ -85,12 +85,16 @@ impl Workload {
         for (index, (weight, region)) in weights.iter().zip(run.regions.iter().cycle()).enumerate() {
             let name = format!("{}-{}-{round_index}-{index}", run.database_prefix, self.name);
             let mut definition = DatabaseDefinition::new(&name, region);
-            let mut options = HistoryOptions { clock: Some(run.clock_bounds), ..HistoryOptions::default() };
+            let mut options = HistoryOptions {
+                clock: Some(run.clock_bounds),
+                max_move_count: AUTOMATIC_MOVE_COUNT,
+                ..HistoryOptions::default()
+            };
             if random.random_ratio(1, 6) {
                 options.request_retention_ms = SHORT_REQUEST_RETENTION_MS;
                 definition.settings.request_retention_ms = Some(SHORT_REQUEST_RETENTION_MS);
             }
-            if run.regions.len() >= MIN_SURVIVING_REGION_COUNT && random.random_ratio(1, 6) {
+            if run.can_survive_region() && random.random_ratio(1, 6) {
                 definition.survive = Some(Survive::Region);
             }
             let generator_options = GeneratorOptions {
@@ -100,7 +104,7 @@ impl Workload {
             definitions.push(definition);
             loads.push(Arc::new(DatabaseLoad {
                 run: run.clone(),
-                database: RecordedDatabase::new(name, run.clock, options),
+                database: Arc::new(RecordedDatabase::new(name, run.clock, options)),
                 generator: Mutex::new(Generator::new(random.random(), generator_options)),
                 seed: random.random(),
                 rate: self.rate * weight / total_weight,
@@ -128,6 +132,7 @@ impl DatabaseLoad {
         let mut random = SmallRng::seed_from_u64(self.seed);
         let (start_time, mut scheduled_count) = (Instant::now(), 0);
         let mut calls = JoinSet::new();
+        self.run.loaded_databases.lock().insert(self.database.get_name().to_owned(), self.database.clone());
         while round_end.run_until_cancelled(tokio::time::sleep(TICK_INTERVAL)).await.is_some() {
             while let Some(result) = calls.try_join_next() {
                 result??;
@@ -146,6 +151,7 @@ impl DatabaseLoad {
             }
             scheduled_count = due_count;
         }
+        self.run.loaded_databases.lock().remove(self.database.get_name());
         calls.join_all().await.into_iter().collect()
     }
 
@@ -179,10 +185,10 @@ impl DatabaseLoad {
         };
         let path = run.directory.join(format!("{name}.history"));
         block_in_place(|| self.database.write_history(&path))?;
-        let error = anyhow!("database {name} (all calls are in {}): {violation}", path.display());
-        Err(match closing_result {
-            Ok(()) => error,
-            Err(closing_error) => error.context(closing_error),
-        })
+        // A history that could not be closed lacks events, which is no further violation.
+        let is_incomplete =
+            matches!(violation.kind, ViolationKind::SequenceGap | ViolationKind::IncompleteHistory);
+        let error = closing_result.err().filter(|_| is_incomplete).unwrap_or(violation.into());
+        Err(error.context(format!("all calls to database {name} are in {}", path.display())))
     }
 }

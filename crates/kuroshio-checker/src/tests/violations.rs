@@ -163,6 +163,16 @@ fn unknown_outcome_may_or_may_not_have_committed() {
 }
 
 #[test]
+fn unresolved_request_cannot_explain_an_event_that_was_visible_before_it_began() {
+    let mut server = SerialServer::new();
+    commit_add(&mut server, "a", key!["k"]);
+    lose_last_reply(&mut server);
+    let mut history = server.close_history(false);
+    history.calls.last_mut().unwrap().start_us = u64::MAX;
+    assert_violation(&history, UnexplainedEffect);
+}
+
+#[test]
 fn commit_after_not_committed_is_reported() {
     let mut server = SerialServer::new();
     server.run_operation(Operation::Cancel("a".parse().unwrap())).unwrap();
@@ -196,6 +206,18 @@ fn system_bundle_may_remove_only_expired_keys() {
     assert_eq!(check_removal(Some(5), vec![key!["k"]]), Ok(1));
     assert_eq!(check_removal(Some(6), vec![key!["k"]]), Err(UnexplainedEffect));
     assert_eq!(check_removal(None, vec![]), Err(SequenceGap));
+}
+
+#[test]
+fn each_move_explains_one_empty_event() {
+    let mut server = SerialServer::new();
+    server.remove_keys(vec![]);
+    server.remove_keys(vec![]);
+    let mut history = server.close_history(true);
+    history.record_move();
+    assert_violation(&history, SequenceGap);
+    history.record_move();
+    check_history(&history).unwrap();
 }
 
 #[test]
