@@ -70,6 +70,11 @@ impl CatalogCache {
         records.take(ids.len()).map(|record| (record.route.database, record.name.clone())).collect()
     }
 
+    /// Calls `visit` for every database and tombstone, in random order.
+    pub(crate) fn visit_databases(&self, mut visit: impl FnMut(&Arc<DatabaseRecord>)) {
+        self.databases.iter().for_each(|record| visit(&record));
+    }
+
     /// Stores `record` unless a later version of it is known.
     pub(crate) fn merge_database(&self, record: &Arc<DatabaseRecord>) {
         let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(|| record.clone());
@@ -197,7 +202,7 @@ impl CatalogCache {
             (state.sequence?, state.records.values().cloned().collect::<Vec<_>>())
         };
         let mut databases: Vec<_> = self.databases.iter().map(|record| record.clone()).collect();
-        databases.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        databases.sort_by_cached_key(|record| record.route.database);
         let changes =
             databases.into_iter().map(Record::Database).chain(records).map(RecordChange::Put).collect();
         Some(CatalogUpdate { sequence, is_snapshot: true, changes })

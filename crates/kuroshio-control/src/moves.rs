@@ -77,6 +77,20 @@ impl Catalog {
         self.start_move(name, Destination::Shard(shard), true).await
     }
 
+    /// Starts a move to `target` only if the database is at rest on `source`, so that a controller with an outdated
+    /// plan never undoes a user's move. Returns whether it did.
+    pub(crate) async fn rebalance_database(
+        &self,
+        name: &str,
+        source: ShardId,
+        target: ShardId,
+    ) -> Result<bool, RequestError> {
+        let stored = self.read_database(name).await?;
+        let DatabaseRecord { route, state, move_target, .. } = *stored.record;
+        let is_at_rest = route.shard == source && state == DatabaseState::Active && move_target.is_none();
+        Ok(is_at_rest && self.begin_move(&stored, Destination::Shard(target)).await?)
+    }
+
     /// Waits until `name` has no unfinished move, and returns its record, which after an abort has the old route.
     pub async fn wait_for_move(&self, name: &str) -> Result<Arc<DatabaseRecord>, RequestError> {
         loop {
@@ -172,15 +186,25 @@ impl Catalog {
                     format!("database {name:?} is moving to home_region {region:?}, expected no move");
                 return Err(Unknown::new(UnknownReason::Conflict, message).into());
             }
-            if let Some(record) = self.record_move(&stored, destination).await? {
-                if let Err(error) = self.client.call_step(build_export_request(&record)).await {
-                    tracing::info!(%error, name, "a move begins once its source is available");
-                }
+            if self.begin_move(&stored, destination).await? {
                 return Ok(());
             }
             self.client.sleep_backoff(round_index).await;
         }
         Err(build_contention_error().into())
+    }
+
+    /// Performs step 1 and attempts step 2. Returns false if `stored` is no longer current.
+    async fn begin_move(
+        &self,
+        stored: &Stored<Arc<DatabaseRecord>>,
+        destination: Destination,
+    ) -> Result<bool, RequestError> {
+        let Some(record) = self.record_move(stored, destination).await? else { return Ok(false) };
+        if let Err(error) = self.client.call_step(build_export_request(&record)).await {
+            tracing::info!(%error, record.name, "a move begins once its source is available");
+        }
+        Ok(true)
     }
 
     /// Performs step 1, and returns the new record unless `stored` is no longer current.
@@ -192,9 +216,12 @@ impl Catalog {
         let (record, topology) = (&*stored.record, self.get_topology());
         let target = match destination {
             Destination::Shard(shard) => {
-                let shard_record = topology.shards.get(&shard).filter(|_| shard != ShardId::CATALOG);
+                let shard_record = topology
+                    .shards
+                    .get(&shard)
+                    .filter(|record| record.is_founded() && shard != ShardId::CATALOG);
                 let build_error =
-                    || InvalidRequest::new(format!("shard is {shard}, expected a tenant shard"));
+                    || InvalidRequest::new(format!("shard is {shard}, expected a founded tenant shard"));
                 MoveTarget { shard, survive: shard_record.ok_or_else(build_error)?.survive }
             }
             Destination::Placement(region, survive) => {

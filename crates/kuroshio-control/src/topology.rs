@@ -54,6 +54,9 @@ pub enum ShardPurpose {
     Shared,
     /// The hot or large database with this name.
     Dedicated(String),
+    /// None, until a hot or large database needs a shard. A shard is never deleted, because it forwards the
+    /// requests for the databases that have left it.
+    Vacant,
 }
 
 /// What the catalog stores about one shard.

@@ -8,6 +8,7 @@ use crate::status::DiskReport;
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 /// Growth is refused below this much free space, which compaction and the log need to keep deletes working.
 const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
@@ -22,6 +23,17 @@ impl Node {
                     router.set_link_status(peer, link.rtt.as_micros() as u64, link.is_congested);
                 }
             });
+        }
+    }
+
+    pub(crate) async fn reclaim_disk_space(&self) {
+        loop {
+            tokio::time::sleep(RECLAMATION_INTERVAL).await;
+            let store = self.store.clone();
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || store.reclaim_deleted_ranges()).await
+            {
+                self.stop_on_storage_error(&error);
+            }
         }
     }
 

@@ -87,6 +87,7 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
     spawn_task(&node, |node| async move { node.follow_topology().await });
     spawn_task(&node, |node| async move { node.monitor_links().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
+    spawn_task(&node, |node| async move { node.reclaim_disk_space().await });
     spawn_task(&node, |node| async move { node.activity.rotate_windows().await });
     spawn_task(&node, |node| async move {
         while reload_signal.recv().await.is_some() {

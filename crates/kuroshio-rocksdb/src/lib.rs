@@ -6,6 +6,7 @@
 
 mod error;
 mod options;
+mod reclamation;
 mod snapshot;
 mod statistics;
 mod store;

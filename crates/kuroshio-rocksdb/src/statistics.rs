@@ -31,14 +31,6 @@ pub struct RocksStatistics {
 }
 
 impl RocksStore {
-    /// Estimates the size of the files that hold the keys in `start..end`, over all tables.
-    pub fn estimate_range_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
-        let ranges = [rocksdb::Range::new(start, end)];
-        let estimate_table =
-            |table| self.database.get_approximate_sizes_cf(get_family(&self.database, table), &ranges);
-        Table::ALL.into_iter().flat_map(estimate_table).sum()
-    }
-
     /// Returns the current statistics. It performs no I/O.
     pub fn get_statistics(&self) -> Result<RocksStatistics, StorageError> {
         let get_property = |table, name: &PropName| {

@@ -12,6 +12,7 @@ use rocksdb::{Cache, ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, Writ
 use crate::RocksOptions;
 use crate::error::convert_error;
 use crate::options::get_family_name;
+use crate::reclamation::DeletedSpan;
 use crate::snapshot::RocksSnapshot;
 
 /// The key, in the default column family, of the version of the layout of all tables.
@@ -35,6 +36,7 @@ pub(crate) struct Progress {
 pub struct RocksStore {
     pub(crate) database: Arc<DB>,
     pub(crate) progress: Mutex<Progress>,
+    pub(crate) deleted_spans: Mutex<[Option<DeletedSpan>; Table::ALL.len()]>,
     write_options: WriteOptions,
     /// The `write_count` at the start of the last flush. The lock is held during a flush, so that all
     /// callers that arrive meanwhile share the next one.
@@ -58,6 +60,7 @@ impl RocksStore {
         let store = Self {
             database: Arc::new(database),
             progress: Mutex::default(),
+            deleted_spans: Mutex::default(),
             write_options,
             flushed_write_count: Mutex::new(0),
         };
@@ -112,6 +115,7 @@ impl StateStore for RocksStore {
                 WriteOperation::Put(key, value) => encoded.put_cf(family, key, value),
                 WriteOperation::Delete(key) => encoded.delete_cf(family, key),
                 WriteOperation::DeleteRange(start, end) if start < end => {
+                    self.record_deleted_range(table, start, end);
                     encoded.delete_range_cf(family, start, end)
                 }
                 WriteOperation::DeleteRange(..) => {}

@@ -11,6 +11,9 @@ use kuroshio_sim::{
     LinkFault, Load, LoadOptions, Simulation, SimulationConfig, build_fast_placement, enable_trace,
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const HOME: RegionId = RegionId(0);
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -186,6 +189,7 @@ fn run_large_cluster(nodes_per_region: u16, database_count: usize) {
         async move { catalog.create_databases(definitions).await }
     });
     assert_eq!(creation.unwrap().len(), database_count);
+    print_step(&simulation, "created the databases");
     let last_name = &definitions[database_count - 1].name;
     simulation.poll_until(|simulation| {
         let has_database =
@@ -197,7 +201,7 @@ fn run_large_cluster(nodes_per_region: u16, database_count: usize) {
             .then_some(())
             .ok_or("a copy of the catalog is behind".into())
     });
-    print_step(&simulation, "created the databases");
+    print_step(&simulation, "replicated the catalog");
 
     let loads: Vec<_> = [(0, Survive::Zone), (1, Survive::Zone), (1, Survive::Region)]
         .map(|(home, survive)| {
@@ -229,7 +233,7 @@ fn cluster_of_81_nodes_replaces_a_zone() {
 }
 
 #[test]
-#[ignore = "needs about 20 GB of memory and several minutes"]
+#[ignore = "needs about 30 GB of memory and several minutes"]
 fn cluster_of_1000_nodes_with_60000_databases_replaces_a_zone() {
     run_large_cluster(111, 60_000);
 }

@@ -136,7 +136,11 @@ impl NodeControl {
             arguments.join(" "),
             String::from_utf8_lossy(&output.stderr).trim_end()
         );
-        self.file = ClusterFile::load(&self.path)?;
+        // The command sorts the file by region, and the indexes must stay.
+        let mut file = ClusterFile::load(&self.path)?;
+        let find_index = |name: &str| self.file.nodes.iter().position(|known| known.name == name);
+        file.nodes.sort_by_key(|node| find_index(&node.name).unwrap_or(usize::MAX));
+        self.file = file;
         self.pidfds.truncate(self.file.nodes.len());
         Ok(())
     }

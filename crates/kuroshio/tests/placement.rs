@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use common::{PROGRAM, TestCluster, reserve_base_port, wait_until};
 use kuroshio_client::{
-    Bundle, ClusterFile, CommitOutcome, Database, DatabaseDefinition, Mutation, ReadRequest, Value, key,
+    Bundle, BundleBuilder, ClusterFile, CommitOutcome, Database, DatabaseDefinition, Mutation, ReadRequest,
+    Value, key,
 };
-use kuroshio_control::{ShardState, Survive, Topology};
+use kuroshio_control::{ShardPurpose, ShardState, Survive, Topology};
 use kuroshio_node::NodeStatus;
 use serde_json::json;
 use tokio::task::JoinHandle;
@@ -399,4 +400,117 @@ async fn region_survivable_replica_is_replaced_in_its_own_region() {
         })
         .await;
     writer.stop_and_verify().await;
+}
+
+/// Returns a bundle that sets 16 keys to 64,000 random bytes each.
+fn build_large_bundle(index: u32) -> Bundle {
+    let mutations = (0..16u32).map(|part| {
+        let value = Value::Bytes((0..64_000).map(|_| rand::random()).collect::<Vec<u8>>().into());
+        Mutation::Set { key: key!["large", index, part], value, expiry: None }
+    });
+    Bundle { checks: Vec::new(), mutations: mutations.collect() }
+}
+
+fn list_dedicated_names(topology: &Topology) -> BTreeSet<&str> {
+    let names = topology.shards.values().filter_map(|shard| match &shard.purpose {
+        ShardPurpose::Dedicated(name) => Some(name.as_str()),
+        _ => None,
+    });
+    names.collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_and_large_databases_get_shards_of_their_own() {
+    // The writer's databases have at most 34 requests per second, and each shard has one of them.
+    let thresholds = "--set=placement = { hot_requests_per_s = 200, large_database_mib = 2 }";
+    let cluster = TestCluster::start(&["--regions=1", FAST_PLACEMENT, thresholds]).await;
+    let mut databases = cluster.create_databases("us-east", Survive::Zone, 5, "us-east").await;
+    let (large, hot) = (databases.pop().unwrap(), databases.pop().unwrap());
+    let writer = Writer::start(databases);
+    for index in 0..3 {
+        assert!(matches!(large.commit(build_large_bundle(index)).await, CommitOutcome::Committed(_)));
+    }
+
+    let (client, mut commit_count) = (cluster.connect_client("us-east").await, 0);
+    wait_until("both databases have moved", async || {
+        let commits = (0..500).map(|_| hot.commit(BundleBuilder::new().add_to_counter(key!["total"], 1)));
+        let outcomes = futures::future::join_all(commits).await;
+        assert!(outcomes.iter().all(|outcome| matches!(outcome, CommitOutcome::Committed(_))));
+        commit_count += 500;
+        let topology = cluster.fetch_topology().await;
+        assert!(list_dedicated_names(&topology).is_subset(&[hot.get_name(), large.get_name()].into()));
+        // A move takes one sequence number.
+        let has_moved = async |database: &Database, commit_count: u64| {
+            client.describe_database(database.get_name()).await.unwrap().sequence == Some(commit_count + 1)
+        };
+        (has_moved(&hot, commit_count).await && has_moved(&large, 3).await).then_some(())
+    })
+    .await;
+    let read = hot.read(ReadRequest { keys: vec![key!["total"]], ..Default::default() }).await.unwrap();
+    assert_eq!(read.entries[0].as_ref().unwrap().value, Value::Int(commit_count as i64));
+
+    // The idle database returns to a shared shard, and the large one stays.
+    let is_released = |topology: &Topology| list_dedicated_names(topology) == [large.get_name()].into();
+    cluster.wait_for_placement("the hot database's shard is vacant", is_released).await;
+    writer.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn quotas_refuse_growth_and_deletion_frees_the_disk() {
+    let cluster = start_cluster(1, 3).await;
+    let put_database = async |name: &str, body| {
+        cluster.send_request("us-east-1", "PUT", &format!("/v1/databases/{name}"), Some(body)).await.0
+    };
+    assert_eq!(put_database("slow", json!({"home_region": "us-east", "max_commits_per_s": 1})).await, 201);
+    let commits = (0..20).map(|index| {
+        cluster.send_request(
+            "us-east-2",
+            "POST",
+            "/v1/databases/slow/commit",
+            Some(json!({"request_id": format!("id-{index}")})),
+        )
+    });
+    let replies = futures::future::join_all(commits).await;
+    assert!(replies.iter().any(|(status, _)| *status == 200));
+    assert!(
+        replies.iter().any(|(status, body)| *status == 429 && body["reason"] == "rate_limited"),
+        "{replies:?}"
+    );
+
+    assert_eq!(
+        put_database("large", json!({"home_region": "us-east", "max_size_bytes": 80 << 20})).await,
+        201
+    );
+    let client = cluster.connect_client("us-east").await;
+    let (database, mut committed_count) = (client.get_database("large"), 0);
+    let refusal = loop {
+        match database.commit(build_large_bundle(committed_count)).await {
+            CommitOutcome::Committed(_) if committed_count < 100 => committed_count += 1,
+            outcome => break format!("{outcome:?}"),
+        }
+    };
+    assert!(
+        refusal.contains("QuotaExceeded") && (80..=82).contains(&committed_count),
+        "{committed_count}: {refusal}"
+    );
+    let deletion =
+        Bundle { checks: Vec::new(), mutations: vec![Mutation::Delete { key: key!["large", 0, 0] }] };
+    assert!(matches!(database.commit(deletion).await, CommitOutcome::Committed(_)));
+
+    let wait_for_store_mib = async |description: &str, expected_mib: std::ops::Range<u64>| {
+        for node in &cluster.file.nodes {
+            let store_directory = cluster.get_data_directory(&node.name).join("store");
+            wait_until(description, async || {
+                let sizes = store_directory
+                    .read_dir()
+                    .unwrap()
+                    .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
+                expected_mib.contains(&(sizes.sum::<u64>() >> 20)).then_some(())
+            })
+            .await;
+        }
+    };
+    wait_for_store_mib("the data is in the store's files", 60..u64::MAX).await;
+    client.delete_database("large").await.unwrap();
+    wait_for_store_mib("the files are deleted", 0..5).await;
 }

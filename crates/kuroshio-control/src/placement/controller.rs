@@ -10,11 +10,12 @@ use kuroshio_proto::{
 
 use super::Placement;
 use super::hysteresis::Hysteresis;
+use super::inventory::Inventory;
 use super::liveness::Liveness;
 use super::planner::{Observation, Plan, plan_round, requires_remote_reports};
 use crate::fence::commit_fenced_records;
 use crate::regional::RegionalDatabase;
-use crate::{ShardState, Topology, get_control_shard};
+use crate::{ShardPurpose, ShardState, Topology, get_control_shard};
 
 /// The timeout of a request to a shard. It covers an election and a round trip to any region.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -92,23 +93,50 @@ impl Placement<'_> {
         let shards = topology.iter_region_shards(region).filter(|shard| shard.state != ShardState::Abandoned);
         let statuses = self.call_shards(shards.map(|shard| (shard.id, ShardOperation::Describe))).await;
         let local_reports = self.read_reports(region, SHARD_TIMEOUT).await?;
-        let Some(mut reports) = observer.local.select_live_reports(self.read_time_ms(), local_reports) else {
+        let Some(reports) = observer.local.select_live_reports(self.read_time_ms(), local_reports) else {
             return Ok(None);
         };
-        let mut remote_reports = None;
-        if requires_remote_reports(topology, region, &statuses) {
+        let mut databases = Inventory::from_cache(&self.catalog.cache, topology, region, &reports);
+        databases.dedicated_sizes = self.measure_dedicated_databases(topology, &databases).await;
+        let mut observation = Observation { reports, has_remote_reports: false, statuses, databases };
+        if requires_remote_reports(topology, region, &observation) {
             let other_regions = topology.regions.keys().filter(|&&other| other != region);
             let reads = other_regions.map(|&other| self.read_reports(other, SHARD_TIMEOUT));
             // The nodes of a region that does not answer are silent.
             let stored_reports = future::join_all(reads).await.into_iter().flatten().flatten().collect();
             let liveness = observer.remote.get_or_insert_with(|| Liveness::new(self.config.interval_ms));
-            remote_reports = liveness.select_live_reports(self.read_time_ms(), stored_reports);
+            if let Some(reports) = liveness.select_live_reports(self.read_time_ms(), stored_reports) {
+                observation.reports.extend(reports);
+                observation.has_remote_reports = true;
+            }
         } else {
             observer.remote = None;
         }
-        let has_remote_reports = remote_reports.is_some();
-        reports.extend(remote_reports.into_iter().flatten());
-        Ok(Some(Observation { reports, has_remote_reports, statuses }))
+        Ok(Some(observation))
+    }
+
+    /// A report omits a database without requests, so its shard is asked.
+    async fn measure_dedicated_databases(
+        &self,
+        topology: &Topology,
+        databases: &Inventory,
+    ) -> BTreeMap<ShardId, u64> {
+        let records = databases.records.values().filter(|record| {
+            matches!(&topology.shards[&record.route.shard].purpose, ShardPurpose::Dedicated(name) if *name == record.name)
+        });
+        let calls = records.map(|record| async move {
+            match self
+                .catalog
+                .client
+                .cluster
+                .call_operation(record.route, &Operation::Describe, SHARD_TIMEOUT)
+                .await
+            {
+                Ok(Response::Database(status)) => Some((record.route.shard, status.size_bytes)),
+                _ => None,
+            }
+        });
+        future::join_all(calls).await.into_iter().flatten().collect()
     }
 
     /// Returns the status of each shard that performed its operation.
@@ -135,6 +163,11 @@ impl Placement<'_> {
     ) -> Result<(), RequestError> {
         // These follow from committed records, so they need no catalog.
         self.call_shards(plan.operations.into_iter()).await;
+        let moves = plan.moves.iter().map(|(name, source, shard)| async move {
+            let result = self.catalog.rebalance_database(name, *source, *shard).await;
+            tracing::info!(name, %shard, ?result, "moving a database");
+        });
+        future::join_all(moves).await;
         if plan.records.is_empty() {
             return Ok(());
         }

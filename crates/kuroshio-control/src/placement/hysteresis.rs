@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_proto::{DatabaseId, NodeId, ShardId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Condition {
@@ -18,6 +18,12 @@ pub(super) enum Condition {
     ReplicaSurplus(NodeId),
     /// The node could give a leadership to a less loaded one.
     LeaderSurplus(NodeId),
+    /// The database is hot or large, and shares its shard.
+    DominantDatabase(DatabaseId),
+    /// The shard is hot, and could give a database to a less loaded one.
+    DatabaseSurplus(ShardId),
+    /// The database of the dedicated shard is neither hot nor large.
+    IdleDedicatedShard(ShardId),
 }
 
 #[derive(Debug, Default)]

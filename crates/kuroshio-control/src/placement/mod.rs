@@ -9,6 +9,7 @@
 
 mod controller;
 mod hysteresis;
+mod inventory;
 mod liveness;
 mod planner;
 mod report;

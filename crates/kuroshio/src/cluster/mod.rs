@@ -84,6 +84,7 @@ fn print_topology(topology: &Topology) {
         let purpose = match &shard.purpose {
             ShardPurpose::Catalog => "catalog".into(),
             ShardPurpose::Shared => "shared".into(),
+            ShardPurpose::Vacant => "vacant".into(),
             ShardPurpose::Dedicated(name) => format!("only {name}"),
         };
         let state = format!("{:?}", shard.state).to_lowercase();

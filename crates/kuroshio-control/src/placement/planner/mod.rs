@@ -1,25 +1,31 @@
 //! The decisions of one round, as a pure function of the topology, an observation and the age of each condition.
 //!
 //! In order of priority, a round marks dead nodes, advances the changes that are under way, replaces dead and
-//! draining replicas, founds shards, and improves the spread and the balance. It changes each shard at most once
+//! draining replicas, founds shards, improves the spread, moves databases, and balances the nodes.
+//! It changes each shard at most once
 //! and by at most one member, and only while that shard has a leader. A node sends and receives at most one
 //! snapshot at a time, so a large repair runs on many nodes at once and loads none heavily.
 
 mod balance;
+mod databases;
 mod replicas;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kuroshio_proto::{NodeId, RegionId, ShardId, ShardOperation, ShardStatus};
 
 use super::PlacementConfig;
 use super::hysteresis::{Condition, Hysteresis};
+use super::inventory::Inventory;
 use super::report::{NodeReport, ShardReport};
 use crate::plan::{REPLICA_COUNT, list_nearest_regions};
 use crate::record::Record;
-use crate::{NodeRecord, ShardRecord, ShardState, Survive, Topology, get_control_shard};
+use crate::{
+    DatabaseRecord, NodeRecord, ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
+};
 
 /// The records of one round. They fit in one bundle; the next round plans the others again.
 const MAX_RECORD_COUNT: usize = 256;
@@ -35,6 +41,7 @@ pub(super) struct Observation {
     pub has_remote_reports: bool,
     /// The region's shards that have a leader.
     pub statuses: BTreeMap<ShardId, ShardStatus>,
+    pub databases: Inventory,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -43,6 +50,8 @@ pub(super) struct Plan {
     pub records: Vec<Record>,
     /// The operations that bring shards to their existing records.
     pub operations: Vec<(ShardId, ShardOperation)>,
+    /// The databases to move, by name, with their source and target shards.
+    pub moves: Vec<(String, ShardId, ShardId)>,
 }
 
 /// Returns whether the round may have to place a replica in another region. In a healthy cluster it does not,
@@ -50,8 +59,9 @@ pub(super) struct Plan {
 pub(super) fn requires_remote_reports(
     topology: &Topology,
     region: RegionId,
-    statuses: &BTreeMap<ShardId, ShardStatus>,
+    observation: &Observation,
 ) -> bool {
+    let Observation { statuses, databases, .. } = observation;
     let nearest_regions = list_nearest_regions(&topology.regions[&region].rtt_ms, region);
     let get_rtt_ms = |other| topology.get_rtt_ms(region, other);
     let max_rtt_ms = nearest_regions.iter().copied().map(get_rtt_ms).fold(0.0, f64::max);
@@ -65,14 +75,20 @@ pub(super) fn requires_remote_reports(
             && regions.into_iter().all(|other| get_rtt_ms(other) <= max_rtt_ms)
     };
     let mut wide_shards = topology.iter_region_shards(region).filter(|shard| shard.spans_regions());
+    let may_need_own_shard = |record: &Arc<DatabaseRecord>| {
+        record.survive == Survive::Region
+            && topology.shards[&record.route.shard].purpose == ShardPurpose::Shared
+            && databases.counts[&record.route.shard] > 1
+    };
     lacks_region_shard(topology, region)
+        || databases.records.values().any(may_need_own_shard)
         || wide_shards.any(|shard| statuses.get(&shard.id).is_some_and(|status| !is_ideal(shard, status)))
 }
 
 fn lacks_region_shard(topology: &Topology, region: RegionId) -> bool {
     let is_usable = |shard: &ShardRecord| {
         shard.survive == Survive::Region
-            && shard.id != ShardId::CATALOG
+            && shard.purpose == ShardPurpose::Shared
             && shard.state != ShardState::Abandoned
     };
     topology.regions.len() >= REPLICA_COUNT && !topology.iter_region_shards(region).any(is_usable)
@@ -95,6 +111,7 @@ pub(super) fn plan_round(
     planner.repair_shards();
     planner.found_shards(shards_per_node);
     planner.improve_spread();
+    planner.place_databases();
     planner.balance_replicas();
     planner.balance_leaders();
     planner.return_leaderships();

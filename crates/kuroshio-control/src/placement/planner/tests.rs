@@ -1,10 +1,12 @@
 //! Runs the planner against a model of a cluster, in which every operation takes one round.
 
-use kuroshio_proto::DiskId;
+use kuroshio_proto::{DatabaseId, DiskId, Route};
 
 use super::*;
+use crate::database::tests::build_record;
 use crate::membership::tests::build_topology;
-use crate::{MembershipChange, NodeDefinition};
+use crate::placement::report::DatabaseReport;
+use crate::{DatabaseState, MembershipChange, NodeDefinition};
 
 const HOME: RegionId = RegionId(0);
 const ROUND_MS: u64 = 2_000;
@@ -18,6 +20,9 @@ struct Model {
     stopped_nodes: BTreeSet<NodeId>,
     full_nodes: BTreeSet<NodeId>,
     shard_reports: BTreeMap<ShardId, ShardReport>,
+    /// Each database with its request rate and its size.
+    databases: Vec<(DatabaseRecord, f64, u64)>,
+    move_count: usize,
     /// The number of replicas that have been copied.
     transfer_count: usize,
 }
@@ -33,6 +38,8 @@ impl Model {
             stopped_nodes: BTreeSet::new(),
             full_nodes: BTreeSet::new(),
             shard_reports: BTreeMap::new(),
+            databases: Vec::new(),
+            move_count: 0,
             transfer_count: 0,
         };
         model.run_until_quiet();
@@ -58,6 +65,37 @@ impl Model {
         self.topology.find_node(&name).unwrap().spec.id
     }
 
+    /// Adds a database to the shard with `shard_index`.
+    fn add_database(&mut self, shard_index: u16, requests_per_s: f64, size_bytes: u64) {
+        let (shard, index) = (ShardId::new(HOME, shard_index), self.databases.len() as u64);
+        let record = DatabaseRecord {
+            name: format!("database-{index}"),
+            route: Route { shard, database: DatabaseId(index) },
+            survive: self.topology.shards[&shard].survive,
+            ..build_record(1, DatabaseState::Active)
+        };
+        self.databases.push((record, requests_per_s, size_bytes));
+    }
+
+    fn get_shard(&self, database_index: usize) -> &ShardRecord {
+        &self.topology.shards[&self.databases[database_index].0.route.shard]
+    }
+
+    fn observe_databases(&mut self, inventory: &mut Inventory) {
+        if !self.databases.is_empty() {
+            self.shard_reports.clear();
+        }
+        for &(ref record, requests_per_s, size_bytes) in &self.databases {
+            let Route { shard, database } = record.route;
+            let report = self.shard_reports.entry(shard).or_default();
+            report.requests_per_s += requests_per_s;
+            report.databases.push(DatabaseReport { database, requests_per_s, size_bytes });
+            *inventory.counts.entry(shard).or_default() += 1;
+            inventory.records.insert(database, Arc::new(record.clone()));
+            inventory.dedicated_sizes.insert(shard, size_bytes);
+        }
+    }
+
     fn observe_cluster(&mut self) -> Observation {
         let mut observation = Observation::default();
         for shard in self.topology.iter_region_shards(HOME).filter(|shard| !shard.members.is_empty()) {
@@ -80,7 +118,8 @@ impl Model {
                 observation.statuses.insert(shard.id, status.clone());
             }
         }
-        observation.has_remote_reports = requires_remote_reports(&self.topology, HOME, &observation.statuses);
+        self.observe_databases(&mut observation.databases);
+        observation.has_remote_reports = requires_remote_reports(&self.topology, HOME, &observation);
         let is_visible = |node: &&NodeId| node.get_region() == HOME || observation.has_remote_reports;
         for &node in
             self.topology.nodes.keys().filter(is_visible).filter(|node| !self.stopped_nodes.contains(node))
@@ -126,6 +165,12 @@ impl Model {
                 ShardOperation::TransferLeadership(node) => status.leader = *node,
                 ShardOperation::Describe => panic!("a plan needs no description"),
             }
+        }
+        for (name, source, target) in &plan.moves {
+            let (record, ..) = self.databases.iter_mut().find(|(record, ..)| record.name == *name).unwrap();
+            assert!(record.route.shard == *source && self.topology.shards[target].is_founded());
+            record.route.shard = *target;
+            self.move_count += 1;
         }
         let keys: BTreeSet<_> = plan.records.iter().map(Record::build_key).collect();
         assert_eq!(keys.len(), plan.records.len(), "a round writes a record twice");
@@ -303,4 +348,62 @@ fn region_survivable_shard_keeps_three_regions_and_its_leader_at_home() {
     model.stopped_nodes.clear();
     model.run_until_quiet();
     assert!(!model.observe_cluster().has_remote_reports);
+}
+
+#[test]
+fn hot_or_large_database_gets_its_own_shard_unless_it_is_alone() {
+    for (shard_index, requests_per_s, size_bytes) in [(1, 50_000.0, 0), (1, 1.0, 5 << 30), (4, 50_000.0, 0)] {
+        let mut model = Model::new(&[3, 3, 3]);
+        model.add_database(shard_index, requests_per_s, size_bytes);
+        model.run_until_quiet();
+        assert_eq!(model.move_count, 0);
+        model.add_database(shard_index, 10.0, 0);
+        model.run_until_quiet();
+        assert_eq!(
+            (&model.get_shard(0).purpose, model.move_count),
+            (&ShardPurpose::Dedicated("database-0".into()), 1)
+        );
+        assert_eq!(model.get_shard(0).survive, model.get_shard(1).survive);
+    }
+}
+
+#[test]
+fn bursts_move_nothing_and_a_vacant_shard_is_used_again() {
+    let mut model = Model::new(&[3]);
+    (0..3).for_each(|_| model.add_database(1, 10.0, 0));
+    let run_at_rate = |model: &mut Model, index: usize, requests_per_s: f64, duration_ms| {
+        model.databases[index].1 = requests_per_s;
+        model.run_for(duration_ms);
+        model.move_count
+    };
+    for _ in 0..5 {
+        assert_eq!(run_at_rate(&mut model, 0, 90_000.0, 50_000) + run_at_rate(&mut model, 0, 10.0, 4_000), 0);
+    }
+    assert_eq!(run_at_rate(&mut model, 0, 21_000.0, 80_000), 1);
+    let dedicated_shard = model.get_shard(0).id;
+    assert_eq!(run_at_rate(&mut model, 0, 6_000.0, 2_000_000), 1);
+    assert_eq!(run_at_rate(&mut model, 0, 10.0, 590_000), 1);
+    assert_eq!(run_at_rate(&mut model, 0, 10.0, 30_000), 2);
+    assert_eq!(model.get_shard(0).purpose, ShardPurpose::Shared);
+    assert_eq!(run_at_rate(&mut model, 1, 21_000.0, 80_000), 3);
+    assert_eq!(model.get_shard(1).id, dedicated_shard);
+}
+
+#[test]
+fn dedicated_shards_are_limited_to_one_per_node() {
+    let mut model = Model::new(&[3]);
+    (0..12).for_each(|index| model.add_database(1 + index % 3, 0.0, 5 << 30));
+    model.add_database(1, 0.0, 0);
+    model.run_until_quiet();
+    assert_eq!((model.topology.shards.len(), model.move_count), (7, 3));
+}
+
+#[test]
+fn hot_shard_gives_databases_to_idle_shards() {
+    let mut model = Model::new(&[3]);
+    (0..60).for_each(|_| model.add_database(1, 1_000.0, 0));
+    model.run_until_quiet();
+    let rates: Vec<_> = model.shard_reports.values().map(|report| report.requests_per_s).collect();
+    assert!(rates.len() == 3 && rates.iter().all(|&rate| rate <= 30_000.0), "{rates:?}");
+    assert!(model.move_count <= 60, "{} moves", model.move_count);
 }
