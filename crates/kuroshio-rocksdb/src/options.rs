@@ -3,6 +3,10 @@
 //! One block cache holds data, index and filter blocks, and the memtables are charged to it, so its capacity
 //! is the memory budget of the whole store.
 
+use std::fs::OpenOptions;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
 use kuroshio_storage::{StorageError, Table};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompactionStyle,
@@ -76,7 +80,7 @@ impl RocksOptions {
         starter.join().expect("starting the compaction threads does not panic").map_err(convert_error)
     }
 
-    pub(crate) fn build_database_options(&self, cache: &Cache) -> Result<Options, StorageError> {
+    pub(crate) fn build_database_options(&self, path: &Path, cache: &Cache) -> Result<Options, StorageError> {
         // These settings have no setter. Writers insert in parallel only within one write group, so the
         // size limit of a group must admit the batches of all shards.
         let settings = format!(
@@ -99,6 +103,8 @@ impl RocksOptions {
         options.set_enable_write_thread_adaptive_yield(false);
         // Otherwise the reader that releases the last reference to a file deletes it.
         options.set_avoid_unnecessary_blocking_io(true);
+        // Through the page cache, every written byte would first need a zeroed page and later a writeback.
+        options.set_use_direct_io_for_flush_and_compaction(supports_direct_io(path));
         // Gradual writeback keeps a flush or a compaction from delaying the log's syncs.
         options.set_bytes_per_sync(1 << 20);
         options.set_max_open_files(MAX_OPEN_FILES);
@@ -137,7 +143,7 @@ impl RocksOptions {
         // A write stall ends the epochs of the node's leaders, which costs more than slower reads do.
         options.set_level_zero_slowdown_writes_trigger(48);
         options.set_level_zero_stop_writes_trigger(64);
-        if matches!(table, Table::Data | Table::Requests) {
+        if table == Table::Data {
             options.set_memtable_prefix_bloom_ratio(0.02);
             options.set_memtable_whole_key_filtering(true);
         }
@@ -151,9 +157,26 @@ impl RocksOptions {
                 options.set_level_zero_file_num_compaction_trigger(12);
             }
         }
-        // Each read after a range deletion sorts all range deletions of the memtable again.
-        options.get_options_from_string("memtable_max_range_deletions=4096").map_err(convert_error)
+        let settings = [
+            // Each read after a range deletion sorts all range deletions of the memtable again.
+            "memtable_max_range_deletions=4096",
+            // Each insertion of a sorted batch resumes the skip list search at the shard's previous key. The
+            // write option for this applies only to writers that insert concurrently.
+            "memtable_insert_with_hint_prefix_extractor=fixed:4",
+        ];
+        options.get_options_from_string(settings.join(";")).map_err(convert_error)
     }
+}
+
+/// Returns whether the file system of the directory `path` accepts `O_DIRECT`.
+fn supports_direct_io(path: &Path) -> bool {
+    let probe_path = path.join("direct-io-probe");
+    let mut options = OpenOptions::new();
+    options.write(true).create(true).custom_flags(libc::O_DIRECT);
+    let is_supported = std::fs::create_dir_all(path).and_then(|()| options.open(&probe_path)).is_ok();
+    // A failed open may have created the file. A file that remains is harmless.
+    let _ = std::fs::remove_file(probe_path);
+    is_supported
 }
 
 fn build_block_options(table: Table, cache: &Cache) -> BlockBasedOptions {

@@ -51,7 +51,7 @@ impl RocksStore {
         options.start_compaction_threads()?;
         let cache = Cache::new_hyper_clock_cache(options.memory_bytes, 0);
         let (database_options, families) =
-            (options.build_database_options(&cache)?, options.build_families(&cache)?);
+            (options.build_database_options(path.as_ref(), &cache)?, options.build_families(&cache)?);
         let database = DB::open_cf_descriptors(&database_options, path, families).map_err(convert_error)?;
         let mut write_options = WriteOptions::default();
         write_options.disable_wal(true);
