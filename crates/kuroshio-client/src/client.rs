@@ -95,6 +95,7 @@ impl Client {
     /// `operation`, which keeps the future of a call small.
     pub(crate) fn start_call(
         &self,
+        database: &Arc<str>,
         operation: stream_request::Operation,
     ) -> Result<impl Future<Output = OperationResult> + use<>, RequestError> {
         let wait_ms =
@@ -109,7 +110,14 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         let shared = &self.0.shared;
         let now_ms = shared.read_clock_ms();
-        let was_idle = shared.dispatcher.lock().start_call(now_ms, tag, request.into(), wait_ms, sender)?;
+        let was_idle = shared.dispatcher.lock().start_call(
+            now_ms,
+            tag,
+            database.clone(),
+            request.into(),
+            wait_ms,
+            sender,
+        )?;
         if was_idle {
             shared.timer_signal.notify_one();
         }

@@ -60,11 +60,10 @@ impl Database {
     ) -> Result<impl Future<Output = Result<Response, RequestError>> + use<>, RequestError> {
         bundle.validate_limits()?;
         validate_text_values(&bundle)?;
-        self.client.start_call(Operation::Commit(v1::CommitRequest::new(
-            self.name.to_string(),
-            request_id,
-            bundle,
-        )))
+        self.client.start_call(
+            &self.name,
+            Operation::Commit(v1::CommitRequest::new(self.name.to_string(), request_id, bundle)),
+        )
     }
 
     /// Returns the recorded outcome of `request_id`. If there is none, records a cancellation, after which no
@@ -86,7 +85,8 @@ impl Database {
         let request =
             v1::OutcomeRequest { database: self.name.to_string(), request_id: request_id.to_string() };
         let result =
-            async { extract_outcome(self.client.start_call(build_operation(request))?.await?) }.await;
+            async { extract_outcome(self.client.start_call(&self.name, build_operation(request))?.await?) }
+                .await;
         // An invalid cancellation or lookup proves nothing about the commit that it asks about.
         let result = result.map_err(|error| match error {
             RequestError::Invalid(error) => Unknown::new(UnknownReason::Conflict, error.message).into(),
@@ -99,8 +99,9 @@ impl Database {
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
         let expected_lengths = (request.keys.len(), request.ranges.len());
-        let call =
-            self.client.start_call(Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)))?;
+        let call = self
+            .client
+            .start_call(&self.name, Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)))?;
         match call.await? {
             Response::Read(response)
                 if (response.entries.len(), response.ranges.len()) == expected_lengths =>
@@ -141,9 +142,10 @@ impl Database {
     /// Reads one page of the change feed.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse, RequestError> {
         request.validate_limits()?;
-        let call = self
-            .client
-            .start_call(Operation::Changes(v1::ChangesRequest::new(self.name.to_string(), request)))?;
+        let call = self.client.start_call(
+            &self.name,
+            Operation::Changes(v1::ChangesRequest::new(self.name.to_string(), request)),
+        )?;
         match call.await? {
             Response::Changes(response) => Ok(response),
             _ => Err(describe_mismatched_reply()),

@@ -3,12 +3,14 @@
 //! A call keeps one tag and one encoded request for all its attempts, so a reply to any attempt, through any
 //! gateway, completes it. It is sent again:
 //! - at once, if its gateway disconnects or falls silent;
-//! - after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits.
+//! - after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits;
+//! - after an `Overloaded` refusal, when the [`Throttle`] of its database releases it.
 //!
 //! Every call ends by its deadline. Timers are entries in per-millisecond buckets, and are never removed: an
 //! entry counts only if its call still exists and still names that bucket.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -17,10 +19,12 @@ use foldhash::HashMap;
 use kuroshio_grpc::RequestBatch;
 use kuroshio_grpc::v1::{StreamReply, stream_reply};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
+use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 
 use crate::ClientConfig;
 use crate::retry::{RetryBudget, draw_backoff};
+use crate::throttle::Throttle;
 
 /// A batch holds one request of any size, or several within this size.
 const MAX_BATCH_BYTES: usize = 256 * 1024;
@@ -29,6 +33,8 @@ const MAX_BATCH_REQUEST_COUNT: usize = 1024;
 const ROTATION_QUEUE_LENGTH: usize = 256;
 /// The interval of the test for silent gateways, and the shortest backoff.
 const MAX_TIMER_DELAY_MS: u64 = 10;
+/// The calls of one throttled database that one run of the timers releases.
+const MAX_TIMER_RELEASE_COUNT: usize = 256;
 
 /// Receives the reply that completes a call, or the reason that there is none.
 pub(crate) type CallSender = oneshot::Sender<Result<StreamReply, Unknown>>;
@@ -58,9 +64,12 @@ enum CallState {
     Sent(usize),
     /// This gateway refused the latest attempt.
     Refused(usize),
+    /// The tag is in the throttle of its database. The next attempt prefers this gateway.
+    Throttled(usize),
 }
 
 struct Call {
+    database: Arc<str>,
     request: Bytes,
     sender: CallSender,
     state: CallState,
@@ -112,6 +121,7 @@ pub(crate) struct Dispatcher {
     next_gateway: usize,
     timers: BTreeMap<u64, Vec<u64>>,
     retry_budget: RetryBudget,
+    throttles: HashMap<Arc<str>, Throttle>,
     metrics: ClientMetrics,
 }
 
@@ -129,6 +139,7 @@ impl Dispatcher {
             next_gateway: rand::random_range(0..config.gateway_urls.len()),
             timers: BTreeMap::new(),
             retry_budget: RetryBudget::new(config.min_retries_per_s),
+            throttles: HashMap::default(),
             metrics: ClientMetrics::default(),
             config,
         }
@@ -158,6 +169,7 @@ impl Dispatcher {
         &mut self,
         now_ms: u64,
         tag: u64,
+        database: Arc<str>,
         request: Bytes,
         wait_ms: u32,
         sender: CallSender,
@@ -168,7 +180,8 @@ impl Dispatcher {
             return Err(Unknown::new(UnknownReason::Overloaded, message));
         }
         let was_idle = self.timers.is_empty();
-        let call = Call {
+        let mut call = Call {
+            database,
             request,
             sender,
             state: CallState::Unassigned,
@@ -179,8 +192,13 @@ impl Dispatcher {
             backoff_count: 0,
             last_refusal: None,
         };
-        self.calls.insert(tag, call);
         self.metrics.call_count += 1;
+        if let Some(throttle) = self.throttles.get_mut(&call.database) {
+            throttle_call(throttle, &mut self.timers, now_ms, tag, &mut call, self.next_gateway);
+            self.calls.insert(tag, call);
+            return Ok(was_idle);
+        }
+        self.calls.insert(tag, call);
         if let Some(index) = self.assign_call(now_ms, tag, self.next_gateway) {
             self.next_gateway =
                 index + usize::from(self.gateways[index].queue.len() >= ROTATION_QUEUE_LENGTH);
@@ -307,7 +325,11 @@ impl Dispatcher {
             if let Some(refusal) = get_refusal(&reply) {
                 self.handle_refusal(now_ms, index, reply.tag, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
-                self.retry_budget.record_answer(call.attempt_count > 1);
+                let release_count = self.throttles.get_mut(&call.database).map_or(0, Throttle::record_answer);
+                self.retry_budget.record_answer(call.attempt_count > 1 || release_count > 0);
+                for _ in 0..release_count {
+                    self.release_call(now_ms, &call.database, false);
+                }
                 completions.push((call.sender, reply));
             }
         }
@@ -317,11 +339,47 @@ impl Dispatcher {
     fn handle_refusal(&mut self, now_ms: u64, index: usize, tag: u64, refusal: Unknown) {
         let Some(call) = self.calls.get_mut(&tag) else { return };
         self.metrics.refusal_count += 1;
-        call.last_refusal = Some(Box::new(refusal));
         // In any other state, a later attempt is already under way.
-        if call.state == CallState::Sent(index) {
+        let is_latest_attempt = call.state == CallState::Sent(index);
+        if is_latest_attempt && refusal.reason == UnknownReason::Overloaded {
+            let throttle =
+                self.throttles.entry(call.database.clone()).or_insert_with(|| Throttle::new(refusal.clone()));
+            throttle.resume_ms = now_ms + convert_to_ms(draw_backoff(call.backoff_count));
+            call.backoff_count += 1;
+            throttle_call(throttle, &mut self.timers, now_ms, tag, call, index + 1);
+        } else if is_latest_attempt {
             call.state = CallState::Refused(index);
             start_backoff(&mut self.timers, now_ms, tag, call);
+        }
+        call.last_refusal = Some(Box::new(refusal));
+    }
+
+    /// Sends the next call in the throttle of `database`, or ends the throttle if it has none. Returns whether it
+    /// sent a call.
+    fn release_call(&mut self, now_ms: u64, database: &str, needs_token: bool) -> bool {
+        let Some(throttle) = self.throttles.get_mut(database) else { return false };
+        while let Some(&tag) = throttle.tags.front() {
+            if let Some(&Call { state: CallState::Throttled(first_index), .. }) = self.calls.get(&tag) {
+                if needs_token && !self.retry_budget.take_token(now_ms) {
+                    return false;
+                }
+                throttle.tags.pop_front();
+                self.assign_call(now_ms, tag, first_index);
+                return true;
+            }
+            throttle.tags.pop_front();
+        }
+        self.throttles.remove(database);
+        false
+    }
+
+    /// Lets the databases whose refusals have stopped take turns in spending the retry budget.
+    fn resume_throttles(&mut self, now_ms: u64) {
+        let resumed = self.throttles.iter().filter(|(_, throttle)| throttle.resume_ms <= now_ms);
+        let mut databases: Vec<Arc<str>> = resumed.map(|(database, _)| database.clone()).collect();
+        databases.shuffle(&mut rand::rng());
+        for _ in 0..MAX_TIMER_RELEASE_COUNT {
+            databases.retain(|database| self.release_call(now_ms, database, true));
         }
     }
 
@@ -335,8 +393,10 @@ impl Dispatcher {
                 self.handle_call_timer(now_ms, tag, timer_ms);
             }
         }
+        self.resume_throttles(now_ms);
         if self.calls.is_empty() {
             self.timers.clear();
+            self.throttles.clear();
         }
         let next_timer_ms = *self.timers.first_key_value()?.0;
         let max_delay_ms = convert_to_ms(self.config.attempt_timeout).clamp(1, MAX_TIMER_DELAY_MS);
@@ -366,9 +426,11 @@ impl Dispatcher {
         let Some(call) = self.calls.get_mut(&tag).filter(|call| call.timer_ms == timer_ms) else { return };
         if now_ms >= call.deadline_ms || call.sender.is_closed() {
             let call = self.calls.remove(&tag).expect("found above");
-            let cause = call
-                .last_refusal
-                .map_or_else(|| self.describe_timeout(call.attempt_count), |refusal| *refusal);
+            let cause = match (call.last_refusal, self.throttles.get(&call.database)) {
+                (Some(refusal), _) => *refusal,
+                (None, Some(throttle)) => throttle.first_refusal.clone(),
+                (None, None) => self.describe_timeout(call.attempt_count),
+            };
             let _ = call.sender.send(Err(cause));
             return;
         }
@@ -395,6 +457,20 @@ impl Dispatcher {
 fn set_timer(timers: &mut BTreeMap<u64, Vec<u64>>, tag: u64, call: &mut Call, time_ms: u64) {
     call.timer_ms = time_ms.min(call.deadline_ms);
     timers.entry(call.timer_ms).or_default().push(tag);
+}
+
+/// Makes `call` wait in `throttle`. Its timer then only tests the deadline and whether the caller still waits.
+fn throttle_call(
+    throttle: &mut Throttle,
+    timers: &mut BTreeMap<u64, Vec<u64>>,
+    now_ms: u64,
+    tag: u64,
+    call: &mut Call,
+    first_index: usize,
+) {
+    call.state = CallState::Throttled(first_index);
+    throttle.tags.push_back(tag);
+    set_timer(timers, tag, call, now_ms + call.attempt_timeout_ms);
 }
 
 fn start_backoff(timers: &mut BTreeMap<u64, Vec<u64>>, now_ms: u64, tag: u64, call: &mut Call) {

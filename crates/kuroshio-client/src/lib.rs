@@ -31,6 +31,7 @@ mod database;
 mod dispatcher;
 mod outcome;
 mod retry;
+mod throttle;
 mod token;
 mod transaction;
 
