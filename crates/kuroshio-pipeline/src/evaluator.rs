@@ -87,6 +87,15 @@ impl Evaluation {
 }
 
 impl Work {
+    /// Iterates over the keys that the mutations of a bundle name.
+    pub fn iter_written_keys(&self) -> impl Iterator<Item = &Key> {
+        let mutations = if let Self::Bundle(bundle) = self { &bundle.mutations[..] } else { &[] };
+        mutations.iter().filter_map(|mutation| match mutation {
+            Mutation::Set { key, .. } | Mutation::Delete { key } | Mutation::Counter { key, .. } => Some(key),
+            _ => None,
+        })
+    }
+
     /// Visits every access that is known before evaluation.
     pub fn visit_accesses(&self, versionstamp: Versionstamp, mut visitor: impl FnMut(Access<'_>)) {
         let access_range = |range: KeyRange, row_count: u32, needs_values| {

@@ -10,11 +10,9 @@ use kuroshio_storage::{Direction, ReadError};
 
 use crate::evaluator::RangeAccess;
 use crate::format::layout::{Section, StoreView};
-use crate::format::row::{Row, RowValue};
+use crate::format::row::Row;
 use crate::overlay::Overlay;
 
-/// A value of at most this size, and so every counter, is never omitted.
-const SMALL_VALUE_BYTES: usize = 64;
 /// The size of the large values that a prefetch or a range fetch keeps.
 const MAX_KEPT_VALUE_BYTES: usize = 1 << 20;
 /// The rows that a range fetch reads at least, so that consecutive pops share one scan.
@@ -78,11 +76,10 @@ impl Fetch {
     pub fn read_rows(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         let mut kept_bytes = 0;
         let mut limit_value = |mut row: Row, needs_value: bool| {
-            let size_bytes = row.get_value_bytes();
             if needs_value && kept_bytes < MAX_KEPT_VALUE_BYTES {
-                kept_bytes += size_bytes;
-            } else if size_bytes > SMALL_VALUE_BYTES {
-                row.value = RowValue::Omitted { size_bytes };
+                kept_bytes += row.get_value_bytes();
+            } else {
+                row.omit_large_value();
             }
             row
         };

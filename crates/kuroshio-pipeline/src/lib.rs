@@ -28,6 +28,7 @@ mod format;
 mod gate;
 mod inspection;
 mod job;
+mod key_map;
 mod maintenance;
 mod metrics;
 mod overlay;

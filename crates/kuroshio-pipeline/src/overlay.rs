@@ -4,6 +4,9 @@
 //! moves the previous version to an undo log, through which a read finds the newest committed version. So a
 //! commit costs nothing per key, and an applied version simply remains as a cached row.
 //!
+//! In a large database, a large value that nobody has read is held only by the undo record of its write, and
+//! leaves memory with that record. Caching it would fill the cache, and free cold memory on every write.
+//!
 //! Eviction rule: version `n` leaves the undo log, and may leave the map, only when `n` is applied and every
 //! unfinished fetch uses a snapshot at or after `n`. Point fetches pin their keys; range fetches hold back
 //! `evictable_sequence`. Therefore a key that is not in the map has its current row in every such snapshot.
@@ -11,15 +14,14 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 
-use indexmap::IndexMap;
 use itertools::Either;
 use kuroshio_proto::{Entry, Key, KeyRange, RangeRead};
-use smallvec::SmallVec;
 
 use crate::coverage::Coverage;
 use crate::evaluator::{RowIterator, RowSource};
 use crate::format::descriptor::Header;
 use crate::format::row::Row;
+use crate::key_map::{InlineKey, KeyMap};
 use crate::read::RangeOverlay;
 
 const SLOT_OVERHEAD_BYTES: usize = 224;
@@ -27,10 +29,6 @@ const SLOT_OVERHEAD_BYTES: usize = 224;
 const MAX_COVERED_RANGE_COUNT: usize = 4096;
 /// The writes without a range access after which the ordered index is no longer maintained.
 const MAX_UNUSED_INDEX_WRITE_COUNT: usize = 100_000;
-
-/// A short key is stored in its slot, which saves a cache miss per lookup.
-type InlineKey = SmallVec<[u8; 32]>;
-type SlotMap = IndexMap<InlineKey, Slot, foldhash::fast::RandomState>;
 
 #[derive(Default)]
 struct Version {
@@ -49,6 +47,8 @@ struct Slot {
     pinned_sequence: u64,
     /// The reference bit of the CLOCK algorithm.
     is_referenced: bool,
+    /// Whether a read or a bundle has needed the value, so that later values stay in the slot.
+    is_value_read: bool,
 }
 
 impl Slot {
@@ -61,12 +61,14 @@ struct UndoRecord {
     key: InlineKey,
     sequence: u64,
     previous: Version,
+    /// The last row that the batch wrote, if its version omits the value.
+    written_row: Option<Row>,
 }
 
 /// The rows of one database that are in memory.
 #[derive(Default)]
 pub(crate) struct Overlay {
-    slots: SlotMap,
+    slots: KeyMap<Slot>,
     /// In sequence order. Holds exactly the writes after `evictable_sequence`.
     undo_log: VecDeque<UndoRecord>,
     first_undo_position: u64,
@@ -75,14 +77,13 @@ pub(crate) struct Overlay {
     unused_index_write_count: usize,
     coverage: Coverage,
     evictable_sequence: u64,
-    clock_index: usize,
     slot_bytes: usize,
 }
 
 impl RowSource for Overlay {
     fn get_row(&self, key: &[u8]) -> Option<Option<&Row>> {
-        match self.slots.get(key).and_then(|slot| slot.version.as_ref()) {
-            Some(version) => Some(version.row.as_ref()),
+        match self.slots.get_value(key).and_then(|slot| slot.version.as_ref()) {
+            Some(version) => Some(self.get_version_row(version)),
             None => self.coverage.get_range_end(key).map(|_| None),
         }
     }
@@ -90,7 +91,7 @@ impl RowSource for Overlay {
     fn scan_rows(&self, range: &KeyRange) -> (Key, RowIterator<'_>) {
         let known_end = self.get_known_end(range);
         let rows = self.coverage.iter_keys(&range.start, &known_end);
-        let rows = rows.map(|key| (key, self.slots[&key[..]].get_row().expect("a covered key has a row")));
+        let rows = rows.map(|key| (key, self.get_row(key).flatten().expect("a covered key has a row")));
         (known_end, Box::new(rows))
     }
 }
@@ -99,19 +100,26 @@ impl Overlay {
     /// Keeps `key` in memory until `sequence` is applied, and returns whether the caller must fetch it.
     /// It returns `false` if an earlier batch is already fetching the key.
     pub fn pin_key(&mut self, key: &Key, needs_value: bool, sequence: u64) -> bool {
-        if let Some(slot) = self.slots.get_mut(&key[..]) {
-            slot.pinned_sequence = slot.pinned_sequence.max(sequence);
-            slot.is_referenced = true;
-            return needs_value && slot.get_row().is_some_and(|row| row.get_value().is_none());
+        let (slot, is_new) = self.slots.get_or_insert_default(key);
+        slot.pinned_sequence = slot.pinned_sequence.max(sequence);
+        slot.is_value_read |= needs_value;
+        if is_new {
+            self.slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
+            slot.version = self.coverage.get_range_end(key).map(|_| Version::default());
+            return slot.version.is_none();
         }
-        let version = self.coverage.get_range_end(key).map(|_| Version::default());
-        let needs_fetch = version.is_none();
-        self.slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
-        self.slots.insert(
-            InlineKey::from_slice(key),
-            Slot { version, pinned_sequence: sequence, is_referenced: false },
-        );
-        needs_fetch
+        slot.is_referenced = true;
+        let is_omitted = |version: &Version| {
+            version.sequence <= self.evictable_sequence && version.row.as_ref().is_some_and(Row::is_omitted)
+        };
+        needs_value && slot.version.as_ref().is_some_and(is_omitted)
+    }
+
+    /// Loads the slots of `keys` into the CPU cache.
+    pub fn prefetch_slots<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        self.slots.prefetch_entries(keys.map(|key| &key[..]), |slot| {
+            slot.pinned_sequence ^ slot.get_row().map_or(0, |row| row.versionstamp.sequence)
+        });
     }
 
     /// Adds the stored `row` of `key`, unless a newer version is in memory, and pins it until `sequence`.
@@ -123,7 +131,7 @@ impl Overlay {
             Version { row: row.clone(), ..Version::default() }
         });
         if let (Some(current), Some(fetched)) = (&mut version.row, row)
-            && current.get_value().is_none()
+            && current.is_omitted()
             && current.versionstamp == fetched.versionstamp
         {
             self.slot_bytes += get_loaded_bytes(Some(&fetched));
@@ -147,22 +155,31 @@ impl Overlay {
 
     /// Caches an entry that was just read at the committed sequence number.
     pub fn cache_entry(&mut self, entry: &Entry) {
-        match self.slots.get_mut(&entry.key[..]) {
-            Some(slot) => slot.is_referenced = true,
-            None => drop(self.insert_fetched_row(&entry.key, Some(entry.into()), 0)),
+        if let Some(slot) = self.slots.get_value_mut(&entry.key) {
+            (slot.is_referenced, slot.is_value_read) = (true, true);
+            if !slot.get_row().is_some_and(Row::is_omitted) {
+                return;
+            }
         }
+        self.insert_fetched_row(&entry.key, Some(entry.into()), 0);
     }
 
     /// Records that bundle `sequence`, of the batch that starts at `batch_sequence`, wrote `row`. The key was
-    /// known to [`RowSource::get_row`]. Returns the deadline of the replaced row.
+    /// known to [`RowSource::get_row`]. Returns the deadline of the replaced row. An unread large value is
+    /// cached only if the overlay has at most `max_small_row_count` keys.
     pub fn write_row(
         &mut self,
         key: &Key,
-        row: Option<Row>,
+        mut row: Option<Row>,
         sequence: u64,
         batch_sequence: u64,
+        max_small_row_count: usize,
     ) -> Option<u64> {
+        let is_large_database = self.slots.get_entry_count() > max_small_row_count;
         let slot = get_or_insert_slot(&mut self.slots, &mut self.slot_bytes, key, sequence);
+        let is_cached =
+            !is_large_database || slot.is_value_read || self.coverage.get_range_end(key).is_some();
+        let written_row = row.as_mut().filter(|_| !is_cached).and_then(Row::omit_large_value);
         let previous = slot.version.take().unwrap_or_default();
         let previous_deadline_ms = previous.row.as_ref().and_then(|row| row.expires_at_ms);
         self.slot_bytes += get_loaded_bytes(row.as_ref());
@@ -173,11 +190,18 @@ impl Overlay {
         let mut undo_position = previous.undo_position;
         if previous.sequence < batch_sequence {
             undo_position = self.first_undo_position + self.undo_log.len() as u64;
-            self.undo_log.push_back(UndoRecord { key: InlineKey::from_slice(key), sequence, previous });
+            self.undo_log.push_back(UndoRecord {
+                key: InlineKey::from_slice(key),
+                sequence,
+                previous,
+                written_row,
+            });
             if let Some(written_keys) = &mut self.written_keys {
                 written_keys.insert(key.clone());
                 self.unused_index_write_count += 1;
             }
+        } else {
+            self.undo_log[(undo_position - self.first_undo_position) as usize].written_row = written_row;
         }
         slot.version = Some(Version { row, sequence, undo_position });
         previous_deadline_ms
@@ -185,12 +209,12 @@ impl Overlay {
 
     /// Returns the row of `key` at `committed_sequence`, or `None` if a new snapshot must provide it.
     pub fn get_committed_row(&self, key: &[u8], committed_sequence: u64) -> Option<Option<&Row>> {
-        let mut version = self.slots.get(key)?.version.as_ref()?;
+        let mut version = self.slots.get_value(key)?.version.as_ref()?;
         while version.sequence > committed_sequence {
-            version = &self.undo_log[(version.undo_position - self.first_undo_position) as usize].previous;
+            version = &self.get_undo_record(version).previous;
         }
-        let is_omitted = version.row.as_ref().is_some_and(|row| row.get_value().is_none());
-        (!is_omitted).then_some(version.row.as_ref())
+        let row = self.get_version_row(version);
+        (!row.is_some_and(Row::is_omitted)).then_some(row)
     }
 
     /// Copies what `read` needs besides a new snapshot to see the state of `committed`.
@@ -246,7 +270,7 @@ impl Overlay {
         while let Some(record) = self.undo_log.pop_front_if(|record| record.sequence <= sequence) {
             self.first_undo_position += 1;
             if let Some(written_keys) = &mut self.written_keys
-                && self.slots[&record.key]
+                && self.slots[&record.key[..]]
                     .version
                     .as_ref()
                     .is_some_and(|version| version.sequence <= sequence)
@@ -263,30 +287,41 @@ impl Overlay {
     /// Advances the CLOCK hand by one slot, and evicts that slot if it is unused. Returns `false`, and
     /// restarts, if the hand is at the end.
     pub fn advance_clock(&mut self) -> bool {
-        let Some((key, slot)) = self.slots.get_index_mut(self.clock_index) else {
-            self.clock_index = 0;
-            if self.slots.len() < self.slots.capacity() / 4 {
-                self.slots.shrink_to_fit();
+        self.slots.visit_next_entry(|key, slot| {
+            let is_retained =
+                slot.pinned_sequence > self.evictable_sequence || std::mem::take(&mut slot.is_referenced);
+            if !is_retained {
+                self.slot_bytes -= SLOT_OVERHEAD_BYTES + key.len() + get_loaded_bytes(slot.get_row());
+                if slot.get_row().is_some() {
+                    self.coverage.truncate_at(key);
+                }
             }
-            return false;
-        };
-        if slot.pinned_sequence <= self.evictable_sequence && !std::mem::take(&mut slot.is_referenced) {
-            self.slot_bytes -= SLOT_OVERHEAD_BYTES + key.len() + get_loaded_bytes(slot.get_row());
-            if slot.get_row().is_some() {
-                self.coverage.truncate_at(key);
-            }
-            self.slots.swap_remove_index(self.clock_index);
-        }
-        self.clock_index += 1;
-        true
+            is_retained
+        })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.slots.get_entry_count() == 0
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         self.slot_bytes + self.coverage.get_memory_bytes()
+    }
+
+    /// Returns the record of the batch that wrote `version`, which is not evictable.
+    fn get_undo_record(&self, version: &Version) -> &UndoRecord {
+        &self.undo_log[(version.undo_position - self.first_undo_position) as usize]
+    }
+
+    /// Returns the row of `version`. Its value is omitted only if every new snapshot contains the version.
+    fn get_version_row<'a>(&'a self, version: &'a Version) -> Option<&'a Row> {
+        let row = version.row.as_ref()?;
+        if row.is_omitted() && version.sequence > self.evictable_sequence {
+            return Some(
+                self.get_undo_record(version).written_row.as_ref().expect("an unapplied value is kept"),
+            );
+        }
+        Some(row)
     }
 
     fn get_known_end(&self, range: &KeyRange) -> Key {
@@ -302,16 +337,15 @@ impl Overlay {
 }
 
 fn get_or_insert_slot<'a>(
-    slots: &'a mut SlotMap,
+    slots: &'a mut KeyMap<Slot>,
     slot_bytes: &mut usize,
     key: &Key,
     pinned_sequence: u64,
 ) -> &'a mut Slot {
-    let index = slots.get_index_of(&key[..]).unwrap_or_else(|| {
+    let (slot, is_new) = slots.get_or_insert_default(key);
+    if is_new {
         *slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
-        slots.insert_full(InlineKey::from_slice(key), Slot::default()).0
-    });
-    let slot = &mut slots[index];
+    }
     slot.pinned_sequence = slot.pinned_sequence.max(pinned_sequence);
     slot
 }

@@ -96,6 +96,7 @@ impl Database {
         refusals.into_iter().for_each(|(index, refusal)| self.refuse_request(index, refusal, context));
         let Some(SequencedBatch { header, bundles, final_effect, outputs }) = batch else { return Ok(false) };
 
+        self.overlay.prefetch_slots(bundles.iter().flat_map(|bundle| bundle.work.iter_written_keys()));
         let (mut keys, mut ranges) = (Vec::new(), Vec::new());
         for bundle in &bundles {
             bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
@@ -296,8 +297,13 @@ impl Database {
         for (key, row) in evaluation.writes {
             builder.feed.append_change(&key, row.as_ref());
             let deadline_ms = row.as_ref().and_then(|row| row.expires_at_ms);
-            let old_deadline_ms =
-                self.overlay.write_row(&key, row, bundle.versionstamp.sequence, first_sequence);
+            let old_deadline_ms = self.overlay.write_row(
+                &key,
+                row,
+                bundle.versionstamp.sequence,
+                first_sequence,
+                context.config.max_small_row_count,
+            );
             if deadline_ms != old_deadline_ms {
                 builder.replace_deadline(&key, old_deadline_ms, deadline_ms);
                 if let Some(deadline_ms) = deadline_ms {

@@ -8,6 +8,8 @@ use super::layout::{Section, StoreView};
 
 /// The size that a row adds to its key and value in the size quota.
 const ROW_OVERHEAD_BYTES: usize = 16;
+/// A value of at most this size, and so every counter, is never omitted.
+const SMALL_VALUE_BYTES: usize = 64;
 
 /// The value of a row, or only its size.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -37,6 +39,19 @@ impl Row {
             RowValue::Loaded(value) => Some(value),
             RowValue::Omitted { .. } => None,
         }
+    }
+
+    pub fn is_omitted(&self) -> bool {
+        matches!(self.value, RowValue::Omitted { .. })
+    }
+
+    /// Omits the value if it is large, and then returns the complete row.
+    pub fn omit_large_value(&mut self) -> Option<Self> {
+        let size_bytes = self.get_value_bytes();
+        (size_bytes > SMALL_VALUE_BYTES).then(|| Self {
+            value: std::mem::replace(&mut self.value, RowValue::Omitted { size_bytes }),
+            ..*self
+        })
     }
 
     pub fn get_value_bytes(&self) -> usize {

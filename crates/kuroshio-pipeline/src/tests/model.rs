@@ -83,6 +83,7 @@ impl Simulation {
             max_unapplied_bytes: generator.choose_value(&[2000, 1 << 20, 1 << 20]),
             max_database_job_count: generator.choose_value(&[1, 8]),
             job_read_count: generator.choose_value(&[1, 32]),
+            max_small_row_count: generator.choose_value(&[0, 0, 8, 1000]),
             parallel_bundle_count: generator.choose_value(&[2, usize::MAX]),
             parallel_job_count: 3,
         };
