@@ -116,6 +116,7 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_counter "replica_campaigns" "Elections started" = report.metrics.campaign_count;
         add_counter "replica_leaderships" "Elections won" = report.metrics.leadership_count;
         add_counter "replica_stalls" "Epochs ended by a stalled stage or disk" = report.metrics.stall_count;
+        add_counter "replica_shed_requests" "Requests refused after waiting for the leader" = report.metrics.shed_request_count;
         add_counter "replica_sent_messages" "Messages to other replicas" = report.metrics.sent_message_count;
         add_counter "replica_sent_snapshots" "Snapshot transfers started" = report.metrics.sent_snapshot_count;
         add_counter "replica_installed_snapshots" "Snapshots installed" = report.metrics.installed_snapshot_count;

@@ -130,9 +130,15 @@ impl ShardTask {
                 *self.handle.report.lock() = ShardReport::from_replica(&self.replica);
             }
             let release_us = if self.held_requests.is_empty() { u64::MAX } else { self.next_release_us };
+            let deadline_us = self.replica.get_next_deadline_us().min(release_us);
+            if deadline_us <= now.monotonic_us || !inbox.is_empty() {
+                // The tasks that send this iteration's outputs may be queued on this thread.
+                tokio::task::yield_now().await;
+                inputs.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(MAX_INPUT_COUNT));
+                continue;
+            }
             // A timer that fires early costs one iteration, which is cheaper than moving it on every iteration.
-            let deadline =
-                self.node.clock.convert_deadline(now, self.replica.get_next_deadline_us().min(release_us));
+            let deadline = self.node.clock.convert_deadline(now, deadline_us);
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }

@@ -169,9 +169,6 @@ impl Replica {
         (self.store.applied, self.store.applier, self.store.write_started_us) =
             (position, Some(applier), None);
         self.metrics.apply_count += 1;
-        if let Some(leadership) = &mut self.leadership {
-            leadership.report_applied(position.index);
-        }
     }
 
     fn start_flush(&mut self) {

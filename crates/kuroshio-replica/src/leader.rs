@@ -11,7 +11,7 @@ use kuroshio_pipeline::{Pipeline, PipelineJobResult};
 use kuroshio_storage::StorageError;
 use raft::StateRole;
 
-use crate::entry_log::Entry;
+use crate::entry_log::{Entry, EntryLog};
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
 use crate::reconfiguration::Reconfiguration;
@@ -21,6 +21,9 @@ use crate::{Replica, ReplicaOutput};
 
 /// The time after which a new read barrier starts a round although the previous round is unconfirmed.
 const BARRIER_ROUND_INTERVAL_US: u64 = 2_000;
+/// One call of `advance` reports this fraction of the applied entries to the pipeline, and at least this size.
+const REPORT_STEP_COUNT: u64 = 8;
+const MIN_REPORTED_BYTES: u64 = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct Leadership {
@@ -65,12 +68,27 @@ impl Leadership {
         self.heartbeat_us.min(if is_rate_limited { self.snapshot_read_us } else { u64::MAX })
     }
 
-    pub fn report_applied(&mut self, applied_index: u64) {
-        let entry_count = self.unapplied_indexes.partition_point(|&index| index <= applied_index);
-        if let Some(pipeline) = self.pipeline.as_mut().filter(|_| entry_count > 0) {
-            self.unapplied_indexes.drain(..entry_count);
-            pipeline.handle_entries_applied(entry_count);
+    pub fn has_unreported_entries(&self, applied_index: u64) -> bool {
+        self.unapplied_indexes.front().is_some_and(|&index| index <= applied_index)
+    }
+
+    /// Reports some of the applied entries to the pipeline, which frees the memory of each of their requests.
+    /// Reporting a whole apply run at once would pause the event loop for milliseconds.
+    fn report_applied_entries(&mut self, applied_index: u64, log: &EntryLog) {
+        let (Some(pipeline), Some(&first_index)) = (&mut self.pipeline, self.unapplied_indexes.front())
+        else {
+            return;
+        };
+        if first_index > applied_index {
+            return;
         }
+        let max_bytes =
+            MIN_REPORTED_BYTES.max(log.measure_bytes(first_index, applied_index) / REPORT_STEP_COUNT);
+        let entry_count = self.unapplied_indexes.partition_point(|&index| {
+            index <= applied_index && log.measure_bytes(first_index, index) <= max_bytes
+        });
+        self.unapplied_indexes.drain(..entry_count);
+        pipeline.handle_entries_applied(entry_count);
     }
 }
 
@@ -202,6 +220,7 @@ impl Replica {
     fn advance_pipeline(&mut self) -> Result<(), StorageError> {
         self.confirm_barriers();
         let Some(leadership) = &mut self.leadership else { return Ok(()) };
+        leadership.report_applied_entries(self.store.applied.index, self.raft.store());
         let Some(pipeline) = &mut leadership.pipeline else { return Ok(()) };
         let (term, now, time_us) = (leadership.term, self.clock.now, self.clock.time_us);
         pipeline.advance(now)?;

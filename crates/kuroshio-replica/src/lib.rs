@@ -35,6 +35,7 @@ mod records;
 mod recovery;
 mod replica;
 mod replication;
+mod request_queue;
 mod requests;
 mod snapshot;
 mod startup;

@@ -186,6 +186,11 @@ impl Replica {
 
     /// Returns the monotonic time at which the host calls `advance` if no input arrives before.
     pub fn get_next_deadline_us(&self) -> u64 {
+        let has_unreported_entries =
+            |leadership: &Leadership| leadership.has_unreported_entries(self.store.applied.index);
+        if self.has_request_backlog() || self.leadership.as_ref().is_some_and(has_unreported_entries) {
+            return self.clock.now.monotonic_us;
+        }
         // Timers that are not listed tolerate the delay until the clock's next periodic wake-up.
         let deadlines = match &self.leadership {
             _ if self.admission.removal.is_some() => [None; 3],

@@ -9,17 +9,25 @@ use raft::StateRole;
 
 use crate::Replica;
 use crate::job::{Completion, JobKind};
+use crate::request_queue::{MAX_DELAY_US, QueuedRequest, RequestQueue, measure_request_bytes};
 
-const MAX_HELD_COUNT: usize = 1 << 16;
-const MAX_HELD_BYTES: usize = 32 << 20;
+/// The size of the requests that enter the pipeline between two calls of `advance`: about 1 ms of CPU time. It
+/// keeps a backlog from delaying acknowledgments, heartbeats and replies.
+const MAX_ITERATION_BYTES: usize = 128 << 10;
+/// The share of `MAX_ITERATION_BYTES` that the refusal of a request uses.
+const REFUSAL_COST_BYTES: usize = 16;
 const MAX_READ_COUNT: usize = 1 << 13;
 const READS_PER_JOB: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Requests {
-    /// The requests that wait for the result of an election or a transfer, or for the pipeline to start.
-    held: Vec<(ReplyAddress, ShardRequest)>,
-    held_bytes: usize,
+    /// The requests that wait for a later iteration, for the result of an election or a transfer, or for the
+    /// pipeline to start.
+    held: RequestQueue,
+    /// The size of the requests that entered the pipeline since the last call of `advance`.
+    iteration_bytes: usize,
+    /// The last time at which the replica did not serve. Earlier waiting is no sign of overload.
+    interrupted_us: u64,
     /// The eventual reads that are not yet in a job.
     reads: Vec<(ReplyAddress, DatabaseId, ReadRequest)>,
     /// The eventual reads that are not yet answered.
@@ -34,7 +42,7 @@ impl Replica {
     /// Accepts a request. Its reply appears in a later `ReplicaOutput::Replies`.
     pub fn handle_request(&mut self, now: Now, address: ReplyAddress, request: ShardRequest) {
         self.update_time(now);
-        if self.is_serving() && self.requests.held.is_empty() {
+        if self.is_serving() && self.requests.held.is_empty() && self.has_iteration_capacity() {
             self.serve_request(address, &request);
         } else if self.should_hold_requests() {
             self.hold_request(address, request);
@@ -56,11 +64,21 @@ impl Replica {
             .is_some_and(|leadership| leadership.pipeline.is_some() && leadership.transfer.is_none())
     }
 
+    fn has_iteration_capacity(&self) -> bool {
+        self.requests.iteration_bytes < MAX_ITERATION_BYTES
+    }
+
+    /// Returns whether the next call of `advance` would serve held requests.
+    pub(crate) fn has_request_backlog(&self) -> bool {
+        self.is_serving() && !self.requests.held.is_empty()
+    }
+
     fn should_hold_requests(&self) -> bool {
         self.leadership.is_some() || (self.raft.state == StateRole::Candidate && !self.is_storage_stalled())
     }
 
     fn serve_request(&mut self, address: ReplyAddress, request: &ShardRequest) {
+        self.requests.iteration_bytes += measure_request_bytes(request);
         match codec::decode(&request.operation) {
             Ok(Operation::Shard(operation)) => self.handle_shard_operation(address, operation),
             Ok(operation) => {
@@ -77,30 +95,32 @@ impl Replica {
     }
 
     fn hold_request(&mut self, address: ReplyAddress, request: ShardRequest) {
-        let (held_count, held_bytes) = (self.requests.held.len(), self.requests.held_bytes);
-        if held_count < MAX_HELD_COUNT && held_bytes < MAX_HELD_BYTES {
-            self.requests.held_bytes += request.operation.len();
-            self.requests.held.push((address, request));
-        } else {
-            let message = format!(
-                "shard {} holds {held_count} requests of {held_bytes} bytes during a leader change, \
-                 expected fewer than {MAX_HELD_COUNT} and {MAX_HELD_BYTES}",
-                self.config.shard
-            );
+        let queued = QueuedRequest { address, request, arrival_us: self.clock.time_us };
+        if let Err(queued_bytes) = self.requests.held.push_request(queued) {
+            let message =
+                format!("the database has {queued_bytes} bytes of queued requests, its whole share");
             self.outbox.replies.push((address, build_unknown_reply(UnknownReason::Overloaded, message)));
         }
     }
 
-    fn take_held_requests(&mut self) -> Vec<(ReplyAddress, ShardRequest)> {
-        self.requests.held_bytes = 0;
-        std::mem::take(&mut self.requests.held)
-    }
-
     pub(crate) fn serve_held_requests(&mut self) {
-        if self.is_serving() {
-            for (address, request) in self.take_held_requests() {
+        let mut refusal = None;
+        while self.is_serving()
+            && self.has_iteration_capacity()
+            && let Some(QueuedRequest { address, request, arrival_us }) = self.requests.held.pop_request()
+        {
+            if self.clock.time_us - arrival_us.max(self.requests.interrupted_us) <= MAX_DELAY_US {
                 self.serve_request(address, &request);
+                continue;
             }
+            let refusal = refusal.get_or_insert_with(|| {
+                let message =
+                    format!("the request waited more than {} ms for the leader", MAX_DELAY_US / 1000);
+                build_unknown_reply(UnknownReason::Overloaded, message)
+            });
+            self.outbox.replies.push((address, refusal.clone()));
+            self.requests.iteration_bytes += REFUSAL_COST_BYTES;
+            self.metrics.shed_request_count += 1;
         }
     }
 
@@ -121,11 +141,15 @@ impl Replica {
     }
 
     pub(crate) fn redirect_held_requests(&mut self) {
-        let held = self.take_held_requests();
-        self.redirect_requests(held.into_iter().map(|(address, _)| address));
+        let mut held = std::mem::take(&mut self.requests.held);
+        self.redirect_requests(std::iter::from_fn(|| held.pop_request()).map(|queued| queued.address));
     }
 
     pub(crate) fn advance_requests(&mut self) {
+        self.requests.iteration_bytes = 0;
+        if !self.is_serving() {
+            self.requests.interrupted_us = self.clock.time_us;
+        }
         if !self.requests.held.is_empty() && !self.should_hold_requests() {
             self.redirect_held_requests();
         }

@@ -78,6 +78,8 @@ pub struct ReplicaMetrics {
     pub membership_change_count: u64,
     /// Entries of the pipeline proposed.
     pub proposed_entry_count: u64,
+    /// Requests refused because they waited too long for the leader's CPU.
+    pub shed_request_count: u64,
     /// Apply jobs completed.
     pub apply_count: u64,
     /// Truncations of the log.

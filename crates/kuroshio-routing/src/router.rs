@@ -28,6 +28,8 @@ const LONG_POLL_CHECK_US: u64 = 2_000_000;
 const LEADER_SILENCE_US: u64 = 80_000;
 /// The interval between queries about one shard, beyond the round trip to its members.
 const QUERY_INTERVAL_US: u64 = 10_000;
+/// The average time between two checks for a silent leader, which bounds their CPU time under a large backlog.
+const CHECK_SPACING_US: u64 = 5;
 /// The interval between pings to a suspect ingress.
 const PING_INTERVAL_US: u64 = 250_000;
 /// The time allowed for each byte of a large message: 2 MB/s.
@@ -445,6 +447,7 @@ impl<C> Router<C> {
 
     /// Ensures that a timer fires when the request next needs attention.
     fn schedule_check(&mut self, now_us: u64, token: u64) {
+        let min_check_us = now_us + self.pending.len() as u64 * CHECK_SPACING_US;
         let pending = self.pending.get_mut(&token).expect("only a pending request has a timer");
         let next_query_us = match pending.target {
             Target::Ingress(_) => u64::MAX,
@@ -452,7 +455,7 @@ impl<C> Router<C> {
             Target::Replica(peer) => now_us + self.ingresses.get_rtt_us(peer) + LEADER_SILENCE_US / 2,
             Target::Parked => now_us + 2 * QUERY_INTERVAL_US,
         };
-        let check_at_us = next_query_us.min(pending.resend_at_us).min(pending.deadline_us);
+        let check_at_us = next_query_us.max(min_check_us).min(pending.resend_at_us).min(pending.deadline_us);
         if check_at_us < pending.check_at_us {
             pending.check_at_us = check_at_us;
             self.timers.schedule_token(check_at_us, token);
