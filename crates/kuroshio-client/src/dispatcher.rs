@@ -344,7 +344,7 @@ impl Dispatcher {
         if is_latest_attempt && refusal.reason == UnknownReason::Overloaded {
             let throttle =
                 self.throttles.entry(call.database.clone()).or_insert_with(|| Throttle::new(refusal.clone()));
-            throttle.resume_ms = now_ms + convert_to_ms(draw_backoff(call.backoff_count));
+            throttle.record_refusal(now_ms, convert_to_ms(draw_backoff(call.backoff_count)));
             call.backoff_count += 1;
             throttle_call(throttle, &mut self.timers, now_ms, tag, call, index + 1);
         } else if is_latest_attempt {
@@ -375,7 +375,7 @@ impl Dispatcher {
 
     /// Lets the databases whose refusals have stopped take turns in spending the retry budget.
     fn resume_throttles(&mut self, now_ms: u64) {
-        let resumed = self.throttles.iter().filter(|(_, throttle)| throttle.resume_ms <= now_ms);
+        let resumed = self.throttles.iter().filter(|(_, throttle)| throttle.can_resume(now_ms));
         let mut databases: Vec<Arc<str>> = resumed.map(|(database, _)| database.clone()).collect();
         databases.shuffle(&mut rand::rng());
         for _ in 0..MAX_TIMER_RELEASE_COUNT {
