@@ -22,6 +22,7 @@ mod dispatch;
 mod faults;
 pub mod files;
 mod inspector;
+mod load_meter;
 mod maintenance;
 mod metrics;
 mod metrics_latency;

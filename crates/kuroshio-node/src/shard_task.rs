@@ -1,7 +1,9 @@
 //! The event loop of one shard replica. Each iteration takes all waiting inputs and then advances the replica
 //! once, so batches grow with the load and need no batching delay.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardRequest};
@@ -16,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::dispatch::push_to_group;
+use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
 
 /// The number of inputs after which the replica advances even if more are waiting.
@@ -74,6 +77,7 @@ struct ShardTask {
     shard: ShardId,
     replica: Replica,
     handle: ShardHandle,
+    inbox: mpsc::UnboundedReceiver<ShardInput>,
     is_removed: bool,
     is_discarded: bool,
     /// The requests that arrived before `next_release_us`.
@@ -90,13 +94,14 @@ pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica
         shard,
         replica,
         handle: handle.clone(),
+        inbox,
         is_removed: false,
         is_discarded: false,
         held_requests: Vec::new(),
         next_release_us: 0,
     };
     tokio::spawn(async move {
-        if let Err(error) = task.run_loop(inbox).await {
+        if let Err(error) = task.run_replica().await {
             node.stop_on_storage_error(&error);
         }
         node.update_router(|router, _| router.remove_local_group(shard));
@@ -106,7 +111,24 @@ pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica
 }
 
 impl ShardTask {
-    async fn run_loop(mut self, mut inbox: mpsc::UnboundedReceiver<ShardInput>) -> Result<(), StorageError> {
+    /// Runs the event loop until the replica is removed, on a thread of its own while it is busy.
+    async fn run_replica(mut self) -> Result<(), StorageError> {
+        while self.run_loop(ThreadMode::Shared).await?.is_continue() {
+            let run_dedicated =
+                move || (Handle::current().block_on(self.run_loop(ThreadMode::Dedicated)), self);
+            let flow;
+            (flow, self) =
+                tokio::task::spawn_blocking(run_dedicated).await.expect("a panic ends the process");
+            if flow?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `Continue` when the load calls for the other mode, and `Break` when the replica is removed.
+    async fn run_loop(&mut self, mode: ThreadMode) -> Result<ControlFlow<()>, StorageError> {
+        let mut meter = LoadMeter::new(mode, self.node.clock.read_now().monotonic_us);
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         let mut next_report_us = 0;
         let mut timer = std::pin::pin!(tokio::time::sleep_until(tokio::time::Instant::now()));
@@ -117,13 +139,16 @@ impl ShardTask {
             }
             if self.is_discarded {
                 self.node.log_writer.submit_records(vec![LogRecord::Remove { shard: self.shard }], None);
-                return Ok(());
+                return Ok(ControlFlow::Break(()));
             }
             self.release_requests(now);
             self.replica.advance(now, &mut outputs)?;
             self.perform_outputs(&mut outputs);
             if self.is_removed {
-                return Ok(());
+                return Ok(ControlFlow::Break(()));
+            }
+            if meter.choose_mode(now.monotonic_us) != mode {
+                return Ok(ControlFlow::Continue(()));
             }
             if now.monotonic_us >= next_report_us {
                 next_report_us = now.monotonic_us + REPORT_INTERVAL_US;
@@ -131,10 +156,10 @@ impl ShardTask {
             }
             let release_us = if self.held_requests.is_empty() { u64::MAX } else { self.next_release_us };
             let deadline_us = self.replica.get_next_deadline_us().min(release_us);
-            if deadline_us <= now.monotonic_us || !inbox.is_empty() {
+            if deadline_us <= now.monotonic_us || !self.inbox.is_empty() {
                 // The tasks that send this iteration's outputs may be queued on this thread.
                 tokio::task::yield_now().await;
-                inputs.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(MAX_INPUT_COUNT));
+                inputs.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(MAX_INPUT_COUNT));
                 continue;
             }
             // A timer that fires early costs one iteration, which is cheaper than moving it on every iteration.
@@ -142,11 +167,13 @@ impl ShardTask {
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }
+            let idle_start = Instant::now();
             tokio::select! {
                 biased;
-                _ = inbox.recv_many(&mut inputs, MAX_INPUT_COUNT) => {}
+                _ = self.inbox.recv_many(&mut inputs, MAX_INPUT_COUNT) => {}
                 () = &mut timer => {}
             }
+            meter.record_idle_time(idle_start.elapsed().as_micros() as u64);
         }
     }
 
