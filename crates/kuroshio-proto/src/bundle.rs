@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Key, KeyRange, RangeToken, Value, Versionstamp, codec};
 
+/// A buffer of this size holds the encoding of most bundles without growing.
+const TYPICAL_BUNDLE_BYTES: usize = 1024;
+
 /// One transaction.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle {
@@ -24,7 +27,9 @@ pub struct BundleHash(pub [u8; 16]);
 impl Bundle {
     /// Returns a hash that is independent of the API through which the bundle arrived.
     pub fn compute_hash(&self) -> BundleHash {
-        BundleHash(xxh3_128(&codec::encode(self)).to_le_bytes())
+        let mut encoding = Vec::with_capacity(TYPICAL_BUNDLE_BYTES);
+        codec::encode_into(self, &mut encoding);
+        BundleHash(xxh3_128(&encoding).to_le_bytes())
     }
 }
 

@@ -15,6 +15,7 @@ mod leader_table;
 mod message;
 mod router;
 mod timer_queue;
+mod token_map;
 
 pub use client::*;
 pub use message::{encode_replica_message, is_bulk_request};

@@ -10,11 +10,11 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::DeterministicMap;
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
 use crate::message::{GroupView, Header, Relay, decode_message, encode_reply, encode_request};
 use crate::timer_queue::TimerQueue;
+use crate::token_map::TokenMap;
 
 /// The time beyond the round trip after which a relayed request is sent again, and a peer counts as silent.
 const RELAY_MARGIN_US: u64 = 100_000;
@@ -127,7 +127,7 @@ pub struct Router<C> {
     config: RouterConfig,
     /// Tokens increase in arrival order.
     next_token: u64,
-    pending: DeterministicMap<u64, Pending<C>>,
+    pending: TokenMap<Pending<C>>,
     /// The sum of `get_memory_bytes` over `pending`.
     pending_bytes: usize,
     /// The gateways' addresses of the pending requests, which identify retransmissions.
@@ -155,7 +155,7 @@ impl<C> Router<C> {
             node,
             config,
             next_token: seed >> 1,
-            pending: DeterministicMap::default(),
+            pending: TokenMap::default(),
             pending_bytes: 0,
             relayed_addresses: HashSet::default(),
             timers: TimerQueue::default(),
