@@ -15,6 +15,7 @@ use crate::format::entry::{BatchKind, BatchRecord, Position, RecordWrite, decode
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::job::convert_blocking_error;
+use crate::write_set::WriteSet;
 
 const MAX_CACHED_POSITION_COUNT: usize = 100_000;
 
@@ -46,7 +47,7 @@ impl Applier {
         if self.positions.len() > MAX_CACHED_POSITION_COUNT {
             self.positions.clear();
         }
-        let mut writes: Vec<(DatabaseId, RecordWrite<'_>)> = Vec::new();
+        let mut writes = WriteSet::default();
         for (raft_term, entry) in entries {
             let (evaluation_term, batches) = decode_entry(entry)?;
             if evaluation_term != *raft_term {
@@ -59,7 +60,7 @@ impl Applier {
                 let view = StoreView { snapshot, key_space, mode: ReadMode::Blocking };
                 self.advance_position(view, &batch, Position::from(&descriptor))?;
                 for section in batch.kind.iter_cleared_sections() {
-                    writes.retain(|(database, write)| (*database, write.0) != (batch.database, section));
+                    writes.remove_section(batch.database, section);
                     let (start, end) = (key_space.build_key(section, &[]), key_space.build_end_key(section));
                     write_batch.delete_range(section.get_table(), &start, &end);
                 }
@@ -68,17 +69,13 @@ impl Applier {
                     let key = key_space.build_key(Section::MoveLog, &suffix);
                     write_batch.put_key(Section::MoveLog.get_table(), &key, batch.writes);
                 }
-                writes.push((batch.database, (Section::Descriptor, &[], Some(batch.descriptor))));
+                writes.push_write(batch.database, (Section::Descriptor, &[], Some(batch.descriptor)));
                 let implies_rows = batch.kind != BatchKind::SnapshotPage;
-                visit_writes(batch.writes, implies_rows, |write| writes.push((batch.database, write)))?;
+                visit_writes(batch.writes, implies_rows, |write| writes.push_write(batch.database, write))?;
             }
         }
 
-        // The sort is stable, so the first write of each key is then the newest one.
-        writes.reverse();
-        writes.sort_by_key(|&(database, (section, suffix, _))| (database, section, suffix));
-        writes.dedup_by_key(|&mut (database, (section, suffix, _))| (database, section, suffix));
-        for (database, (section, suffix, value)) in writes {
+        for (database, (section, suffix, value)) in writes.into_sorted_writes() {
             let key = KeySpace { shard: self.shard, database }.build_key(section, suffix);
             match value {
                 Some(value) => write_batch.put_key(section.get_table(), &key, value),

@@ -39,6 +39,7 @@ mod requests;
 mod sequencer;
 #[cfg(test)]
 mod tests;
+mod write_set;
 mod writer;
 
 pub use applier::Applier;

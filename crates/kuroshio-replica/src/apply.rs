@@ -14,6 +14,18 @@ use crate::job::{Completion, JobKind};
 use crate::records::{AppliedState, StoreState, decode_record, get_store_state_key, put_store_state};
 use crate::{Replica, ReplicaConfig};
 
+/// A backlog of this size accumulates for several apply intervals. The store's cost follows the number of
+/// databases and keys in a run, not the number of writes, so a longer run costs less per commit.
+const BUSY_BACKLOG_BYTES: u64 = 32 << 10;
+const BUSY_INTERVAL_COUNT: u64 = 5;
+
+/// The times at which committed entries began to accumulate, and at which they are applied.
+#[derive(Clone, Copy)]
+struct Backlog {
+    start_us: u64,
+    apply_us: u64,
+}
+
 pub(crate) struct Store {
     pub handle: Arc<dyn StateStore>,
     /// The last entry that the store reflects. It is in the log unless `is_installing`.
@@ -30,7 +42,7 @@ pub(crate) struct Store {
     pub replicated_index: u64,
     /// Absent while a job holds it, and after an install.
     applier: Option<Applier>,
-    apply_us: Option<u64>,
+    backlog: Option<Backlog>,
     durable_index: u64,
     is_flushing: bool,
     /// The time of the next flush, and the applied index at the previous one.
@@ -56,7 +68,7 @@ impl Store {
             catch_up_index: None,
             replicated_index: 0,
             applier: None,
-            apply_us: None,
+            backlog: None,
             durable_index: durable_index.min(applied.index),
             is_flushing: false,
             flush_us: config.flush_interval_us,
@@ -66,7 +78,7 @@ impl Store {
     }
 
     pub fn begin_install(&mut self) {
-        (self.is_installing, self.catch_up_index, self.apply_us) = (true, None, None);
+        (self.is_installing, self.catch_up_index, self.backlog) = (true, None, None);
         self.install_count += 1;
     }
 
@@ -107,7 +119,7 @@ impl Replica {
     }
 
     pub(crate) fn get_apply_deadline_us(&self) -> Option<u64> {
-        self.store.apply_us.filter(|_| self.store.write_started_us.is_none())
+        self.store.backlog.map(|backlog| backlog.apply_us).filter(|_| self.store.write_started_us.is_none())
     }
 
     pub(crate) fn advance_store(&mut self) {
@@ -126,13 +138,17 @@ impl Replica {
         let (log, applied_index) = (self.raft.store(), self.store.applied.index);
         let last_index = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
         if last_index <= applied_index {
-            self.store.apply_us = None;
+            self.store.backlog = None;
             return;
         }
-        let apply_us = *self.store.apply_us.get_or_insert(self.clock.time_us + self.config.apply_interval_us);
+        let backlog_bytes = log.measure_bytes(applied_index, last_index);
+        let start_us = self.store.backlog.map_or(self.clock.time_us, |backlog| backlog.start_us);
+        let interval_count = if backlog_bytes >= BUSY_BACKLOG_BYTES { BUSY_INTERVAL_COUNT } else { 1 };
+        let apply_us = start_us + interval_count * self.config.apply_interval_us;
+        self.store.backlog = Some(Backlog { start_us, apply_us });
         // During an election every replica applies its backlog, because the winner cannot start before.
         let is_due = self.clock.time_us >= apply_us
-            || log.measure_bytes(applied_index, last_index) >= self.config.apply_threshold_bytes
+            || backlog_bytes >= self.config.apply_threshold_bytes
             || self.get_leader().is_none()
             || !self.is_caught_up()
             || self
@@ -147,7 +163,7 @@ impl Replica {
         let entries = collect_entries(entries, 2 * self.config.apply_threshold_bytes);
         let position = log.get_position(applied_index + entries.len() as u64).expect("the entry is cached");
         if position.index == last_index {
-            self.store.apply_us = None;
+            self.store.backlog = None;
         }
         self.store.write_started_us = Some(self.clock.time_us);
         let (shard, store) = (self.config.shard, self.store.handle.clone());

@@ -58,9 +58,10 @@ pub struct ReplicaConfig {
     pub timing: Timing,
     /// The parameters of the leader's pipeline.
     pub pipeline: PipelineConfig,
-    /// The time for which committed entries accumulate before they are applied in one write.
+    /// The time for which committed entries accumulate before they are applied in one write. A busy shard waits
+    /// five times as long.
     pub apply_interval_us: u64,
-    /// The size of committed entries that starts an apply before `apply_interval_us` has elapsed.
+    /// The size of committed entries that starts an apply before that time has elapsed.
     pub apply_threshold_bytes: u64,
     /// The size of committed, unapplied entries above which a follower withholds acknowledgments. It bounds
     /// the follower's memory and the work that precedes its first commit as a leader.
