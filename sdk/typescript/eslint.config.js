@@ -1,17 +1,14 @@
-// Runs from the repository root (`npm run lint`), so that it covers the recipes and the stock-client tests too.
+// Runs from the repository root (`npm run lint`), so that it covers all JavaScript and TypeScript in it.
 import js from "@eslint/js";
 import { defineConfig } from "eslint/config";
+import globals from "globals";
 import typescript from "typescript-eslint";
-
-const runtimeGlobals = ["Deno", "URL", "console", "fetch", "performance", "process", "setTimeout", "crypto"];
 
 export default defineConfig(
   { ignores: ["**/build", "**/dist"] },
   js.configs.recommended,
-  {
-    files: ["**/*.{js,mjs}"],
-    languageOptions: { globals: Object.fromEntries(runtimeGlobals.map((name) => [name, "readonly"])) },
-  },
+  { files: ["**/*.mjs"], languageOptions: { globals: { ...globals.nodeBuiltin, Deno: "readonly" } } },
+  { files: ["crates/**/*.js"], languageOptions: { globals: globals.browser } },
   {
     files: ["**/*.ts"],
     extends: [typescript.configs.recommendedTypeChecked],

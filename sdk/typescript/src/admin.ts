@@ -28,6 +28,8 @@ export interface DatabaseRecord extends DatabaseSettings {
 
 /** `leader`, `sequence` and `sizeBytes` are `null` while no leader answers. */
 export interface DatabaseDescription extends DatabaseRecord {
+  /** The target region of a move in progress. */
+  movingTo: string | null;
   leader: string | null;
   replicas: string[];
   sequence: bigint | null;
@@ -63,6 +65,7 @@ export interface WireDatabaseRecord {
 }
 
 interface WireDatabaseDescription extends WireDatabaseRecord {
+  moving_to: string | null;
   leader: string | null;
   replicas: string[];
   sequence: WireInteger | null;
@@ -104,6 +107,7 @@ export function decodeDatabaseRecord(reply: WireDatabaseRecord): DatabaseRecord 
 export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescription {
   return {
     ...decodeDatabaseRecord(reply),
+    movingTo: reply.moving_to,
     leader: reply.leader,
     replicas: [...reply.replicas],
     sequence: reply.sequence === null ? null : BigInt(reply.sequence),

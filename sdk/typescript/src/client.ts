@@ -90,11 +90,11 @@ export class Client {
     } while (after !== undefined);
   }
 
-  /** Starts an online move. It is done when `describeDatabase` shows the new `homeRegion`. */
-  moveDatabase(name: string, homeRegion: string): Promise<void> {
-    const body = JSON.stringify({ home_region: homeRegion });
+  /** Starts an online move. It is done when `describeDatabase` shows the new `homeRegion` and no `movingTo`. */
+  moveDatabase(name: string, homeRegion: string, survive?: DatabaseRecord["survive"]): Promise<void> {
+    const body = JSON.stringify({ home_region: homeRegion, survive });
     const path = `${formatDatabasePath(name)}/move`;
-    return this.#sendRequest({ method: "POST", path, body }, () => undefined);
+    return this.#sendRequest({ method: "POST", path, body }, requireField("moving_to"));
   }
 
   /** Returns false if the database did not exist, which a retry also finds after a lost reply. */

@@ -1,5 +1,5 @@
 /**
- * One HTTP exchange. It uses `fetch`, except on Node.js, where `node:http` takes a fraction of the CPU time
+ * One HTTP exchange. It uses `fetch`, except on Node.js, where `node:http` saves about 1 ms per request
  * (journal/typescript-sdk.md). That module is loaded without an import, so bundlers for other runtimes ignore it.
  */
 
