@@ -70,3 +70,16 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
   the region was left with two active nodes, and the first drain waited forever.
 - **Fix:** the drain is refused while a draining node of the region still has replicas. Test:
   `only_destination_of_a_draining_node_cannot_be_drained`.
+
+## Parallel writes with range deletions corrupted the state store
+
+- **Found by:** `kuroshio verify --faults move,kill-all`. While it replayed its log, a node stopped with RocksDB's
+  "two consecutive TryAgain in WriteBatch handler" and marked its intact disk as corrupt. The simulator cannot find
+  this, because it runs on the in-memory store, and the store's conformance test had one writer.
+- **Cause:** the store set `memtable_insert_hint_per_batch`. When several shards write at once, RocksDB 11.8 keeps one
+  hint per batch and memtable, and uses it for both of the memtable's skip lists: that of keys and that of range
+  deletions. A batch with both kinds links entries into the wrong list. The error is the mild symptom. In 20 runs of the
+  new test, 2 reported it and 6 **silently read a deleted key**; the other 12 were not classified. Trimming, deletion,
+  moves and snapshot installs all write range deletions.
+- **Fix:** a batch with a range deletion is written without hints. Test:
+  `concurrent_batches_with_puts_and_range_deletions_lose_nothing`, which then passed 20 of 20 runs.

@@ -37,7 +37,6 @@ pub struct RocksStore {
     pub(crate) database: Arc<DB>,
     pub(crate) progress: Mutex<Progress>,
     pub(crate) deleted_spans: Mutex<[Option<DeletedSpan>; Table::ALL.len()]>,
-    write_options: WriteOptions,
     /// The `write_count` at the start of the last flush. The lock is held during a flush, so that all
     /// callers that arrive meanwhile share the next one.
     flushed_write_count: Mutex<u64>,
@@ -53,15 +52,10 @@ impl RocksStore {
         let (database_options, families) =
             (options.build_database_options(path.as_ref(), &cache)?, options.build_families(&cache)?);
         let database = DB::open_cf_descriptors(&database_options, path, families).map_err(convert_error)?;
-        let mut write_options = WriteOptions::default();
-        write_options.disable_wal(true);
-        // Each insertion of a sorted batch resumes the skip list search at the previous key.
-        write_options.set_memtable_insert_hint_per_batch(true);
         let store = Self {
             database: Arc::new(database),
             progress: Mutex::default(),
             deleted_spans: Mutex::default(),
-            write_options,
             flushed_write_count: Mutex::new(0),
         };
         store.check_format_version()?;
@@ -76,11 +70,21 @@ impl RocksStore {
                 "the state store has format version {}, expected {FORMAT_VERSION}",
                 version.escape_ascii()
             ))),
-            None => (self.database.put_opt(FORMAT_VERSION_KEY, FORMAT_VERSION, &self.write_options))
+            None => (self.database.put_opt(FORMAT_VERSION_KEY, FORMAT_VERSION, &build_write_options(false)))
                 .and_then(|()| self.database.flush())
                 .map_err(convert_error),
         }
     }
+}
+
+fn build_write_options(has_range_deletion: bool) -> WriteOptions {
+    let mut options = WriteOptions::default();
+    options.disable_wal(true);
+    // With a hint, each insertion of a sorted batch resumes the skip list search at the previous key. RocksDB
+    // 11.8 uses one hint for both skip lists of a memtable, that of keys and that of range deletions, so a batch
+    // with both would link entries into the wrong list (`MemTable::Add`, when writers insert in parallel).
+    options.set_memtable_insert_hint_per_batch(!has_range_deletion);
+    options
 }
 
 /// Without its `CURRENT` file, RocksDB would take a directory with data for a new database.
@@ -109,6 +113,7 @@ impl StateStore for RocksStore {
         let start_time = Instant::now();
         let families = Table::ALL.map(|table| get_family(&self.database, table));
         let mut encoded = rocksdb::WriteBatch::with_capacity_bytes(batch.get_size_bytes() * 5 / 4);
+        let mut has_range_deletion = false;
         for (table, operation) in batch.iter_operations() {
             let family = families[table as usize];
             match operation {
@@ -116,12 +121,13 @@ impl StateStore for RocksStore {
                 WriteOperation::Delete(key) => encoded.delete_cf(family, key),
                 WriteOperation::DeleteRange(start, end) if start < end => {
                     self.record_deleted_range(table, start, end);
-                    encoded.delete_range_cf(family, start, end)
+                    has_range_deletion = true;
+                    encoded.delete_range_cf(family, start, end);
                 }
                 WriteOperation::DeleteRange(..) => {}
             }
         }
-        self.database.write_opt(encoded, &self.write_options).map_err(convert_error)?;
+        self.database.write_opt(encoded, &build_write_options(has_range_deletion)).map_err(convert_error)?;
         let mut progress = self.progress.lock();
         progress.write_count += 1;
         progress.write_time += start_time.elapsed();
