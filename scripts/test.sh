@@ -4,6 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-build-tools.sh
+scripts/install-browser.sh
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 # A test of the `kuroshio` package starts a whole cluster, so few run at a time.

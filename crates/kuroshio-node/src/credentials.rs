@@ -18,7 +18,7 @@ use rustls::sign::CertifiedKey;
 use sha2::{Digest, Sha256};
 
 use crate::config::{ClientTlsConfig, NodeConfig};
-use crate::files::{read_json_file, read_text_file};
+use crate::files::{read_text_file, read_versioned_file};
 use crate::node::Node;
 
 const DAY_S: i64 = 24 * 3600;
@@ -161,7 +161,7 @@ impl Node {
 
     fn replace_credentials(&self) -> Result<()> {
         let certificates = Certificates::load_files(&self.config)?;
-        let spec: ClusterSpec = read_json_file(&self.config.spec_file)?;
+        let spec: ClusterSpec = read_versioned_file(&self.config.spec_file)?;
         let transport = self.get_transport();
         transport
             .set_credentials(certificates.peer.clone())

@@ -4,9 +4,13 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+/// The format version of `spec.json` and `founding.json`.
+const JSON_FORMAT_VERSION: u64 = 1;
+const VERSION_FIELD: &str = "format_version";
 
 /// Replaces the file at `path` atomically and durably. Only its owner can read it.
 pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
@@ -26,6 +30,25 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
 /// Writes `value` as JSON with [`write_private_file`].
 pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
     write_private_file(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+}
+
+/// Writes the struct `value` as JSON, with the field `format_version`.
+pub fn write_versioned_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let mut json = serde_json::to_value(value)?;
+    json[VERSION_FIELD] = JSON_FORMAT_VERSION.into();
+    write_json_file(path, &json)
+}
+
+/// Reads the output of [`write_versioned_file`]. It checks the version before it interprets any other field.
+pub fn read_versioned_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let mut fields: serde_json::Map<_, _> = read_json_file(path)?;
+    let version = fields.remove(VERSION_FIELD).unwrap_or_default();
+    ensure!(
+        version == JSON_FORMAT_VERSION,
+        "{} has {VERSION_FIELD} {version}, expected {JSON_FORMAT_VERSION}",
+        path.display()
+    );
+    serde_json::from_value(fields.into()).with_context(|| format!("{} is invalid", path.display()))
 }
 
 /// Reads a text file.

@@ -38,12 +38,28 @@ impl Node {
     }
 
     pub(crate) async fn monitor_disk(&self) {
+        let mut is_full = false;
         loop {
             match self.measure_disk() {
-                Ok(disk) => self.budget.set_disk_full(disk.is_full()),
+                Ok(disk) if disk.is_full() == is_full => {}
+                Ok(DiskReport { free_bytes, reserve_bytes, .. }) => {
+                    is_full = !is_full;
+                    self.budget.set_disk_full(is_full);
+                    tracing::warn!(
+                        is_full,
+                        free_bytes,
+                        reserve_bytes,
+                        "the free disk space crossed the reserve"
+                    );
+                }
                 Err(error) => tracing::warn!(%error, "cannot measure the free disk space"),
             }
-            for shard in self.log_writer.get_reader().get_pinning_shards() {
+            // A flush releases the log, and starts the compactions that release deleted data.
+            let flushed_shards = match is_full {
+                true => self.list_shard_reports().into_keys().collect(),
+                false => self.log_writer.get_reader().get_pinning_shards(),
+            };
+            for shard in flushed_shards {
                 self.send_shard_input(
                     shard,
                     ShardInput::Call(Box::new(|replica, _| replica.request_compaction())),

@@ -26,7 +26,7 @@ use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::dispatch::RouterState;
-use crate::files::read_json_file;
+use crate::files::read_versioned_file;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shard_task::{ShardHandle, ShardInput, ShardReport, spawn_shard_task};
 use crate::status_survey::{SURVEY_ADDRESS, StatusSurvey};
@@ -81,7 +81,7 @@ fn open_storage(
 impl Node {
     /// Opens the storage. The caller then opens the replicas of the returned shards and starts the transport.
     pub fn open(config: NodeConfig) -> Result<(Arc<Self>, RecoveredShards)> {
-        let spec: Arc<ClusterSpec> = read_json_file(&config.spec_file)?;
+        let spec: Arc<ClusterSpec> = read_versioned_file(&config.spec_file)?;
         spec.validate_spec().with_context(|| format!("{} is invalid", config.spec_file.display()))?;
         let id = Topology::from_spec(&spec)
             .find_node(&config.name)

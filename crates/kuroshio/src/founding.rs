@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, TokenHash, Topology};
-use kuroshio_node::files::{read_json_file, read_text_file, write_json_file, write_private_file};
+use kuroshio_node::files::{read_text_file, read_versioned_file, write_private_file, write_versioned_file};
 use kuroshio_node::{DataDirectory, DiskOwner, NodeConfig, compute_credentials_digest};
 use kuroshio_transport::ClusterAuthority;
 use rustls::pki_types::ServerName;
@@ -172,7 +172,7 @@ impl Founding {
     /// Returns the cluster that was founded in `directory`, if there is one.
     pub fn load_founding(directory: &Path) -> Result<Option<Self>> {
         let path = directory.join(FOUNDING_FILE);
-        path.exists().then(|| read_json_file(&path)).transpose()
+        path.exists().then(|| read_versioned_file(&path)).transpose()
     }
 
     /// Writes the certificates and the data directory of each node. The founding file comes last, so that an
@@ -195,7 +195,7 @@ impl Founding {
         if let Some(pem) = self.build_client_trust_bundle()? {
             write_private_file(&directory.join(CLIENT_AUTHORITY_FILE), pem.as_bytes())?;
         }
-        write_json_file(&directory.join(FOUNDING_FILE), self)
+        write_versioned_file(&directory.join(FOUNDING_FILE), self)
     }
 
     /// Issues the certificates of `node`, and writes them with the specification.
@@ -221,7 +221,7 @@ impl Founding {
             standby_admin_token_hash: self.admin_token.get_standby_secret().map(TokenHash::from_token),
             ..self.spec.clone()
         };
-        write_json_file(&node_directory.join("spec.json"), &spec)
+        write_versioned_file(&node_directory.join("spec.json"), &spec)
     }
 
     fn build_client_trust_bundle(&self) -> Result<Option<String>> {

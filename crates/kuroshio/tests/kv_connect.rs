@@ -4,10 +4,10 @@ mod common;
 
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Once};
 
-use common::{TestCluster, WAIT_TIMEOUT, wait_until};
+use common::{TestCluster, WAIT_TIMEOUT, install_test_tools, wait_until};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,15 +24,7 @@ enum Runtime {
 }
 
 fn build_script_command(runtime: Runtime, script_name: &str, url: &str, cluster: &TestCluster) -> Command {
-    static INSTALLATION: Once = Once::new();
-    let crate_directory = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let root_directory = crate_directory.ancestors().nth(2).unwrap();
-    INSTALLATION.call_once(|| {
-        let status =
-            std::process::Command::new(root_directory.join("scripts/install-test-tools.sh")).status();
-        assert!(status.unwrap().success(), "scripts/install-test-tools.sh failed");
-    });
-    let tools_directory = root_directory.join(".test-tools");
+    let (crate_directory, tools_directory) = (Path::new(env!("CARGO_MANIFEST_DIR")), install_test_tools());
     let mut command = match runtime {
         Runtime::Deno => {
             let mut command = Command::new(tools_directory.join("node_modules/deno/deno"));

@@ -1,22 +1,11 @@
-//! The main job on real processes: remote commits, failover under load, reopening, and founding with `init`.
+//! The main job on real processes: remote commits, failover under load, and reopening.
 
 mod common;
 
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Command, Output, Stdio};
 
-use common::{PROGRAM, TestCluster, reserve_base_port, wait_until};
-use kuroshio_client::{BundleBuilder, Client, ClusterFile, CommitOutcome, DatabaseDefinition, key};
+use common::{PROGRAM, TestCluster, assert_failure, run_program, wait_until};
 use serde_json::{Value as Json, json};
-
-fn run_program(arguments: &[&str]) -> Output {
-    Command::new(PROGRAM).args(arguments).output().unwrap()
-}
-
-fn assert_failure(output: &Output, expected_text: &str) {
-    let error_text = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && error_text.contains(expected_text), "{error_text}");
-}
 
 #[tokio::test]
 async fn remote_purchase_is_durable_and_takes_effect_once() {
@@ -82,60 +71,6 @@ async fn killed_leader_loses_and_doubles_nothing_and_rejoins() {
     assert_eq!((&report["violation_count"], &report["unknown_count"]), (&json!(0), &json!(0)));
     assert!(report["verified_count"].as_u64().unwrap() > 20_000);
     cluster.wait_until_ready().await;
-}
-
-#[tokio::test]
-async fn init_founds_a_cluster_that_commits() {
-    let directory = tempfile::tempdir().unwrap();
-    let (base_port, _reservation) = reserve_base_port();
-    let describe_node = |index: u16| {
-        let (client_port, peer_port) = (base_port + index, base_port + 1000 + index);
-        format!(
-            "[[node]]\nname = 'n{index}'\nregion = 'lab'\nzone = 'z{index}'\nhost = '127.0.0.1'\n\
-             client_port = {client_port}\npeer_port = {peer_port}\ncore_count = 1\nmemory_mib = 256\n"
-        )
-    };
-    let nodes: String = (0..3).map(describe_node).collect();
-    let (plan_path, output_directory) =
-        (directory.path().join("plan.toml"), directory.path().join("cluster"));
-    let run_init = |plan: String| {
-        std::fs::write(&plan_path, plan).unwrap();
-        run_program(&[
-            "init",
-            "--plan",
-            plan_path.to_str().unwrap(),
-            "--output-directory",
-            output_directory.to_str().unwrap(),
-        ])
-    };
-    let plan = format!("regions = ['lab']\nrtt_ms = [[0]]\n{nodes}");
-    assert_failure(&run_init(plan.replace("zone = 'z1'", "zoen = 'z1'")), "zoen");
-    assert!(run_init(plan.clone()).status.success());
-    assert_failure(&run_init(plan), "already holds a cluster");
-
-    let spawn_node = |index| {
-        let config_path = output_directory.join(format!("nodes/n{index}/node.toml"));
-        let mut command = tokio::process::Command::new(PROGRAM);
-        command
-            .arg("node")
-            .arg("--config")
-            .arg(config_path)
-            .stderr(Stdio::null())
-            .kill_on_drop(true)
-            .spawn()
-            .unwrap()
-    };
-    let _nodes: Vec<_> = (0..3).map(spawn_node).collect();
-    let cluster = ClusterFile::load(output_directory.join("cluster.json")).unwrap();
-    let config = cluster.build_client_config("lab");
-    let client = wait_until("a database is created", async || {
-        let client = Client::connect(config.clone()).await.ok()?;
-        client.create_databases(vec![DatabaseDefinition::new("shop", "lab")]).await.ok().map(|_| client)
-    })
-    .await;
-    let outcome =
-        client.get_database("shop").commit(BundleBuilder::new().add_to_counter(key!["gold"], 1)).await;
-    assert!(matches!(outcome, CommitOutcome::Committed(commit) if commit.versionstamp.sequence == 1));
 }
 
 #[tokio::test]

@@ -6,7 +6,8 @@
 use std::fs::File;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use kuroshio_client::{Client, ClientConfig, ClusterFile, ClusterNode, Database, DatabaseDefinition};
@@ -43,7 +44,32 @@ pub fn reserve_base_port() -> (u16, TcpListener) {
     reservations.next().expect("a block of ports is free")
 }
 
-fn send_signal(pid: u32, signal: Signal) {
+pub fn run_program(arguments: &[&str]) -> Output {
+    Command::new(PROGRAM).args(arguments).output().unwrap()
+}
+
+#[track_caller]
+pub fn assert_failure(output: &Output, expected_text: &str) {
+    let error_text = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error_text.contains(expected_text), "{error_text}");
+}
+
+/// Returns the absolute form of `path`, which starts at the root of the repository.
+pub fn resolve_repository_path(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap().join(path)
+}
+
+/// Installs the npm packages that tests run, and returns their directory.
+pub fn install_test_tools() -> PathBuf {
+    static INSTALLATION: Once = Once::new();
+    INSTALLATION.call_once(|| {
+        let status = Command::new(resolve_repository_path("scripts/install-test-tools.sh")).status();
+        assert!(status.unwrap().success(), "scripts/install-test-tools.sh failed");
+    });
+    resolve_repository_path(".test-tools")
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 

@@ -1,0 +1,244 @@
+//! The files of earlier versions open, and those of unknown versions are refused untouched.
+//!
+//! A fixture is the directory of a single node that was killed with data both in its store and only in its log.
+//! It holds no private key. Its `exchanges.json` records requests with the replies that they must still get.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use kuroshio_node::files::{read_json_file, write_json_file};
+use kuroshio_proto::limits::MAX_TTL_MS;
+use kuroshio_proto::{DiskId, NodeId, codec};
+use kuroshio_transport::ClusterAuthority;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::common::{
+    PROGRAM, TestCluster, assert_failure, reserve_base_port, resolve_repository_path, wait_until,
+};
+use crate::deployment::{Deployment, assert_success};
+
+const FIXTURE_DIRECTORY: &str = "crates/kuroshio/tests/fixtures";
+const NODE_NAME: &str = "us-east-1";
+const GAME: &str = "/v1/databases/game";
+
+#[derive(Serialize, Deserialize)]
+struct Exchange {
+    token: String,
+    method: String,
+    path: String,
+    body: Json,
+    reply: Json,
+}
+
+impl Exchange {
+    async fn send_request(&self, url: &str) -> Json {
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = http.request(self.method.parse().unwrap(), format!("{url}{}", self.path));
+        let request = if self.body.is_null() { request } else { request.json(&self.body) };
+        request.bearer_auth(&self.token).send().await.unwrap().json().await.unwrap()
+    }
+}
+
+/// Returns whether `actual` equals `expected`, apart from object fields that only `actual` has.
+fn contains_json(actual: &Json, expected: &Json) -> bool {
+    match (actual, expected) {
+        (Json::Object(_), Json::Object(fields)) => {
+            fields.iter().all(|(name, value)| contains_json(&actual[name], value))
+        }
+        (Json::Array(actual), Json::Array(expected)) => {
+            actual.len() == expected.len()
+                && actual.iter().zip(expected).all(|(left, right)| contains_json(left, right))
+        }
+        _ => actual == expected,
+    }
+}
+
+/// Returns requests that write every kind of record, with keys and ids that contain `label`.
+fn list_writes(label: &str) -> Vec<(&'static str, Json)> {
+    let values = [
+        json!({"int": 7}),
+        json!({"string": "黒潮"}),
+        json!({"json": {"level": 1}}),
+        json!({"bytes": "AP8="}),
+    ];
+    let sets = values
+        .iter()
+        .enumerate()
+        .map(|(index, value)| json!({"op": "set", "key": [label, index], "value": value}));
+    let push = json!({"op": "push", "prefix": [label, "queue"], "value": {"string": "job"}});
+    let mutations = json!([
+        {"op": "add", "key": ["gold"], "amount": 100},
+        {"op": "set", "key": [label, true, {"bigint": "-42"}], "value": {"int": 1}, "ttl_ms": MAX_TTL_MS},
+        push, push,
+        {"op": "pop", "prefix": [label, "queue"], "count": 1},
+        {"op": "delete", "key": [label, 0]},
+    ]);
+    vec![
+        ("commit", json!({"request_id": format!("{label}/set"), "mutations": sets.collect::<Vec<_>>()})),
+        (
+            "commit",
+            json!({"request_id": kuroshio_client::generate_request_id().to_string(), "mutations": mutations}),
+        ),
+        (
+            "commit",
+            json!({"request_id": format!("{label}/rejected"), "checks": [{"key": ["gold"], "at_least": 1000}]}),
+        ),
+        ("cancel", json!({"request_id": format!("{label}/cancelled")})),
+    ]
+}
+
+#[tokio::test]
+#[ignore = "scripts/update-format-fixture.sh runs it"]
+async fn write_fixture() {
+    let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1", "--set=memory_mib=256"]).await;
+    let call_node =
+        async |method, path: &str, body| cluster.send_request(NODE_NAME, method, path, body).await.1;
+    let settings = json!({"home_region": "us-east", "request_retention_ms": MAX_TTL_MS, "feed_retention_ms": MAX_TTL_MS});
+    for path in [GAME, "/v1/databases/deleted"] {
+        call_node("PUT", path, Some(settings.clone())).await;
+    }
+    call_node("DELETE", "/v1/databases/deleted", None).await;
+    let issued =
+        call_node("POST", "/v1/tokens", Some(json!({"databases": ["game"], "access": "write"}))).await;
+    let (admin_token, tenant_token) = (cluster.file.admin_token.as_str(), issued["token"].as_str().unwrap());
+
+    let mut exchanges = Vec::new();
+    let mut record_exchange = async |token: &str, method: &str, path: String, body: Json| {
+        let mut exchange =
+            Exchange { token: token.into(), method: method.into(), path, body, reply: Json::Null };
+        exchange.reply = exchange.send_request(&cluster.get_node(NODE_NAME).url).await;
+        let fields = exchange.reply.as_object_mut().unwrap();
+        assert!(!fields.contains_key("message"), "{fields:?}");
+        // The time of a read is the current time.
+        fields.retain(|name, _| name != "time_ms" || !exchange.path.ends_with("/read"));
+        exchanges.push(exchange);
+    };
+    for label in ["stored", "logged"] {
+        for (operation, body) in list_writes(label) {
+            record_exchange(tenant_token, "POST", format!("{GAME}/{operation}"), body).await;
+        }
+        let has_flushed = async || cluster.read_metric(NODE_NAME, "kuroshio_store_file_bytes").await > 8000.0;
+        wait_until("the store has flushed", async || has_flushed().await.then_some(())).await;
+    }
+    let ranges = json!({"keys": [["gold"]], "ranges": [{"prefix": ["stored"]}, {"prefix": ["logged"]}]});
+    record_exchange(tenant_token, "POST", format!("{GAME}/read"), ranges).await;
+    record_exchange(tenant_token, "GET", format!("{GAME}/changes?after=0"), Json::Null).await;
+    for path in ["/v1/databases", "/v1/tokens"] {
+        record_exchange(admin_token, "GET", path.into(), Json::Null).await;
+    }
+    cluster.kill_node(NODE_NAME).await;
+
+    let node_directory = cluster.get_data_directory(NODE_NAME).parent().unwrap();
+    write_json_file(&node_directory.join("exchanges.json"), &exchanges).unwrap();
+    let fixture_directory = resolve_repository_path(FIXTURE_DIRECTORY);
+    fs::create_dir_all(&fixture_directory).unwrap();
+    let mut tar = Command::new("tar");
+    tar.arg("-czf").arg(fixture_directory.join(concat!("node-", env!("CARGO_PKG_VERSION"), ".tar.gz")));
+    tar.args([
+        "--owner=0",
+        "--group=0",
+        "--exclude=LOG*",
+        "node.toml",
+        "spec.json",
+        "exchanges.json",
+        "data",
+    ]);
+    assert_success(&tar.current_dir(node_directory).output().unwrap());
+}
+
+async fn verify_fixture(archive_path: &Path) {
+    let (directory, (base_port, _reservation)) = (tempfile::tempdir().unwrap(), reserve_base_port());
+    assert_success(
+        &Command::new("tar").arg("-xzf").arg(archive_path).current_dir(&directory).output().unwrap(),
+    );
+    let credentials = ClusterAuthority::generate().unwrap().issue_node_credentials(NodeId(0)).unwrap();
+    let config_path = directory.path().join("node.toml");
+    let mut config: toml::Table = fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    config["client_listen_address"] = format!("127.0.0.1:{base_port}").into();
+    config["peer_listen_address"] = format!("127.0.0.1:{}", base_port + 1000).into();
+    for (name, text) in [
+        ("node.toml", config.to_string()),
+        ("authority.crt", credentials.authority_pem),
+        ("node.crt", credentials.certificate_pem),
+        ("node.key", credentials.key_pem),
+    ] {
+        fs::write(directory.path().join(name), text).unwrap();
+    }
+    let mut command = tokio::process::Command::new(PROGRAM);
+    command.args(["node", "--config"]).arg(config_path).env("KUROSHIO_LOG", "warn").kill_on_drop(true);
+    let (mut node, url) = (command.spawn().unwrap(), format!("http://127.0.0.1:{base_port}"));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    wait_until("the node is ready", async || {
+        assert_eq!(node.try_wait().unwrap(), None, "the node cannot open {}", archive_path.display());
+        http.get(format!("{url}/readyz")).send().await.ok()?.error_for_status().ok()
+    })
+    .await;
+
+    // The writes are retries, and the read that follows them shows that none took effect again.
+    let mut exchanges: Vec<Exchange> = read_json_file(&directory.path().join("exchanges.json")).unwrap();
+    for exchange in &exchanges {
+        let Exchange { path, reply: expected, .. } = exchange;
+        let actual = exchange.send_request(&url).await;
+        assert!(contains_json(&actual, expected), "{path} returned {actual}, expected {expected}");
+    }
+    let last_sequence =
+        exchanges.iter().filter_map(|exchange| exchange.reply["sequence"].as_u64()).max().unwrap();
+    exchanges[0].body["request_id"] = "after the upgrade".into();
+    assert_eq!(exchanges[0].send_request(&url).await["sequence"], last_sequence + 1);
+    node.kill().await.unwrap();
+}
+
+#[tokio::test]
+async fn every_fixture_opens_with_its_data() {
+    let entries = fs::read_dir(resolve_repository_path(FIXTURE_DIRECTORY)).unwrap().flatten();
+    let fixtures: Vec<_> =
+        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node-")).collect();
+    assert!(!fixtures.is_empty());
+    for fixture in fixtures {
+        verify_fixture(&fixture.path()).await;
+    }
+}
+
+fn raise_json_version(content: &[u8]) -> Json {
+    let mut json: Json = serde_json::from_slice(content).unwrap();
+    json["format_version"] = 99.into();
+    json
+}
+
+fn raise_identity_version(content: &[u8]) -> Vec<u8> {
+    let mut identity = raise_json_version(content);
+    let owner = ["cluster_id", "node_name"].map(|field| identity["owner"][field].as_str().unwrap());
+    let checksum = xxh3_64(&codec::encode(&(99_u32, owner, DiskId(identity["disk"].as_u64().unwrap()))));
+    identity["checksum"] = (checksum as u32).into();
+    identity.to_string().into()
+}
+
+fn raise_manifest_version(content: &[u8]) -> Vec<u8> {
+    let body = [&99_u64.to_le_bytes(), &content[8..content.len() - 8]].concat();
+    [&body[..], &xxh3_64(&body).to_le_bytes()].concat()
+}
+
+#[tokio::test]
+async fn unknown_format_version_stops_the_start_and_loses_nothing() {
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    deployment.start_cluster().await;
+    deployment.create_database("game").await;
+    deployment.stop_node(0).await;
+    let raise_spec_version: fn(&[u8]) -> Vec<u8> = |content| raise_json_version(content).to_string().into();
+    for (name, raise_version, expected_text) in [
+        ("spec.json", raise_spec_version, "spec.json has format_version 99, expected 1"),
+        ("data/identity.json", raise_identity_version, "data has format_version 99, expected 1"),
+        ("data/log/manifest", raise_manifest_version, "the log has format version 99, expected 1"),
+    ] {
+        let path = deployment.get_machine_directory(0).join(name);
+        let content = fs::read(&path).unwrap();
+        fs::write(&path, raise_version(&content)).unwrap();
+        assert_failure(&deployment.build_node_command(0).output().unwrap(), expected_text);
+        fs::write(&path, content).unwrap();
+    }
+    deployment.start_cluster().await;
+    deployment.connect_client("east").await.describe_database("game").await.unwrap();
+}

@@ -1,0 +1,136 @@
+//! A node on a small file system that really fills.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use kuroshio_client::{
+    BundleBuilder, Client, ClientConfig, CommitOutcome, Database, UnknownReason, Value, key,
+};
+use rand::RngCore;
+use tempfile::TempDir;
+
+use crate::common::wait_until;
+use crate::deployment::Deployment;
+use crate::load::increment_counter;
+
+const FILE_SYSTEM_MIB: u32 = 768;
+const VALUE_BYTES: usize = 60_000;
+const VALUES_PER_BUNDLE: u32 = 16;
+
+/// A tmpfs in a private mount namespace, which needs no privilege and ends with the test.
+struct SmallFileSystem {
+    path: PathBuf,
+    holder: Child,
+    _mount_point: TempDir,
+}
+
+impl SmallFileSystem {
+    fn mount_tmpfs() -> Self {
+        let mount_point = TempDir::new().unwrap();
+        let script =
+            format!("mount -t tmpfs -o size={FILE_SYSTEM_MIB}m tmpfs \"$0\" && echo mounted && exec cat");
+        let mut command = Command::new("unshare");
+        command.args(["--user", "--map-root-user", "--mount", "sh", "-c", &script]).arg(mount_point.path());
+        let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let first_line = BufReader::new(holder.stdout.take().unwrap()).lines().next();
+        let path = format!("/proc/{}/root{}", holder.id(), mount_point.path().display()).into();
+        let file_system = Self { path, holder, _mount_point: mount_point };
+        assert!(first_line.is_some(), "cannot mount a tmpfs; this test needs user namespaces");
+        file_system
+    }
+
+    /// Moves the data directory of node 0 here.
+    fn adopt_data_directory(&self, deployment: &Deployment) {
+        let data_directory = deployment.get_machine_directory(0).join("data");
+        fs::copy(data_directory.join("identity.json"), self.path.join("identity.json")).unwrap();
+        fs::remove_dir_all(&data_directory).unwrap();
+        std::os::unix::fs::symlink(&self.path, data_directory).unwrap();
+    }
+}
+
+impl Drop for SmallFileSystem {
+    fn drop(&mut self) {
+        // This closes the standard input, which ends `cat`.
+        self.holder.wait().unwrap();
+    }
+}
+
+async fn write_values(database: &Database, bundle_index: u32) -> CommitOutcome {
+    let set_value = |bundle: BundleBuilder, index: u32| {
+        let mut bytes = vec![0; VALUE_BYTES];
+        rand::rng().fill_bytes(&mut bytes);
+        bundle.set_value(key!["blob", bundle_index, index], Value::Bytes(bytes.into()))
+    };
+    database.commit((0..VALUES_PER_BUNDLE).fold(BundleBuilder::new(), set_value)).await
+}
+
+/// Connects a client that reports a refusal soon, instead of retrying it.
+async fn connect_with_short_timeout(deployment: &Deployment) -> Client {
+    let config = deployment.load_cluster_file().build_client_config("east");
+    Client::connect(ClientConfig { total_timeout: Duration::from_secs(2), ..config }).await.unwrap()
+}
+
+#[track_caller]
+fn assert_committed(outcome: CommitOutcome) {
+    assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
+    let file_system = SmallFileSystem::mount_tmpfs();
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    file_system.adopt_data_directory(&deployment);
+    deployment.start_cluster().await;
+    let (game, archive) =
+        (deployment.create_database("game").await, deployment.create_database("archive").await);
+    assert_committed(increment_counter(&game).await);
+
+    let filled_database = connect_with_short_timeout(&deployment).await.get_database("archive");
+    for bundle_index in 0.. {
+        assert!(bundle_index < FILE_SYSTEM_MIB * 2, "the node accepted more than its disk holds");
+        match write_values(&filled_database, bundle_index).await {
+            CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::DiskFull => break,
+            CommitOutcome::Unknown { cause, .. } => {
+                assert_eq!(cause.reason, UnknownReason::Timeout, "{cause}")
+            }
+            outcome => assert_committed(outcome),
+        }
+    }
+    deployment.wait_for_problem("its leaders refuse writes that grow a database").await;
+    assert_committed(archive.commit(BundleBuilder::new().delete_key(key!["blob", 0, 0])).await);
+    assert_committed(game.commit(BundleBuilder::new().check_equals(key!["counter"], Value::Int(1))).await);
+
+    deployment.connect_client("east").await.delete_database("archive").await.unwrap();
+    wait_until("half of the disk is free", async || {
+        let space = rustix::fs::statvfs(&file_system.path).unwrap();
+        (space.f_bavail > space.f_blocks / 2).then_some(())
+    })
+    .await;
+    assert_committed(write_values(&game, 0).await);
+    deployment.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn node_without_any_space_stops_and_recovers_every_commit() {
+    let file_system = SmallFileSystem::mount_tmpfs();
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    file_system.adopt_data_directory(&deployment);
+    deployment.start_cluster().await;
+    let game = deployment.create_database("game").await;
+    assert_committed(increment_counter(&game).await);
+
+    let ballast_path = file_system.path.join("ballast");
+    let error = io::copy(&mut io::repeat(1), &mut File::create(&ballast_path).unwrap()).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    assert!(!deployment.wait_for_exit(0).await);
+    assert!(deployment.read_log(0).contains("No space left on device"));
+    deployment.start_node(0);
+    assert!(!deployment.wait_for_exit(0).await);
+
+    fs::remove_file(ballast_path).unwrap();
+    deployment.start_cluster().await;
+    assert_committed(game.commit(BundleBuilder::new().check_equals(key!["counter"], Value::Int(1))).await);
+}

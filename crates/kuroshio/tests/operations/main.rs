@@ -1,0 +1,13 @@
+//! Deploying, watching, securing and upgrading a cluster of real processes.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod configuration;
+mod deployment;
+mod formats;
+mod full_disk;
+mod load;
+mod restart;
+mod tls;
+mod visibility;
