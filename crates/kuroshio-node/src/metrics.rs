@@ -1,15 +1,12 @@
 //! The Prometheus metrics (`docs/monitoring.md`). They are read from the components at each scrape. Labels name
 //! shards, peers, regions and tables, never databases.
 
-use std::sync::atomic::AtomicU64;
-
 use kuroshio_gateway::NodeInspector;
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_replica::Role;
 use kuroshio_storage::Table;
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
 use crate::activity::{read_cpu_time, read_memory_bytes};
@@ -22,34 +19,34 @@ type Labels = Vec<(&'static str, String)>;
 macro_rules! register_metrics {
     ($registry:expr, $sources:expr, |$source:ident| { $($kind:ident $name:literal $help:literal = $value:expr;)* }) => {
         let sources = $sources;
-        $($kind($registry, $name, $help, sources.iter().map(|(labels, $source)| (labels, $value as f64)));)*
+        $($kind($registry, $name, $help, sources.iter().map(|(labels, $source)| (labels.clone(), $value as f64)).collect());)*
     };
 }
 
-fn add_counter<'a>(
-    registry: &mut Registry,
-    name: &str,
-    help: &str,
-    values: impl Iterator<Item = (&'a Labels, f64)>,
-) {
-    let family = Family::<Labels, Counter<f64, AtomicU64>>::default();
-    for (labels, value) in values {
-        family.get_or_create(labels).inc_by(value);
+/// The values of one metric. The library's own counter follows OpenMetrics, in which the name in the `TYPE` line
+/// lacks `_total`, and the Prometheus text format requires it.
+#[derive(Debug)]
+struct Samples(MetricType, Vec<(Labels, f64)>);
+
+impl EncodeMetric for Samples {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        self.1.iter().try_for_each(|(labels, value)| match labels.is_empty() {
+            true => encoder.encode_gauge(value),
+            false => encoder.encode_family(labels)?.encode_gauge(value),
+        })
     }
-    registry.register(name, help, family);
+
+    fn metric_type(&self) -> MetricType {
+        self.0
+    }
 }
 
-fn add_gauge<'a>(
-    registry: &mut Registry,
-    name: &str,
-    help: &str,
-    values: impl Iterator<Item = (&'a Labels, f64)>,
-) {
-    let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
-    for (labels, value) in values {
-        family.get_or_create(labels).set(value);
-    }
-    registry.register(name, help, family);
+fn add_counter(registry: &mut Registry, name: &str, help: &str, values: Vec<(Labels, f64)>) {
+    registry.register(format!("{name}_total"), help, Samples(MetricType::Counter, values));
+}
+
+fn add_gauge(registry: &mut Registry, name: &str, help: &str, values: Vec<(Labels, f64)>) {
+    registry.register(name, help, Samples(MetricType::Gauge, values));
 }
 
 pub(crate) fn render_metrics(node: &Node) -> String {
@@ -66,12 +63,12 @@ pub(crate) fn render_metrics(node: &Node) -> String {
     register_storage_metrics(registry, node);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &root).expect("writing to a String cannot fail");
-    text.replace("{} ", " ")
+    text
 }
 
 fn register_node_metrics(registry: &mut Registry, node: &Node) {
     let version_labels = vec![("version", env!("CARGO_PKG_VERSION").to_owned())];
-    add_gauge(registry, "build_info", "Always 1", [(&version_labels, 1.0)].into_iter());
+    add_gauge(registry, "build_info", "Always 1", vec![(version_labels, 1.0)]);
     register_metrics!(registry, [(Labels::new(), node)], |node| {
         add_gauge "node_is_ready" "Whether /readyz succeeds" = u8::from(node.get_readiness().is_ok());
         add_gauge "node_uptime_seconds" "The time since the start" = node.clock.read_now().monotonic_us / 1_000_000;
@@ -200,6 +197,7 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
         add_counter "store_write_seconds" "The total duration of writes" = store.write_time.as_secs_f64();
     });
     let table_labels = Table::ALL.map(|table| vec![("table", format!("{table:?}").to_lowercase())]);
-    let table_sizes = table_labels.iter().zip(store.table_file_bytes.map(|size_bytes| size_bytes as f64));
-    add_gauge(registry, "store_file_bytes", "The size of the table's files", table_sizes);
+    let table_sizes =
+        table_labels.into_iter().zip(store.table_file_bytes.map(|size_bytes| size_bytes as f64));
+    add_gauge(registry, "store_file_bytes", "The size of the table's files", table_sizes.collect());
 }

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::common::wait_until;
 use crate::deployment::Deployment;
-use crate::load::increment_counter;
+use crate::load::{assert_committed, increment_counter};
 
 const FILE_SYSTEM_MIB: u32 = 768;
 const VALUE_BYTES: usize = 60_000;
@@ -71,11 +71,6 @@ async fn write_values(database: &Database, bundle_index: u32) -> CommitOutcome {
 async fn connect_with_short_timeout(deployment: &Deployment) -> Client {
     let config = deployment.load_cluster_file().build_client_config("east");
     Client::connect(ClientConfig { total_timeout: Duration::from_secs(2), ..config }).await.unwrap()
-}
-
-#[track_caller]
-fn assert_committed(outcome: CommitOutcome) {
-    assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
 }
 
 #[tokio::test]

@@ -21,6 +21,11 @@ pub struct Load {
     clients: JoinSet<()>,
 }
 
+#[track_caller]
+pub fn assert_committed(outcome: CommitOutcome) {
+    assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
+}
+
 pub async fn increment_counter(database: &Database) -> CommitOutcome {
     database.commit(BundleBuilder::new().add_to_counter(key!["counter"], 1)).await
 }
@@ -30,8 +35,7 @@ impl Load {
         let progress = self.progress.clone();
         self.clients.spawn(async move {
             while !progress.is_stopping.load(Relaxed) {
-                let outcome = increment_counter(&database).await;
-                assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
+                assert_committed(increment_counter(&database).await);
                 progress.commit_count.fetch_add(1, Relaxed);
             }
         });
@@ -79,6 +83,6 @@ impl Load {
         let expected_value = Value::Int(self.progress.commit_count.load(Relaxed));
         let outcome =
             database.commit(BundleBuilder::new().check_equals(key!["counter"], expected_value)).await;
-        assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
+        assert_committed(outcome);
     }
 }

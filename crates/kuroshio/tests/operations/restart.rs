@@ -5,7 +5,7 @@ use rustix::process::Signal;
 
 use crate::common::assert_failure;
 use crate::deployment::{Deployment, assert_success};
-use crate::load::{Load, increment_counter};
+use crate::load::{Load, assert_committed, increment_counter};
 
 const PLAINTEXT: &str = "config.allow_plaintext_clients = true";
 const CLIENTS_PER_NODE: usize = 4;
@@ -55,7 +55,7 @@ async fn status_names_the_awaited_node_and_the_override_resumes_commits() {
     let mut deployment = Deployment::found_cluster(&["east"; 3], "");
     deployment.start_cluster().await;
     let database = deployment.create_database("game").await;
-    assert!(matches!(increment_counter(&database).await, CommitOutcome::Committed(_)));
+    assert_committed(increment_counter(&database).await);
     let run_override = |deployment: &Deployment, flags: &[&str]| {
         deployment.run_client_command(&[&["force-recovery"], flags].concat())
     };

@@ -9,7 +9,7 @@ use tokio::process::Command;
 
 use crate::common::{TestCluster, install_test_tools, resolve_repository_path, wait_until};
 use crate::deployment::assert_success;
-use crate::load::{Load, increment_counter};
+use crate::load::{Load, assert_committed, increment_counter};
 
 const ALERTS_TEXT: &str = include_str!("../../../../deploy/alerts.yml");
 const MONITORING_TEXT: &str = include_str!("../../../../docs/monitoring.md");
@@ -82,9 +82,8 @@ async fn pipeline_counters_survive_a_discard() {
     let database = cluster.create_database("game", "us-east").await;
     let request_id = generate_request_id();
     for _ in 0..20 {
-        database
-            .commit_with_id(request_id.clone(), BundleBuilder::new().add_to_counter(key!["counter"], 1))
-            .await;
+        let bundle = BundleBuilder::new().add_to_counter(key!["counter"], 1);
+        assert_committed(database.commit_with_id(request_id.clone(), bundle).await);
     }
     let leader = cluster.find_leader("game").await;
     let wait_for_metric = async |cluster: &TestCluster, name, minimum| {
@@ -101,7 +100,7 @@ async fn pipeline_counters_survive_a_discard() {
     let follower = cluster.file.nodes.iter().find(|node| node.name != leader).unwrap().name.clone();
     cluster.kill_node(&follower).await;
     wait_for_metric(&cluster, "kuroshio_replica_unhealthy_members", 1.0).await;
-    increment_counter(&database).await;
+    assert_committed(increment_counter(&database).await);
     wait_for_metric(&cluster, "kuroshio_replica_lag_entries", 1.0).await;
     cluster.restart_node(&follower);
     wait_for_metric(&cluster, "kuroshio_pipeline_discards_total", discard_count + led_count).await;
