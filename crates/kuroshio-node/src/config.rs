@@ -42,7 +42,7 @@ pub struct NodeConfig {
     /// Permits clients without TLS on an address other than loopback.
     #[serde(default)]
     pub allow_plaintext_clients: bool,
-    /// The free space below which growth is refused. `None` derives it from the size of the file system.
+    /// The free space that is kept beyond what compaction needs. `None` derives it from the size of the file system.
     pub disk_reserve_mib: Option<u32>,
     /// The time for which a stopping node fails `/readyz` and still accepts clients.
     #[serde(default)]

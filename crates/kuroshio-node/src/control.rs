@@ -74,9 +74,9 @@ impl PlacementHost for Node {
             let shards = future::join_all(led_shards.map(|shard| self.sample_shard(shard))).await;
             let samples = shards.iter().flatten().flat_map(|shard| shard.databases.iter().copied());
             self.activity.record_database_samples(samples);
-            // Twice the reserve, so that replicas leave a filling disk before it refuses writes.
-            let disk = self.measure_disk().unwrap_or_default();
-            let spare_bytes = disk.free_bytes.saturating_sub(2 * disk.reserve_bytes);
+            // The fixed part of the reserve counts twice, so that replicas leave a filling disk before it refuses writes.
+            let disk = *self.disk.lock();
+            let spare_bytes = disk.free_bytes.saturating_sub(2 * disk.reserve_bytes - disk.compaction_bytes);
             NodeSample {
                 disk: self.directory.get_disk(),
                 spare_bytes,

@@ -58,16 +58,14 @@ impl Node {
     pub(crate) fn collect_status(&self) -> NodeStatus {
         let topology = self.get_catalog().get_topology();
         let (replicas, window) = (self.list_replica_reports(&topology), self.activity.get_recent_window());
-        let disk = self.measure_disk();
+        let disk = *self.disk.lock();
         let mut warnings = self.credentials.list_warnings(self.clock.read_now().wall_ms);
-        match &disk {
-            Ok(disk) if disk.is_full() => warnings.push(format!(
+        if disk.is_full() {
+            warnings.push(format!(
                 "the disk has {} MiB free, expected at least {} MiB; its leaders refuse writes that grow a database",
                 disk.free_bytes >> 20,
                 disk.reserve_bytes >> 20
-            )),
-            Ok(_) => {}
-            Err(error) => warnings.push(format!("cannot measure the free disk space: {error}")),
+            ));
         }
         NodeStatus {
             name: self.config.name.clone(),
@@ -77,7 +75,7 @@ impl Node {
             warnings,
             used_cores: window.cpu_time.as_secs_f64() / window.duration.as_secs_f64().max(f64::EPSILON),
             memory_bytes: read_memory_bytes(),
-            disk: disk.unwrap_or_default(),
+            disk,
             credentials_digest: self.credentials.get_digest(),
             replicas,
             links: self.list_link_reports(&topology),

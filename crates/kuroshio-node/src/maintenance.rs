@@ -1,5 +1,6 @@
 //! The background tasks that keep the router, the transport and the replicas informed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::node::Node;
@@ -8,8 +9,11 @@ use crate::status::DiskReport;
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval within `FAST_POLL_MARGIN_BYTES` of the reserve, which a fast writer could use up in a longer one.
+const FAST_DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const FAST_POLL_MARGIN_BYTES: u64 = 1 << 30;
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
-/// Growth is refused below this much free space, which compaction and the log need to keep deletes working.
+/// The default of the reserve's fixed part, which the log and the writes in flight need. The rest is for compaction.
 const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
 
@@ -37,25 +41,19 @@ impl Node {
         }
     }
 
-    pub(crate) async fn monitor_disk(&self) {
-        let mut is_full = false;
+    pub(crate) async fn monitor_disk(self: Arc<Self>) {
         loop {
-            match self.measure_disk() {
-                Ok(disk) if disk.is_full() == is_full => {}
-                Ok(DiskReport { free_bytes, reserve_bytes, .. }) => {
-                    is_full = !is_full;
-                    self.budget.set_disk_full(is_full);
-                    tracing::warn!(
-                        is_full,
-                        free_bytes,
-                        reserve_bytes,
-                        "the free disk space crossed the reserve"
-                    );
-                }
+            let node = self.clone();
+            match tokio::task::spawn_blocking(move || node.measure_disk())
+                .await
+                .expect("measuring does not panic")
+            {
+                Ok(disk) => self.record_disk_report(disk),
                 Err(error) => tracing::warn!(%error, "cannot measure the free disk space"),
             }
+            let disk = *self.disk.lock();
             // A flush releases the log, and starts the compactions that release deleted data.
-            let flushed_shards = match is_full {
+            let flushed_shards = match disk.is_full() {
                 true => self.list_shard_reports().into_keys().collect(),
                 false => self.log_writer.get_reader().get_pinning_shards(),
             };
@@ -65,15 +63,32 @@ impl Node {
                     ShardInput::Call(Box::new(|replica, _| replica.request_compaction())),
                 );
             }
-            tokio::time::sleep(DISK_POLL_INTERVAL).await;
+            let margin_bytes = disk.free_bytes.checked_sub(disk.reserve_bytes);
+            let is_nearly_full =
+                margin_bytes.is_some_and(|margin_bytes| margin_bytes < FAST_POLL_MARGIN_BYTES);
+            tokio::time::sleep(if is_nearly_full { FAST_DISK_POLL_INTERVAL } else { DISK_POLL_INTERVAL })
+                .await;
         }
     }
 
-    pub(crate) fn measure_disk(&self) -> anyhow::Result<DiskReport> {
+    fn record_disk_report(&self, disk: DiskReport) {
+        let (is_full, DiskReport { free_bytes, reserve_bytes, .. }) = (disk.is_full(), disk);
+        self.budget.set_disk_full(is_full);
+        if std::mem::replace(&mut *self.disk.lock(), disk).is_full() != is_full {
+            tracing::warn!(is_full, free_bytes, reserve_bytes, "the free disk space crossed the reserve");
+        }
+    }
+
+    fn measure_disk(&self) -> anyhow::Result<DiskReport> {
+        let compaction_bytes = self.store.estimate_compaction_bytes()?;
         let (free_bytes, total_bytes) = self.directory.measure_space()?;
-        let default_reserve_bytes = (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES);
-        let reserve_bytes =
-            self.config.disk_reserve_mib.map_or(default_reserve_bytes, |mib| u64::from(mib) << 20);
-        Ok(DiskReport { free_bytes, total_bytes, reserve_bytes })
+        let default_bytes = (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES);
+        let fixed_bytes = self.config.disk_reserve_mib.map_or(default_bytes, |mib| u64::from(mib) << 20);
+        Ok(DiskReport {
+            free_bytes,
+            total_bytes,
+            reserve_bytes: fixed_bytes + compaction_bytes,
+            compaction_bytes,
+        })
     }
 }

@@ -175,7 +175,7 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
 }
 
 fn register_storage_metrics(registry: &mut Registry, node: &Node) {
-    register_metrics!(registry, node.measure_disk().ok().map(|disk| (Labels::new(), disk)), |disk| {
+    register_metrics!(registry, [(Labels::new(), *node.disk.lock())], |disk| {
         add_gauge "disk_free_bytes" "The available space of the data directory's file system" = disk.free_bytes;
         add_gauge "disk_total_bytes" "Its capacity" = disk.total_bytes;
         add_gauge "disk_reserve_bytes" "The free space below which growth is refused" = disk.reserve_bytes;

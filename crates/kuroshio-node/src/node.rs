@@ -29,6 +29,7 @@ use crate::dispatch::RouterState;
 use crate::files::read_versioned_file;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shard_task::{ShardHandle, ShardInput, ShardReport, spawn_shard_task};
+use crate::status::DiskReport;
 use crate::status_survey::{SURVEY_ADDRESS, StatusSurvey};
 
 /// The percentages of `memory_mib` for each consumer. The rest is left for network buffers and the allocator.
@@ -57,6 +58,8 @@ pub(crate) struct Node {
     pub is_stopping: AtomicBool,
     pub credentials: Arc<Credentials>,
     pub activity: Activity,
+    /// The latest measurement.
+    pub disk: Mutex<DiskReport>,
     pub survey: StatusSurvey,
     /// The catalog and the transport both call back into the node, so they are set after its construction.
     catalog: OnceLock<Arc<Catalog>>,
@@ -129,6 +132,7 @@ impl Node {
             is_stopping: AtomicBool::new(false),
             credentials,
             activity: Activity::default(),
+            disk: Mutex::default(),
             survey: StatusSurvey::default(),
             catalog: OnceLock::new(),
             move_driver: OnceLock::new(),

@@ -49,6 +49,8 @@ pub struct DiskReport {
     pub total_bytes: u64,
     /// The value of `free_bytes` below which writes that grow a database are refused.
     pub reserve_bytes: u64,
+    /// The part of `reserve_bytes` that the store may need for its compactions.
+    pub compaction_bytes: u64,
 }
 
 impl DiskReport {

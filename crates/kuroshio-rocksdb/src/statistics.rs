@@ -30,7 +30,28 @@ pub struct RocksStatistics {
     pub flush_count: u64,
 }
 
+/// RocksDB's default bound on the input of one leveled compaction.
+const MAX_LEVELED_COMPACTION_BYTES: u64 = 25 * (64 << 20);
+
 impl RocksStore {
+    /// Returns the disk space that flushes and compactions may need beyond what the files occupy now. A compaction
+    /// writes its output before it deletes its input, and a universal one can rewrite a whole table. It blocks.
+    pub fn estimate_compaction_bytes(&self) -> Result<u64, StorageError> {
+        let RocksStatistics { table_file_bytes, memtable_bytes, .. } = self.get_statistics()?;
+        let rewritten_bytes =
+            Table::ALL.into_iter().zip(table_file_bytes).map(|(table, size_bytes)| match table {
+                Table::Requests | Table::Feed => size_bytes,
+                Table::Replica | Table::Metadata | Table::Data => {
+                    size_bytes.min(MAX_LEVELED_COMPACTION_BYTES)
+                }
+            });
+        // A file that a compaction deletes during the scan counts as empty.
+        let files = self.database.path().read_dir().into_iter().flatten().flatten();
+        let directory_bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+        let written_bytes = directory_bytes.saturating_sub(table_file_bytes.iter().sum());
+        Ok((rewritten_bytes.sum::<u64>() + memtable_bytes).saturating_sub(written_bytes))
+    }
+
     /// Returns the current statistics. It performs no I/O.
     pub fn get_statistics(&self) -> Result<RocksStatistics, StorageError> {
         let get_property = |table, name: &PropName| {

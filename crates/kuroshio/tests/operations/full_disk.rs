@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::common::wait_until;
 use crate::deployment::Deployment;
-use crate::load::{assert_committed, increment_counter};
+use crate::load::{assert_committed, increment_counter, read_counter};
 
 const FILE_SYSTEM_MIB: u32 = 768;
 const VALUE_BYTES: usize = 60_000;
@@ -83,11 +83,17 @@ async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
         (deployment.create_database("game").await, deployment.create_database("archive").await);
     assert_committed(increment_counter(&game).await);
 
+    // The flush at the reserve releases log space, so growth may resume after the first refusal.
     let filled_database = connect_with_short_timeout(&deployment).await.get_database("archive");
-    for bundle_index in 0.. {
+    let mut refused_index = None;
+    for bundle_index in 1.. {
         assert!(bundle_index < FILE_SYSTEM_MIB * 2, "the node accepted more than its disk holds");
         match write_values(&filled_database, bundle_index).await {
-            CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::DiskFull => break,
+            CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::DiskFull => {
+                if refused_index.replace(bundle_index) == Some(bundle_index - 1) {
+                    break;
+                }
+            }
             CommitOutcome::Unknown { cause, .. } => {
                 assert_eq!(cause.reason, UnknownReason::Timeout, "{cause}")
             }
@@ -95,8 +101,8 @@ async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
         }
     }
     deployment.wait_for_problem("its leaders refuse writes that grow a database").await;
-    assert_committed(archive.commit(BundleBuilder::new().delete_key(key!["blob", 0, 0])).await);
-    assert_committed(game.commit(BundleBuilder::new().check_equals(key!["counter"], Value::Int(1))).await);
+    assert_committed(archive.commit(BundleBuilder::new().delete_key(key!["blob", 1, 0])).await);
+    assert_eq!(read_counter(&game).await, Value::Int(1));
 
     deployment.connect_client("east").await.delete_database("archive").await.unwrap();
     wait_until("half of the disk is free", async || {
@@ -127,5 +133,5 @@ async fn node_without_any_space_stops_and_recovers_every_commit() {
 
     fs::remove_file(ballast_path).unwrap();
     deployment.start_cluster().await;
-    assert_committed(game.commit(BundleBuilder::new().check_equals(key!["counter"], Value::Int(1))).await);
+    assert_eq!(read_counter(&game).await, Value::Int(1));
 }

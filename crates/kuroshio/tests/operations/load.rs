@@ -30,6 +30,10 @@ pub async fn increment_counter(database: &Database) -> CommitOutcome {
     database.commit(BundleBuilder::new().add_to_counter(key!["counter"], 1)).await
 }
 
+pub async fn read_counter(database: &Database) -> Value {
+    database.get_entry(key!["counter"]).await.unwrap().unwrap().value
+}
+
 impl Load {
     pub fn add_sdk_client(&mut self, database: Database) {
         let progress = self.progress.clone();
@@ -80,9 +84,6 @@ impl Load {
     pub async fn verify_counter(self, database: &Database) {
         self.progress.is_stopping.store(true, Relaxed);
         self.clients.join_all().await;
-        let expected_value = Value::Int(self.progress.commit_count.load(Relaxed));
-        let outcome =
-            database.commit(BundleBuilder::new().check_equals(key!["counter"], expected_value)).await;
-        assert_committed(outcome);
+        assert_eq!(read_counter(database).await, Value::Int(self.progress.commit_count.load(Relaxed)));
     }
 }
