@@ -83,3 +83,11 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
   moves and snapshot installs all write range deletions.
 - **Fix:** a batch with a range deletion is written without hints. Test:
   `concurrent_batches_with_puts_and_range_deletions_lose_nothing`, which then passed 20 of 20 runs.
+
+## A delayed message hid a shard from a router
+
+- **Found by:** the simulator, as a liveness failure in 2 of 55,000 seeds.
+- **Cause:** a replica's view of its group replaced the members that the router had from the topology. A view from
+  before a change could arrive after the topology, and the router then asked only nodes that had left the shard.
+- **Fix:** the router asks the topology's members too. Test:
+  `delayed_view_of_former_members_does_not_hide_the_shard_from_a_router`.

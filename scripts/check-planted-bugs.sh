@@ -33,7 +33,7 @@ find_violation() {
   local first_seed report
   for ((first_seed = 0; first_seed < seed_count; first_seed += round_seed_count)); do
     report=$("$simulator" --seed "$first_seed" --count "$round_seed_count" --threads "$thread_count" \
-      --max-failures "$round_seed_count") || true
+      --max-failures "$round_seed_count" 2>&1) || true
     grep --extended-regexp --max-count=1 "^seed [0-9]+ failed at [^:]*: ($1)" <<<"$report" && return
   done
   return 1

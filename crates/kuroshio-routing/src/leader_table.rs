@@ -9,6 +9,8 @@ use crate::message::GroupView;
 pub(crate) struct ShardState {
     /// The nodes with a replica.
     pub members: Vec<NodeId>,
+    /// The members according to the host. A delayed view may replace `members` with nodes that have all left.
+    pub configured_members: Vec<NodeId>,
     /// The presumed leader. While it is `None`, direct requests are parked.
     pub leader: Option<NodeId>,
     /// The highest term in which a replica reported a leader.
@@ -22,6 +24,12 @@ pub(crate) struct ShardState {
 }
 
 impl ShardState {
+    /// Returns the nodes to ask who leads.
+    pub fn list_query_targets(&self) -> Vec<NodeId> {
+        let other_nodes = self.configured_members.iter().filter(|node| !self.members.contains(node));
+        self.members.iter().chain(other_nodes).copied().collect()
+    }
+
     /// Adopts the view of the replica on `sender` if it is news, and returns whether the leader changed.
     ///
     /// Within a known term only the leader's own word counts: its followers still name it after it has

@@ -179,7 +179,7 @@ impl<C> Router<C> {
         if state.members.is_empty() && state.leader.is_none() {
             state.leader = members.first().copied();
         }
-        state.members = members.to_vec();
+        (state.members, state.configured_members) = (members.to_vec(), members.to_vec());
     }
 
     /// Records the view of this node's replica of `shard`. The host calls it when it opens the replica, and
@@ -549,7 +549,7 @@ impl<C> Router<C> {
         }
         let min_rtt_us = state.members.iter().map(|&member| self.ingresses.get_rtt_us(member)).min();
         state.next_query_us = now_us + QUERY_INTERVAL_US + min_rtt_us.unwrap_or(0);
-        let (members, local_view) = (state.members.clone(), state.local_view.clone());
+        let (members, local_view) = (state.list_query_targets(), state.local_view.clone());
         for member in members {
             if member != self.node {
                 self.send_header(member, &Header::QueryGroup(shard));

@@ -50,6 +50,8 @@ pub struct SimulationConfig {
     pub max_turn_delay_us: u64,
     /// The longest delay before a process that stopped on a storage error starts again.
     pub max_restart_delay_us: u64,
+    /// The number of events at which the run fails as a livelock.
+    pub max_event_count: u64,
 }
 
 impl SimulationConfig {
@@ -97,6 +99,7 @@ impl SimulationConfig {
             max_job_delay_us: 500,
             max_turn_delay_us: 50,
             max_restart_delay_us: 100_000,
+            max_event_count: u64::MAX,
         }
     }
 
@@ -161,6 +164,7 @@ impl SimulationConfig {
             max_job_delay_us: random.choose_value(&[20, 1_000, 20_000]),
             max_turn_delay_us: random.choose_value(&[0, 100, 3_000]),
             max_restart_delay_us: random.choose_value(&[10_000, 2_000_000]),
+            max_event_count: 10_000_000,
             ..config
         }
     }

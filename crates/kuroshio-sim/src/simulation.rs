@@ -238,6 +238,12 @@ impl Simulation {
 
     fn process_event(&mut self, event: Event) {
         self.event_count += 1;
+        let max_event_count = self.environment.config.max_event_count;
+        assert!(
+            self.event_count < max_event_count,
+            "liveness: the run has reached max_event_count {max_event_count}\n{}",
+            self.format_replicas()
+        );
         self.digest = self.digest.rotate_left(7) ^ self.environment.time_us;
         match event {
             Event::Message { from, to, message } => {

@@ -71,11 +71,13 @@ impl CatalogWorkload {
         let (gateway, catalog) = &catalogs[0];
         self.resolve_name(name, catalog, *gateway, handle).await;
         let record = catalog.get_cached_database(name);
+        tracing::debug!(?record, "comparing the copies of the catalog");
         if catalogs.iter().any(|(_, other)| !other.is_ready() || other.get_cached_database(name) != record) {
             return false;
         }
         let Some(route) = self.0.routes.borrow().get(name).copied() else { return record.is_none() };
         let result = handle.call_operation(*gateway, route, &Operation::Describe, DESCRIBE_TIMEOUT).await;
+        tracing::debug!(?route, ?result, "comparing the catalog with the shard");
         match record {
             Some(record) => result.is_ok() && record.move_target.is_none(),
             None => get_unknown_reason(&result) == Some(UnknownReason::DatabaseNotFound),

@@ -130,3 +130,19 @@ fn node_reaches_a_system_database_whose_members_it_does_not_know() {
     let catalog = simulation.get_catalog(GATEWAY).unwrap();
     simulation.wait_until("the node has a copy of the catalog", |_| catalog.is_ready());
 }
+
+#[test]
+fn delayed_view_of_former_members_does_not_hide_the_shard_from_a_router() {
+    let mut scenario = Scenario::start(|setup| setup.founders = vec![A]);
+    scenario.commit_increments(1);
+    // The gateway asks who leads, because its read has no answer. The reply names A as the only member.
+    scenario.simulation.disrupt_links(&[A], &[GATEWAY], LinkFault::Hold);
+    expect_unknown(scenario.call_operation(GATEWAY, &build_gold_read(Consistency::Strong)));
+    scenario.change_members(&[B, C]);
+
+    scenario.simulation.kill_node(GATEWAY);
+    scenario.simulation.end_faults();
+    scenario.simulation.run_for(SECOND);
+    expect_read(scenario.call_operation(GATEWAY, &build_gold_read(Consistency::Strong)));
+    scenario.finish();
+}
