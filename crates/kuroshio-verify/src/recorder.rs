@@ -10,7 +10,7 @@ use futures::stream::{self, StreamExt};
 use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, Violation, check_history};
 use kuroshio_client::{Client, CommitOutcome, Database, NotCommitted};
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
-use kuroshio_proto::{ChangesRequest, Operation, OperationResult, Outcome, Response};
+use kuroshio_proto::{ChangesRequest, Operation, OperationResult, Outcome, RequestError, Response, Unknown};
 use parking_lot::Mutex;
 
 const CLOSING_CONCURRENCY: usize = 10_000;
@@ -86,10 +86,12 @@ impl RecordedDatabase {
         let mut request =
             ChangesRequest { after: Some(0), limit: MAX_FEED_EVENT_COUNT, wait_ms: 1000, prefix: None };
         for client in clients.iter().cycle() {
-            if let Ok(Response::Changes(page)) =
-                self.run_operation(client, Operation::Changes(request.clone())).await
-            {
-                request.after = Some(page.next_after);
+            match self.run_operation(client, Operation::Changes(request.clone())).await {
+                Ok(Response::Changes(page)) => request.after = Some(page.next_after),
+                Err(RequestError::Unknown(Unknown { oldest_sequence: Some(oldest), .. })) => {
+                    request.after = Some(oldest.saturating_sub(1));
+                }
+                _ => {}
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

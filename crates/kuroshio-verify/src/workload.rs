@@ -25,7 +25,7 @@ const MAX_BACKLOG_S: f64 = 5.0;
 const MAX_UNCHECKED_ROUND_COUNT: usize = 4;
 /// The moves that the placement controller may make in one round. Clients cannot observe them.
 const AUTOMATIC_MOVE_COUNT: usize = 2;
-const SHORT_REQUEST_RETENTION_MS: u64 = 5000;
+const SHORT_RETENTION_MS: u64 = 5000;
 
 /// One sequence of rounds.
 pub(crate) struct Workload {
@@ -90,9 +90,17 @@ impl Workload {
                 max_move_count: AUTOMATIC_MOVE_COUNT,
                 ..HistoryOptions::default()
             };
-            if random.random_ratio(1, 6) {
-                options.request_retention_ms = SHORT_REQUEST_RETENTION_MS;
-                definition.settings.request_retention_ms = Some(SHORT_REQUEST_RETENTION_MS);
+            // The checker cannot recover an effect whose outcome and feed event are both gone.
+            match random.random_range(0..6) {
+                0 => {
+                    options.request_retention_ms = SHORT_RETENTION_MS;
+                    definition.settings.request_retention_ms = Some(SHORT_RETENTION_MS);
+                }
+                1 => {
+                    options.allows_feed_trimming = true;
+                    definition.settings.feed_retention_ms = Some(SHORT_RETENTION_MS);
+                }
+                _ => {}
             }
             if run.can_survive_region() && random.random_ratio(1, 6) {
                 definition.survive = Some(Survive::Region);
