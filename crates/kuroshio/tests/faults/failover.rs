@@ -1,10 +1,12 @@
 //! Failures of a leader or of one of its stages, under load.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kuroshio_client::{Client, ClientConfig, generate_request_id};
 use kuroshio_node::{Faults, Stage};
-use kuroshio_proto::{Bundle, Consistency, Expiry, Mutation, Operation, Value, key};
+use kuroshio_proto::{Bundle, Commit, Consistency, Expiry, Mutation, Operation, Value, key};
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 
@@ -13,8 +15,10 @@ use crate::ledger::{AMOUNT, DATABASE_NAME, Ledger};
 
 /// Bundles whose entries are on their way to the followers when a stage fails.
 const PROPOSED_COUNT: usize = 5000;
-/// Bundles that are evaluated but in no log when a stage fails. They are certain to be discarded.
-const UNPROPOSED_COUNT: usize = 40_000;
+/// Bundles that are evaluated but in no log when a stage fails. They are certain to be discarded. The metric also
+/// counts a few bundles of the placement controller, hence the margin over 40,000.
+const UNPROPOSED_COUNT: usize = 42_500;
+const STEP_COUNT: usize = 2500;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn hot_counter_is_exact_through_repeated_failovers() {
@@ -41,15 +45,36 @@ async fn hot_counter_is_exact_through_repeated_failovers() {
     assert!(summary.term_change_count >= 4, "{summary:?}");
 }
 
-/// Returns whether `leader` reaches `count` speculated bundles. It does not if it loses its term meanwhile.
-async fn wait_for_speculation(cluster: &TestCluster, leader: &str, count: usize) -> bool {
-    let deadline = Instant::now() + WAIT_TIMEOUT / 6;
-    wait_until("the attempt has ended", async || {
-        let is_reached =
-            cluster.read_metric(leader, "kuroshio_pipeline_speculated_bundles").await >= count as f64;
-        (is_reached || Instant::now() > deadline).then_some(is_reached)
-    })
-    .await
+/// Sends additions until `leader` has gone from `counts.start` to `counts.end` speculated bundles, and
+/// returns false if it loses its term first. They go in steps, because the leader sheds a burst that waits too long.
+async fn speculate_additions(
+    cluster: &TestCluster,
+    leader: &str,
+    ledger: &Arc<Ledger>,
+    tasks: &mut JoinSet<Commit>,
+    counts: Range<usize>,
+) -> bool {
+    // No answer can arrive, and a client with a retry budget would hold back its calls after one refusal.
+    let config = ClientConfig {
+        attempt_timeout: WAIT_TIMEOUT / 10,
+        total_timeout: 2 * WAIT_TIMEOUT,
+        min_retries_per_s: u32::MAX,
+        ..ClientConfig::new([&cluster.get_node(leader).url], &cluster.file.admin_token)
+    };
+    let client = Client::connect(config).await.unwrap();
+    for count in counts.step_by(STEP_COUNT) {
+        ledger.spawn_additions(&client, tasks, STEP_COUNT);
+        let deadline = Instant::now() + WAIT_TIMEOUT / 6;
+        while cluster.read_metric(leader, "kuroshio_pipeline_speculated_bundles").await
+            < (count + STEP_COUNT) as f64
+        {
+            if Instant::now() > deadline {
+                return false;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+    true
 }
 
 async fn fail_stage_with_speculated_bundles(stage: Stage) {
@@ -64,11 +89,11 @@ async fn fail_stage_with_speculated_bundles(stage: Stage) {
             cluster.inject_faults(follower, Faults { fsync_stall_ms: u32::MAX, ..Faults::default() }).await;
         }
         let (mut proposed, mut unproposed) = (JoinSet::new(), JoinSet::new());
-        ledger.spawn_additions(&mut proposed, PROPOSED_COUNT);
-        let mut is_in_flight = wait_for_speculation(&cluster, &leader, PROPOSED_COUNT).await;
+        let mut is_in_flight =
+            speculate_additions(&cluster, &leader, &ledger, &mut proposed, 0..PROPOSED_COUNT).await;
         cluster.inject_faults(&leader, Faults { is_writer_paused: true, ..Faults::default() }).await;
-        ledger.spawn_additions(&mut unproposed, UNPROPOSED_COUNT);
-        is_in_flight &= wait_for_speculation(&cluster, &leader, PROPOSED_COUNT + UNPROPOSED_COUNT).await;
+        let counts = PROPOSED_COUNT..PROPOSED_COUNT + UNPROPOSED_COUNT;
+        is_in_flight &= speculate_additions(&cluster, &leader, &ledger, &mut unproposed, counts).await;
         assert_eq!(proposed.try_join_next().map(Result::unwrap), None, "a reply preceded a quorum's fsync");
         let total = ledger.read_total(&ledger.client, Consistency::Eventual).await.unwrap();
         let durable_total = AMOUNT * durable_commit.versionstamp.sequence as i64;

@@ -75,17 +75,16 @@ impl Ledger {
         commit
     }
 
-    pub fn spawn_additions(self: &Arc<Self>, tasks: &mut JoinSet<Commit>, count: usize) {
+    pub fn spawn_additions(self: &Arc<Self>, client: &Client, tasks: &mut JoinSet<Commit>, count: usize) {
         for _ in 0..count {
-            let ledger = self.clone();
-            tasks
-                .spawn(async move { ledger.commit_operation(&ledger.client, ledger.build_addition()).await });
+            let (ledger, client) = (self.clone(), client.clone());
+            tasks.spawn(async move { ledger.commit_operation(&client, ledger.build_addition()).await });
         }
     }
 
     pub async fn commit_additions(self: &Arc<Self>, count: usize) -> Vec<Commit> {
         let mut tasks = JoinSet::new();
-        self.spawn_additions(&mut tasks, count);
+        self.spawn_additions(&self.client, &mut tasks, count);
         tasks.join_all().await
     }
 
@@ -102,7 +101,7 @@ impl Ledger {
                 }
                 let due_count = (start_time.elapsed().as_secs_f64() * rate) as usize;
                 let count = (due_count - scheduled_count).min(MAX_BACKLOG_COUNT - tasks.len());
-                ledger.spawn_additions(&mut tasks, count);
+                ledger.spawn_additions(&ledger.client, &mut tasks, count);
                 scheduled_count = due_count;
             }
             tasks.join_all().await;
