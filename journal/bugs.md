@@ -91,3 +91,18 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
   before a change could arrive after the topology, and the router then asked only nodes that had left the shard.
 - **Fix:** the router asks the topology's members too. Test:
   `delayed_view_of_former_members_does_not_hide_the_shard_from_a_router`.
+
+## A move's page scan stalled the source's leader
+
+- **Found by:** `examples/move_pause.rs`: during a copy, the leader stepped down because one job had run for 1 s.
+- **Cause (inferred from the code, not reproduced):** a page began each section at its first key. Trimming deletes feed and
+  request records one by one, so the scan passed all their tombstones, here about 400 MB. A successor would repeat it.
+- **Fix:** a page starts at the floors in the descriptor, as maintenance does. The simulator's `exact move` invariant checks
+  that no record lies below them.
+
+## A lagging node could report a running move as finished
+
+- **Found by:** review of `Client::wait_for_move`, which may ask another node than the one that accepted the move.
+- **Cause:** a description consulted the catalog only if the shard reported another revision, and a move changes none. A
+  node whose copy lacked the move showed the old home and no `moving_to`, which reads as an abort.
+- **Fix:** the shard's status includes the number of moves begun, and a difference causes a strong read of the catalog.

@@ -238,7 +238,7 @@ impl Catalog {
         self.lifecycle.change_databases(&[name], &plan_deletion).await.map(drop)
     }
 
-    /// Describes a database. It asks the catalog only during a move, or if the shard reports another revision or
+    /// Describes a database. It asks the catalog only during a move, or if the shard reports a later change or
     /// does not answer.
     pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
         let mut record = self.resolve_database(name).await?;
@@ -260,7 +260,9 @@ impl Catalog {
             _ => None,
         };
         if (record.move_target.is_some()
-            || database.as_ref().is_none_or(|status| status.revision != record.revision))
+            || database.as_ref().is_none_or(|status| {
+                (status.revision, status.move_count) != (record.revision, record.move_count)
+            }))
             && let Ok(latest) = self.fetch_database(name).await
         {
             let described_route = record.route;

@@ -33,7 +33,7 @@ mod topology;
 pub use catalog::*;
 pub use database::*;
 pub use membership::*;
-pub use move_driver::{MoveConfig, MoveDriver};
+pub use move_driver::{MoveConfig, MoveDriver, MoveMetrics};
 pub use moves::MoveTarget;
 pub use placement::*;
 pub use spec::*;

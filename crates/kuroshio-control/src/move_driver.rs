@@ -13,6 +13,7 @@ use kuroshio_proto::{
     ShardRequest, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
+use parking_lot::Mutex;
 
 use crate::Catalog;
 use crate::catalog_client::CatalogClient;
@@ -40,7 +41,7 @@ pub struct MoveConfig {
 impl Default for MoveConfig {
     fn default() -> Self {
         Self {
-            max_snapshot_bytes_per_s: 48 << 20,
+            max_snapshot_bytes_per_s: 24 << 20,
             max_transfer_count: 8,
             chunk_bytes: 512 << 10,
             stall_timeout: Duration::from_secs(60),
@@ -57,6 +58,20 @@ pub struct MoveDriver {
     /// The time up to which the snapshot rate is used.
     reserved_until_us: AtomicU64,
     transfer_count: AtomicUsize,
+    pub(crate) metrics: Mutex<MoveMetrics>,
+}
+
+/// What a [`MoveDriver`] has done since its start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct MoveMetrics {
+    /// The moves that now transfer data.
+    pub transfer_count: u64,
+    /// The size of the chunks that targets have acknowledged.
+    pub transferred_bytes: u64,
+    /// The moves whose source it released.
+    pub completed_count: u64,
+    /// The moves that it aborted.
+    pub aborted_count: u64,
 }
 
 /// One of the `max_transfer_count` transfers.
@@ -85,8 +100,15 @@ impl CatalogClient {
 impl MoveDriver {
     /// Creates the driver of a node. It publishes the result of each move in `catalog`, if there is one.
     pub fn new(cluster: Arc<dyn ClusterClient>, catalog: Option<Arc<Catalog>>, config: MoveConfig) -> Self {
-        let (reserved_until_us, transfer_count) = Default::default();
-        Self { client: CatalogClient { cluster }, config, catalog, reserved_until_us, transfer_count }
+        let (reserved_until_us, transfer_count, metrics) = Default::default();
+        Self {
+            client: CatalogClient { cluster },
+            config,
+            catalog,
+            reserved_until_us,
+            transfer_count,
+            metrics,
+        }
     }
 
     /// Returns once the move has ended on the assigned shard, or that shard has a later leader.
@@ -94,6 +116,7 @@ impl MoveDriver {
         let MoveAssignment { route, generation, term } = assignment;
         let (mut slot, mut progress_us, mut failure_count) = (None, self.read_time_us(), 0);
         loop {
+            let previous_progress_us = progress_us;
             let result = match self.perform_step(route, generation, MoveStep::Describe).await {
                 Ok(status) if status.term > term || status.move_generation > generation => return,
                 Ok(status) if status.term < term => {
@@ -112,9 +135,15 @@ impl MoveDriver {
                             status.log_bytes,
                             "aborting a move that does not progress"
                         );
-                        self.perform_step(route, generation, MoveStep::Abort).await.map(drop)
+                        let result = self.perform_step(route, generation, MoveStep::Abort).await;
+                        result.map(|status| {
+                            self.metrics.lock().aborted_count +=
+                                u64::from(status.has_export_ended(generation))
+                        })
                     }
                     Residence::Exporting { target } | Residence::Sealed { target } => {
+                        // A sealed move cannot be aborted, so an unavailable target would occupy its slot forever.
+                        slot.take_if(|_| matches!(status.residence, Residence::Sealed { .. }));
                         self.export_database(assignment, target, &status, &mut progress_us).await
                     }
                     Residence::Importing { source, .. } => {
@@ -126,13 +155,21 @@ impl MoveDriver {
             };
             if let Err(error) = result {
                 tracing::info!(?route, generation, %error, "a move is interrupted");
+                failure_count = if progress_us > previous_progress_us { 0 } else { failure_count + 1 };
                 self.client.sleep_backoff(failure_count).await;
-                failure_count = failure_count.saturating_add(1);
             }
         }
         drop(slot);
         if let Some(catalog) = &self.catalog {
             catalog.publish_ended_move(route, generation).await;
+        }
+    }
+
+    /// Returns the counters and gauges.
+    pub fn get_metrics(&self) -> MoveMetrics {
+        MoveMetrics {
+            transfer_count: self.transfer_count.load(Ordering::Relaxed) as u64,
+            ..*self.metrics.lock()
         }
     }
 
@@ -199,7 +236,9 @@ impl MoveDriver {
             }
         }
         tracing::info!(?route, generation, target = %target.shard, "activated the target of a move");
-        self.perform_step(route, generation, MoveStep::Release).await.map(drop)
+        self.perform_step(route, generation, MoveStep::Release).await?;
+        self.metrics.lock().completed_count += 1;
+        Ok(())
     }
 
     /// Only the source decides that a move is aborted, so the target keeps its copy until the source says so.

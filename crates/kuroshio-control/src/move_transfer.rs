@@ -216,6 +216,7 @@ impl<'a> Transfer<'a> {
             self.acknowledged_cursor = end;
         }
         self.unacknowledged_bytes -= size_bytes;
+        self.driver.metrics.lock().transferred_bytes += size_bytes as u64;
         *self.progress_us = self.driver.read_time_us();
 
         let latency_us = *self.progress_us - sent_us;

@@ -178,6 +178,7 @@ impl Catalog {
             }
             let current = MoveTarget { shard: record.route.shard, survive: record.survive };
             if destination.is_satisfied_by(record.move_target.unwrap_or(current)) {
+                self.begin_export(record).await;
                 return Ok(());
             }
             if let Some(target) = record.move_target {
@@ -201,10 +202,18 @@ impl Catalog {
         destination: Destination,
     ) -> Result<bool, RequestError> {
         let Some(record) = self.record_move(stored, destination).await? else { return Ok(false) };
-        if let Err(error) = self.client.call_step(build_export_request(&record)).await {
+        self.begin_export(&record).await;
+        Ok(true)
+    }
+
+    /// Performs step 2 if `record` has an unfinished move. The source then reports the move to every node that
+    /// describes the database, also to one whose copy of the catalog lacks it.
+    async fn begin_export(&self, record: &DatabaseRecord) {
+        if let Some(target) = record.move_target
+            && let Err(error) = self.client.call_step(build_export_request(record, target)).await
+        {
             tracing::info!(%error, record.name, "a move begins once its source is available");
         }
-        Ok(true)
     }
 
     /// Performs step 1, and returns the new record unless `stored` is no longer current.
@@ -243,7 +252,7 @@ impl Catalog {
         let stored = self.read_database(name).await?;
         let record = &*stored.record;
         let Some(target) = record.move_target else { return Ok(stored) };
-        let status = self.client.call_step(build_export_request(record)).await?;
+        let status = self.client.call_step(build_export_request(record, target)).await?;
         if !status.has_export_ended(record.move_count) {
             return Ok(stored);
         }
@@ -277,7 +286,6 @@ impl Catalog {
     }
 }
 
-fn build_export_request(record: &DatabaseRecord) -> ShardRequest {
-    let target = record.move_target.expect("the database is moving").shard;
-    build_step_request(record.route, record.move_count, MoveStep::BeginExport { target })
+fn build_export_request(record: &DatabaseRecord, target: MoveTarget) -> ShardRequest {
+    build_step_request(record.route, record.move_count, MoveStep::BeginExport { target: target.shard })
 }

@@ -104,6 +104,8 @@ pub struct TuningConfig {
     pub max_request_interval_us: Option<u16>,
     /// The number of log fsyncs that may overlap.
     pub max_concurrent_syncs: Option<NonZeroUsize>,
+    /// The total rate at which this node copies the snapshots of moving databases.
+    pub move_mib_per_s: Option<std::num::NonZeroU16>,
 }
 
 /// Emulation of a wide-area network and a slow disk on one machine.

@@ -75,6 +75,12 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "node_memory_budget_bytes" "The setting memory_mib" = node.config.memory_mib << 20;
         add_gauge "node_has_reload_failed" "Whether the last SIGHUP failed" = u8::from(node.credentials.has_reload_failed());
     });
+    register_metrics!(registry, [(Labels::new(), node.move_driver.wait().get_metrics())], |moves| {
+        add_gauge "move_transfers" "Moves whose data this node now sends" = moves.transfer_count;
+        add_counter "move_transferred_bytes" "The data that their targets have acknowledged" = moves.transferred_bytes;
+        add_counter "moves_completed" "Moves that this node completed" = moves.completed_count;
+        add_counter "moves_aborted" "Moves that this node aborted" = moves.aborted_count;
+    });
     let expiries = node.credentials.list_expiries().into_iter();
     let expiries: Vec<_> =
         expiries.map(|(section, time_s)| (vec![("section", section.to_owned())], time_s)).collect();

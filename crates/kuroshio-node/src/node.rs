@@ -143,7 +143,11 @@ impl Node {
         let catalog_storage = Arc::new(FileControlStorage::new(node.directory.get_catalog_path()));
         node.catalog.get_or_init(|| Catalog::new(node.spec.clone(), node.clone(), catalog_storage));
         let catalog = Some(node.get_catalog().clone());
-        node.move_driver.get_or_init(|| MoveDriver::new(node.clone(), catalog, MoveConfig::default()));
+        let mut move_config = MoveConfig::default();
+        if let Some(rate) = node.config.tuning.move_mib_per_s {
+            move_config.max_snapshot_bytes_per_s = u64::from(rate.get()) << 20;
+        }
+        node.move_driver.get_or_init(|| MoveDriver::new(node.clone(), catalog, move_config));
         Ok((node, recovered_shards))
     }
 

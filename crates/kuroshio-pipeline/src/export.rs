@@ -32,8 +32,8 @@ pub(crate) fn build_log_suffix(batch_number: u64, is_deletion: bool) -> StoreKey
 pub(crate) struct ChunkRead {
     pub start: MoveCursor,
     pub max_bytes: usize,
-    /// The snapshot holds the log up to this batch.
-    pub applied_batch_count: u64,
+    /// The snapshot is at or after this state.
+    pub applied: Descriptor,
     /// The committed, unapplied batches from `start` on.
     pub unapplied_batches: Vec<LoggedBatch>,
     pub committed: Descriptor,
@@ -68,6 +68,8 @@ impl ChunkRead {
         let (&start_section, start_suffix) = start_key.split_first().unwrap_or((&0, &[]));
         for section in Section::COPIED_BY_MOVE.into_iter().filter(|&section| section as u8 >= start_section) {
             let start_suffix = if section as u8 == start_section { start_suffix } else { &[] };
+            let floor = self.get_floor(section);
+            let start_suffix = start_suffix.max(&floor[..]);
             let mut end_key = None;
             view.scan_section(section, start_suffix, None, Direction::Forward, |suffix, value| {
                 if writes.len() >= self.max_bytes {
@@ -82,6 +84,18 @@ impl ChunkRead {
             }
         }
         Ok(MoveCursor::Log(0))
+    }
+
+    /// Returns a suffix before which `section` had no record in the applied state. Scanning the tombstones of
+    /// trimmed records could take long enough to depose the leader. The log holds any record written there since.
+    fn get_floor(&self, section: Section) -> StoreKey {
+        let contents = &self.applied.contents;
+        match section {
+            Section::Feed => join_suffix(contents.feed_trimmed_sequence + 1, &[]),
+            Section::TimedRequests => join_suffix(contents.request_floor_ms, &[]),
+            Section::Deadlines => join_suffix(contents.earliest_deadline_ms.unwrap_or(u64::MAX), &[]),
+            _ => StoreKey::new(),
+        }
     }
 
     fn read_log(
@@ -104,9 +118,9 @@ impl ChunkRead {
                 Continue(())
             };
         let mut flow = Continue(());
-        if first_batch_number <= self.applied_batch_count {
+        if first_batch_number <= self.applied.batch_count {
             let (start, end) =
-                (first_batch_number.to_be_bytes(), (self.applied_batch_count + 1).to_be_bytes());
+                (first_batch_number.to_be_bytes(), (self.applied.batch_count + 1).to_be_bytes());
             view.scan_section(Section::MoveLog, &start, Some(&end), Direction::Forward, |suffix, value| {
                 let (batch_number, is_deletion) = split_suffix(suffix)?;
                 flow = append_batch(batch_number, is_deletion == [1], value);

@@ -127,6 +127,8 @@ pub struct DatabaseStatus {
     pub size_bytes: u64,
     /// The revision of the latest `Configure` or `Delete`.
     pub revision: u64,
+    /// The number of moves begun.
+    pub move_count: u64,
 }
 
 /// A shard's Raft group, as its leader sees it.

@@ -126,6 +126,8 @@ async fn move_and_recreation_keep_numbers_records_and_deadlines() {
         assert_eq!(send("POST", path, body.clone()).await.0, status_code, "{path} {body}");
     }
     let after = wait_for_home(&cluster, "us-east-1", "game", "us-west").await;
+    let is_counted = async || cluster.read_metric("us-east-1", "kuroshio_moves_completed_total").await == 1.0;
+    wait_until("the move is counted", async || is_counted().await.then_some(())).await;
     assert_eq!((&after["leader"], &after["sequence"]), (&json!("us-west-1"), &json!(2)));
     for field in ["size_bytes", "max_size_bytes", "moving_to"] {
         assert_eq!(after[field], before[field], "{field}");

@@ -364,7 +364,7 @@ impl Database {
         query: Query,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        let applied_batch_count = self.applied.batch_count;
+        let applied = self.applied.clone();
         let unapplied_batches = (self.evaluated_batches.range(..self.committed_batch_count))
             .filter_map(|batch| batch.logged_batch.as_deref())
             .filter(
@@ -372,10 +372,9 @@ impl Database {
             )
             .cloned()
             .collect();
-        let read_count = (start > MoveCursor::Log(applied_batch_count)).then_some(0);
+        let read_count = (start > MoveCursor::Log(applied.batch_count)).then_some(0);
         let (max_bytes, committed) = ((max_bytes as usize).clamp(1, MAX_CHUNK_BYTES), self.committed.clone());
-        let read =
-            Box::new(ChunkRead { start, max_bytes, applied_batch_count, unapplied_batches, committed });
+        let read = Box::new(ChunkRead { start, max_bytes, applied, unapplied_batches, committed });
         let task = Task::ReadChunk { query, read, term: context.term, reply: Bytes::new() };
         self.dispatch_task(task, read_count, context)
     }

@@ -139,6 +139,7 @@ impl Descriptor {
             sequence: self.header.sequence,
             size_bytes: self.contents.size_bytes,
             revision: self.header.revision,
+            move_count: self.header.move_generation,
         }
     }
 }

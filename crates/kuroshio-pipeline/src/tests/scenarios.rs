@@ -357,11 +357,11 @@ fn recreated_database_is_empty_continues_the_numbers_and_executes_no_old_request
         |revision| host.execute_operation(Operation::Configure { revision, settings: Default::default() });
     assert_eq!(
         configure(1),
-        Ok(Response::Database(DatabaseStatus { sequence: 3, size_bytes: 0, revision: 2 }))
+        Ok(Response::Database(DatabaseStatus { sequence: 3, size_bytes: 0, revision: 2, move_count: 0 }))
     );
     assert_eq!(
         configure(3),
-        Ok(Response::Database(DatabaseStatus { sequence: 3, size_bytes: 0, revision: 3 }))
+        Ok(Response::Database(DatabaseStatus { sequence: 3, size_bytes: 0, revision: 3, move_count: 0 }))
     );
     assert_eq!(commits.map(|commit| host.execute_operation(commit)), outcomes);
     assert_eq!(host.execute_mutations(vec![build_add()]), Ok(vec![MutationResult::Value(Value::Int(1))]));
