@@ -1,7 +1,8 @@
 //! Moves under load, with a fault at every step, and with delayed copies of their messages.
 
+use kuroshio_control::DatabaseDefinition;
 use kuroshio_proto::*;
-use kuroshio_sim::{LinkFault, RarePath, SimulationConfig};
+use kuroshio_sim::{LinkFault, RarePath, Simulation, SimulationConfig};
 
 use crate::scenario::*;
 
@@ -251,4 +252,42 @@ fn deletion_and_recreation_at_every_step_reach_the_target() {
             break;
         }
     }
+}
+
+#[test]
+fn move_completes_without_the_catalog_which_records_it_later() {
+    let mut config = SimulationConfig::new(&[5, 3], RTT_MS.into());
+    let (home, remote) = (config.add_shard(vec![A, B, C]), config.add_shard(REMOTE_NODES.to_vec()));
+    config.add_catalog(vec![GATEWAY]);
+    let mut simulation = Simulation::new(config, 0);
+    let catalog = simulation.get_catalog(SPARE).unwrap();
+    simulation.wait_until("the catalog is ready", |_| catalog.is_ready());
+    let requester = catalog.clone();
+    let conflict = simulation.block_on(async move {
+        requester.create_databases(vec![DatabaseDefinition::new("game", "region-0")]).await.unwrap();
+        requester.move_database("game", "region-1", None).await.unwrap();
+        assert_eq!(requester.describe_database("game").await.unwrap().moving_to.unwrap(), "region-1");
+        requester.move_database("game", "region-0", None).await
+    });
+    assert!(matches!(conflict, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict));
+    assert!(!simulation.list_move_steps().contains(&RarePath::SourceSealed));
+
+    simulation.kill_node(GATEWAY);
+    let has_step = |step| move |simulation: &Simulation| simulation.list_move_steps().contains(&step);
+    simulation.wait_until("the source is sealed", has_step(RarePath::SourceSealed));
+    simulation.cut_power(simulation.find_leader(home).unwrap());
+    simulation.wait_until("the source is released", has_step(RarePath::SourceReleased));
+    simulation.run_for(30 * SECOND);
+    let (handle, route) = (simulation.get_handle(), catalog.get_cached_database("game").unwrap().route);
+    assert_eq!(route.shard, home);
+    let operation = Operation::new_commit(RequestId::Permanent("first".into()), Bundle::default());
+    let result =
+        simulation.block_on(async move { handle.call_operation(SPARE, route, &operation, SECOND).await });
+    assert_eq!(expect_commit(result).versionstamp.sequence, 2);
+
+    simulation.end_faults();
+    simulation.wait_until("the catalog has the new route", |_| {
+        catalog.get_cached_database("game").is_some_and(|record| record.route.shard == remote)
+    });
+    simulation.wait_until_settled();
 }
