@@ -1,0 +1,101 @@
+//! Valkey. A batch is pipelined and followed by one `WAITAOF`, which returns once the primary and one replica
+//! have synced it. Other clients can see a write before that, so this is not strictly serializable.
+
+use anyhow::{Context, Result, ensure};
+use redis::aio::MultiplexedConnection;
+use redis::{AsyncConnectionConfig, Client, Pipeline};
+
+use crate::load::{Peer, Session};
+use crate::workload::{
+    INITIAL_COUNTER, Transaction, Workload, format_counter_key, format_item_key, generate_item,
+};
+
+const LIBRARY: &str = "#!lua name=shop
+server.register_function('purchase', function(keys, arguments)
+    if tonumber(server.call('GET', keys[1])) < 1 then return server.error_reply('the guard failed') end
+    server.call('SET', keys[2], arguments[1])
+    return server.call('DECR', keys[1])
+end)";
+const CHUNK_SIZE: u32 = 10_000;
+
+pub struct Valkey {
+    client: Client,
+}
+
+impl Valkey {
+    pub fn new(address: &str) -> Result<Self> {
+        Ok(Self { client: Client::open(format!("redis://{address}"))? })
+    }
+}
+
+impl Peer for Valkey {
+    type Session = ValkeySession;
+
+    async fn preload_keys(&self, workload: &Workload) -> Result<()> {
+        let mut session = self.open_session(0).await?;
+        let load_library = redis::cmd("FUNCTION").arg(&["LOAD", "REPLACE", LIBRARY]).clone();
+        load_library.exec_async(&mut session.connection).await?;
+        for chunk in workload.split_keys(CHUNK_SIZE) {
+            let mut pipeline = redis::pipe();
+            pipeline.cmd("MSET");
+            for key_index in chunk {
+                pipeline.arg(format_counter_key(key_index)).arg(INITIAL_COUNTER);
+                pipeline.arg(format_item_key(key_index)).arg(generate_item());
+            }
+            session.write_durably(pipeline.ignore()).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_counters(&self, workload: &Workload) -> Result<Vec<i64>> {
+        let mut connection = self.open_session(0).await?.connection;
+        let mut counters = Vec::new();
+        for chunk in workload.split_keys(CHUNK_SIZE) {
+            let keys: Vec<_> = chunk.map(format_counter_key).collect();
+            counters.extend(redis::cmd("MGET").arg(keys).query_async::<Vec<i64>>(&mut connection).await?);
+        }
+        Ok(counters)
+    }
+
+    async fn open_session(&self, _: usize) -> Result<ValkeySession> {
+        let config = AsyncConnectionConfig::new().set_connection_timeout(None).set_response_timeout(None);
+        let connection = self.client.get_multiplexed_async_connection_with_config(&config).await;
+        Ok(ValkeySession { connection: connection.context("connecting to Valkey")? })
+    }
+}
+
+pub struct ValkeySession {
+    connection: MultiplexedConnection,
+}
+
+impl ValkeySession {
+    /// Every reply of `pipeline` must be marked as ignored. An error reply still fails the call.
+    async fn write_durably(&mut self, pipeline: &mut Pipeline) -> Result<()> {
+        const TIMEOUT_MS: u32 = 30_000;
+        pipeline.cmd("WAITAOF").arg(1).arg(1).arg(TIMEOUT_MS);
+        let ((local_count, replica_count),): ((u32, u32),) =
+            pipeline.query_async(&mut self.connection).await?;
+        ensure!(
+            local_count == 1 && replica_count >= 1,
+            "WAITAOF returned {local_count} local and {replica_count} replica syncs, expected at least 1 of each"
+        );
+        Ok(())
+    }
+}
+
+impl Session for ValkeySession {
+    async fn commit_batch(&mut self, batch: &[Transaction]) -> Result<()> {
+        let mut pipeline = Pipeline::with_capacity(batch.len() + 1);
+        for transaction in batch {
+            match transaction {
+                Transaction::Purchase { key_index, item } => {
+                    let keys = [format_counter_key(*key_index), format_item_key(*key_index)];
+                    pipeline.cmd("FCALL").arg("purchase").arg(keys.len()).arg(&keys).arg(item)
+                }
+                Transaction::Add { amount } => pipeline.cmd("INCRBY").arg(format_counter_key(0)).arg(amount),
+            }
+            .ignore();
+        }
+        self.write_durably(&mut pipeline).await
+    }
+}

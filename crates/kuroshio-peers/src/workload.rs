@@ -1,0 +1,85 @@
+//! The transactions, with the parameters of `workloads/purchase.toml` and `workloads/hot-counter.toml`.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use rand::Rng;
+use rand_distr::Zipf;
+
+pub const INITIAL_COUNTER: i64 = 1_000_000_000;
+const VALUE_BYTES: usize = 200;
+const KEY_ZIPF: f64 = 0.99;
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum WorkloadKind {
+    Purchase,
+    HotCounter,
+}
+
+pub enum Transaction {
+    /// Requires counter `key_index` to be at least 1, subtracts 1 from it, and sets item `key_index`.
+    Purchase { key_index: u32, item: Vec<u8> },
+    /// Adds `amount` to counter 0.
+    Add { amount: i64 },
+}
+
+impl Transaction {
+    /// Returns the index of the counter and the amount that a commit adds to it.
+    pub fn get_counter_change(&self) -> (u32, i64) {
+        match *self {
+            Self::Purchase { key_index, .. } => (key_index, -1),
+            Self::Add { amount } => (0, amount),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Workload {
+    pub kind: WorkloadKind,
+    pub key_count: u32,
+    key_distribution: Zipf<f64>,
+    max_amount: i64,
+}
+
+impl Workload {
+    pub fn new(kind: WorkloadKind, purchase_key_count: u32, has_unit_amounts: bool) -> Result<Self> {
+        let key_count = if kind == WorkloadKind::Purchase { purchase_key_count } else { 1 };
+        let key_distribution = Zipf::new(key_count.into(), KEY_ZIPF)?;
+        Ok(Self { kind, key_count, key_distribution, max_amount: if has_unit_amounts { 1 } else { 100 } })
+    }
+
+    pub fn generate_transaction(&self) -> Transaction {
+        let mut random = rand::rng();
+        match self.kind {
+            WorkloadKind::Purchase => {
+                let key_index = random.sample(self.key_distribution) as u32 - 1;
+                Transaction::Purchase { key_index, item: generate_item() }
+            }
+            WorkloadKind::HotCounter => Transaction::Add { amount: random.random_range(1..=self.max_amount) },
+        }
+    }
+
+    /// Divides the key indexes into ranges of at most `chunk_size`.
+    pub fn split_keys(&self, chunk_size: u32) -> impl Iterator<Item = Range<u32>> + use<> {
+        let key_count = self.key_count;
+        (0..key_count)
+            .step_by(chunk_size as usize)
+            .map(move |start| start..key_count.min(start.saturating_add(chunk_size)))
+    }
+}
+
+pub fn generate_item() -> Vec<u8> {
+    let mut item = vec![0; VALUE_BYTES];
+    rand::rng().fill(&mut item[..]);
+    item
+}
+
+/// Keys sort in the order of `key_index`.
+pub fn format_counter_key(key_index: u32) -> Vec<u8> {
+    format!("c{key_index:08x}").into_bytes()
+}
+
+pub fn format_item_key(key_index: u32) -> Vec<u8> {
+    format!("v{key_index:08x}").into_bytes()
+}
