@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Leaves the ports of a default `kuroshio dev` free.
 const DEFAULT_BASE_PORT_FLAG: &str = "--base-port=6500";
@@ -26,22 +27,25 @@ impl DevCluster {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("dev").arg("--data-dir").arg(directory).args(dev_flags);
         command.args((!has_base_port).then_some(DEFAULT_BASE_PORT_FLAG));
-        let mut process = command
-            .stdout(log_file.try_clone()?)
-            .stderr(log_file)
-            .spawn()
-            .context("cannot start `kuroshio dev`")?;
-        let cluster_path = directory.join("cluster.json");
-        while !cluster_path.exists() {
-            if let Ok(status) = tokio::time::timeout(Duration::from_millis(50), process.wait()).await {
-                bail!(
-                    "`kuroshio dev` ended with {}: {}",
-                    status?,
-                    std::fs::read_to_string(log_path)?.trim_end()
-                );
+        // Ctrl-C must not reach the nodes, which are still needed to complete the histories.
+        command.process_group(0).stdout(log_file.try_clone()?).stderr(log_file);
+        let mut interruption = signal(SignalKind::interrupt())?;
+        let process = command.spawn().context("cannot start `kuroshio dev`")?;
+        let mut cluster = Self { process, cluster_path: directory.join("cluster.json") };
+        while !cluster.cluster_path.exists() {
+            tokio::select! {
+                () = tokio::time::sleep(Duration::from_millis(50)) => {}
+                status = cluster.process.wait() => {
+                    let log = std::fs::read_to_string(log_path)?;
+                    bail!("`kuroshio dev` ended with {}: {}", status?, log.trim_end());
+                }
+                _ = interruption.recv() => {
+                    cluster.stop_cluster().await?;
+                    bail!("interrupted before the cluster was ready");
+                }
             }
         }
-        Ok(Self { process, cluster_path })
+        Ok(cluster)
     }
 
     /// Stops `kuroshio dev`, and with it the nodes that were never restarted.

@@ -111,7 +111,8 @@ impl NodeControl {
         let arguments = node.command.as_deref().expect("checked by attach_process");
         let mut command = Command::new(&arguments[0]);
         command.args(&arguments[1..]).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
-        let mut child = command.spawn().with_context(|| format!("cannot start node {}", node.name))?;
+        let mut child =
+            command.process_group(0).spawn().with_context(|| format!("cannot start node {}", node.name))?;
         node.pid = child.id();
         let pidfd = open_pidfd(node.pid.expect("the child was not awaited"))?;
         match self.pidfds.get_mut(index) {

@@ -117,7 +117,7 @@ impl RecordedDatabase {
         }
     }
 
-    /// Checks the closed history. It takes a few microseconds per call.
+    /// Checks the closed history. It blocks, for a time proportional to the number of calls.
     pub fn check_history(&self) -> Result<Summary, Violation> {
         check_history(&self.history.lock())
     }
