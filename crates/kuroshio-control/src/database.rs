@@ -134,6 +134,10 @@ pub struct SettingsUpdate {
     pub max_feed_bytes: Option<u64>,
     /// See [`DatabaseSettings::initial_sequence`]. It is ignored if the database exists.
     pub initial_sequence: Option<u64>,
+    /// See [`DatabaseSettings::load_id`]. An existing database with another one, or none, is not changed at all.
+    pub load_id: Option<u64>,
+    /// Whether to end the load `load_id` of an existing database.
+    pub finishes_load: bool,
 }
 
 impl SettingsUpdate {
@@ -156,10 +160,15 @@ impl SettingsUpdate {
 
     fn build_initial_settings(&self) -> DatabaseSettings {
         let initial_sequence = self.initial_sequence.unwrap_or_default();
-        self.apply_update(&DatabaseSettings { initial_sequence, ..DatabaseSettings::default() })
+        let load_id = self.load_id;
+        let defaults = DatabaseSettings { initial_sequence, load_id, ..DatabaseSettings::default() };
+        DatabaseSettings { load_id, ..self.apply_update(&defaults) }
     }
 
     fn apply_update(&self, current: &DatabaseSettings) -> DatabaseSettings {
+        if self.load_id.is_some() && self.load_id != current.load_id {
+            return current.clone();
+        }
         DatabaseSettings {
             max_size_bytes: self.max_size_bytes.unwrap_or(current.max_size_bytes),
             max_commits_per_s: self.max_commits_per_s.unwrap_or(current.max_commits_per_s),
@@ -167,6 +176,7 @@ impl SettingsUpdate {
             feed_retention_ms: self.feed_retention_ms.unwrap_or(current.feed_retention_ms),
             max_feed_bytes: self.max_feed_bytes.unwrap_or(current.max_feed_bytes),
             initial_sequence: current.initial_sequence,
+            load_id: current.load_id.filter(|_| !self.finishes_load || self.load_id.is_none()),
         }
     }
 }
@@ -329,6 +339,24 @@ pub(crate) mod tests {
         let mut expected = build_record(5, DatabaseState::Updating);
         expected.settings.max_commits_per_s = None;
         assert_eq!(definition.plan_change(HOME, Some(&current)), Ok(PlannedChange::Replace(expected)));
+    }
+
+    #[test]
+    fn load_begins_only_on_creation_and_ends_only_under_its_id() {
+        let build_update = |load_id, finishes_load| SettingsUpdate {
+            load_id,
+            finishes_load,
+            max_size_bytes: Some(1),
+            ..Default::default()
+        };
+        let live = DatabaseSettings::default();
+        assert_eq!(build_update(Some(7), false).apply_update(&live), live);
+
+        let loading = build_update(Some(7), true).build_initial_settings();
+        assert_eq!(loading.load_id, Some(7));
+        for (load_id, expected) in [(Some(8), Some(7)), (None, Some(7)), (Some(7), None)] {
+            assert_eq!(build_update(load_id, true).apply_update(&loading).load_id, expected);
+        }
     }
 
     #[test]

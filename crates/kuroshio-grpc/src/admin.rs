@@ -13,6 +13,8 @@ impl From<DatabaseSettings> for v1::DatabaseSettings {
             feed_retention_ms: Some(settings.feed_retention_ms),
             max_feed_bytes: Some(settings.max_feed_bytes),
             initial_sequence: Some(settings.initial_sequence),
+            load_id: settings.load_id,
+            finishes_load: false,
         }
     }
 }
@@ -27,6 +29,7 @@ impl From<v1::DatabaseSettings> for DatabaseSettings {
             feed_retention_ms: settings.feed_retention_ms.unwrap_or(defaults.feed_retention_ms),
             max_feed_bytes: settings.max_feed_bytes.unwrap_or(defaults.max_feed_bytes),
             initial_sequence: settings.initial_sequence.unwrap_or(defaults.initial_sequence),
+            load_id: settings.load_id,
         }
     }
 }

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
+use kuroshio_proto::transfer::{EXPORT_FEED_PREFIX, build_request_entry};
 use kuroshio_proto::{Change, ChangesResponse, FeedEvent, Key, KeyRange};
 use kuroshio_storage::{Direction, ReadError, StorageError};
 
@@ -14,12 +15,33 @@ use crate::format::row::Row;
 /// The size that an event or a change counts toward the page, besides its key and value.
 const ELEMENT_OVERHEAD_BYTES: usize = 16;
 
+/// The changes that a page includes.
+pub(crate) enum Selection {
+    All,
+    Range(KeyRange),
+    /// All, and the pseudo entries of permanent request ids.
+    Export,
+}
+
+impl Selection {
+    pub fn new(prefix: Option<&Key>) -> Self {
+        match prefix {
+            None => Self::All,
+            Some(prefix) if *prefix == EXPORT_FEED_PREFIX => Self::Export,
+            Some(prefix) => Self::Range(KeyRange::from_prefix(prefix)),
+        }
+    }
+
+    fn contains_key(&self, key: &[u8]) -> bool {
+        if let Self::Range(range) = self { range.contains_key(key) } else { true }
+    }
+}
+
 /// A request for the events in `after + 1..=last_sequence`, which are committed and not trimmed.
 pub(crate) struct FeedRead {
     pub after: u64,
     pub last_sequence: u64,
-    /// The keys whose changes are returned, or `None` for all.
-    pub key_range: Option<KeyRange>,
+    pub selection: Selection,
     /// The snapshot holds the events up to this number.
     pub applied_sequence: u64,
     /// The records of the requested events after `applied_sequence`.
@@ -79,7 +101,7 @@ impl Page<'_> {
             let mut changes = Vec::new();
             reader.read_event(|key, row| {
                 self.size_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + row.map_or(0, <[u8]>::len);
-                if self.read.key_range.as_ref().is_none_or(|range| range.contains_key(key)) {
+                if self.read.selection.contains_key(key) {
                     let row = row.map(Row::decode_record).transpose()?;
                     changes.push(Change {
                         key: Key(Bytes::copy_from_slice(key)),
@@ -89,6 +111,12 @@ impl Page<'_> {
                 }
                 Ok(())
             })?;
+            if let (Selection::Export, Some((id_text, is_committed))) = (&self.read.selection, reader.request)
+            {
+                let (key, value) = build_request_entry(id_text, is_committed);
+                self.size_bytes += ELEMENT_OVERHEAD_BYTES + key.len();
+                changes.push(Change { key, value: Some(value), expires_at_ms: None });
+            }
             self.size_bytes += ELEMENT_OVERHEAD_BYTES;
             self.response.events.push(FeedEvent { versionstamp, time_ms: reader.time_ms, changes });
             self.response.next_after = versionstamp.sequence;

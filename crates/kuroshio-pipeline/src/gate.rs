@@ -120,6 +120,15 @@ pub(crate) fn encode_database_not_found() -> Bytes {
     encode_unknown(UnknownReason::DatabaseNotFound, "the database does not exist".to_owned())
 }
 
+pub(crate) fn encode_load_mismatch(is_loading: bool) -> Bytes {
+    let message = if is_loading {
+        "the database is incomplete: a restore or import is running, or was interrupted and must be run again"
+    } else {
+        "the bundle checks a reserved \"$load\" key, but the database has no unfinished load"
+    };
+    encode_unknown(UnknownReason::Unavailable, message.to_owned())
+}
+
 pub(crate) fn encode_request_id_expired(request_id: &RequestId, horizon_ms: u64) -> Bytes {
     let message =
         format!("request_id {request_id} has no record and is older than the horizon {horizon_ms} ms");

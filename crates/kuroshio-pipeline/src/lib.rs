@@ -35,6 +35,7 @@ mod overlay;
 mod pipeline;
 mod read;
 mod recent_ids;
+mod request_export;
 mod requests;
 mod sequencer;
 #[cfg(test)]

@@ -22,6 +22,7 @@ use crate::format::row::Row;
 use crate::gate::encode_result;
 use crate::job::convert_blocking_error;
 use crate::overlay::Overlay;
+use crate::request_export::read_request_ids;
 
 /// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database has not
 /// moved and is not active in that state, because only the leader can tell whether it exists.
@@ -33,7 +34,7 @@ pub fn serve_eventual_read(
 ) -> Result<Option<ShardReply>, StorageError> {
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
     let header = Descriptor::load_from(view).map_err(convert_blocking_error)?.header;
-    if !header.is_active() {
+    if !header.is_active() || !request.is_permitted_during(header.settings.load_id) {
         return Ok(header.get_forwarding().map(ShardReply::Moved));
     }
     let read = CapturedRead::capture_state(request, &mut Overlay::default(), &header, header.time_ms);
@@ -119,6 +120,10 @@ impl CapturedRead {
     }
 
     pub fn execute_read(&self, request: &ReadRequest, view: StoreView<'_>) -> Result<ReadOutput, ReadError> {
+        if let Some(response) = read_request_ids(request, view)? {
+            let reply = encode_result(&Ok(Response::Read(response)));
+            return Ok(ReadOutput { reply, ..ReadOutput::default() });
+        }
         let page_bytes = if request.is_unpaged { usize::MAX } else { READ_PAGE_BYTES };
         let mut execution = Execution { read: self, remaining_bytes: page_bytes, overdue_keys: Vec::new() };
         let mut entries = Vec::with_capacity(request.keys.len());

@@ -66,7 +66,13 @@ pub(crate) enum GatedOutput {
 pub(crate) enum Refusal {
     DatabaseNotFound,
     DiskFull,
-    RateLimited { max_commits_per_s: u32 },
+    /// The request does not belong to the load of the settings.
+    LoadMismatch {
+        is_loading: bool,
+    },
+    RateLimited {
+        max_commits_per_s: u32,
+    },
 }
 
 /// A batch before evaluation.
@@ -222,7 +228,12 @@ impl Sequencer {
         if !self.header.is_active() {
             return Err(Refusal::DatabaseNotFound);
         }
-        let Some(Work::Bundle(bundle)) = &request.work else { return Ok(()) };
+        let bundle = if let Some(Work::Bundle(bundle)) = &request.work { Some(bundle) } else { None };
+        let load_id = self.header.settings.load_id;
+        if bundle.and_then(|bundle| bundle.get_load_id()) != load_id {
+            return Err(Refusal::LoadMismatch { is_loading: load_id.is_some() });
+        }
+        let Some(bundle) = bundle else { return Ok(()) };
         if refuses_growth && (bundle.mutations.is_empty() || !bundle.mutations.iter().all(is_removal)) {
             return Err(Refusal::DiskFull);
         }
@@ -259,6 +270,10 @@ impl Sequencer {
         self.header.state = if settings.is_some() { DatabaseState::Active } else { DatabaseState::Deleted };
         match settings {
             Some(settings) if was_active => {
+                if self.header.settings.load_id.is_some() && settings.load_id.is_none() {
+                    // The loaded data may hold the effects of any earlier UUIDv7, without its record.
+                    self.header.horizon_ms = self.header.horizon_ms.max(time_ms);
+                }
                 self.header.settings = settings;
                 FinalEffect::None
             }

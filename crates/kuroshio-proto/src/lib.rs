@@ -18,6 +18,7 @@ mod outcome;
 mod read;
 mod request_id;
 mod time;
+pub mod transfer;
 mod tuple;
 mod validation;
 mod value;

@@ -103,6 +103,8 @@ pub struct DatabaseSettings {
     pub max_feed_bytes: u64,
     /// The sequence number before the first bundle. It applies only when the database is created.
     pub initial_sequence: u64,
+    /// The unfinished restore or import, which alone can use the database. See [`crate::transfer`].
+    pub load_id: Option<u64>,
 }
 
 impl Default for DatabaseSettings {
@@ -114,6 +116,7 @@ impl Default for DatabaseSettings {
             feed_retention_ms: 3_600_000,
             max_feed_bytes: 1 << 30,
             initial_sequence: 0,
+            load_id: None,
         }
     }
 }

@@ -33,6 +33,8 @@ pub fn parse_definition(definition: v1::DatabaseDefinition) -> Result<DatabaseDe
             feed_retention_ms: settings.feed_retention_ms,
             max_feed_bytes: settings.max_feed_bytes,
             initial_sequence: settings.initial_sequence,
+            load_id: settings.load_id,
+            finishes_load: settings.finishes_load,
         },
     })
 }

@@ -47,6 +47,7 @@ fn parse_definition(name: String, object: &Object) -> Result<DatabaseDefinition,
             feed_retention_ms: object.parse_optional("feed_retention_ms")?,
             max_feed_bytes: object.parse_optional("max_feed_bytes")?,
             initial_sequence: object.parse_optional("initial_sequence")?,
+            ..SettingsUpdate::default()
         },
     })
 }

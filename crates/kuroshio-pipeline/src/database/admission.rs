@@ -17,7 +17,9 @@ use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::request_record::{RequestRecord, share_bucket};
-use crate::gate::{Query, QueryKind, Waiter, encode_database_not_found, encode_result, encode_unknown};
+use crate::gate::{
+    Query, QueryKind, Waiter, encode_database_not_found, encode_load_mismatch, encode_result, encode_unknown,
+};
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
 use crate::requests::{Request, RequestIndex};
@@ -176,6 +178,7 @@ impl Database {
                 }
                 return;
             }
+            Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
             Refusal::DiskFull => encode_unknown(
                 UnknownReason::DiskFull,
                 "the leader's disk is at its free-space reserve; only removals are accepted".to_owned(),

@@ -275,10 +275,11 @@ impl Database {
         let time_ms = evaluation.outcome.get_time_ms();
         floors.time_ms = Some(time_ms);
         contents.size_bytes = contents.size_bytes.strict_add_signed(evaluation.size_change_bytes);
+        let mut permanent_request = None;
         match bundle.request {
             Some(index) => {
-                context.metrics.rejected_bundle_count +=
-                    u64::from(matches!(evaluation.outcome, Outcome::NotCommitted(_)));
+                let is_committed = matches!(evaluation.outcome, Outcome::Committed(_));
+                context.metrics.rejected_bundle_count += u64::from(!is_committed);
                 let outcome_bytes = builder.append_outcome(index, evaluation.outcome);
                 match &self.requests[index].id {
                     RequestId::Timed(_) => {
@@ -287,13 +288,14 @@ impl Database {
                     }
                     RequestId::Permanent(text) => {
                         contents.size_bytes += (REQUEST_OVERHEAD_BYTES + text.len() + outcome_bytes) as u64;
+                        permanent_request = Some((&**text, is_committed));
                     }
                 }
             }
             None => context.metrics.expired_key_count += evaluation.writes.len() as u64,
         }
 
-        builder.feed.begin_event(evaluation.writes.len());
+        builder.feed.begin_event(evaluation.writes.len(), permanent_request);
         for (key, row) in evaluation.writes {
             builder.feed.append_change(&key, row.as_ref());
             let deadline_ms = row.as_ref().and_then(|row| row.expires_at_ms);

@@ -6,14 +6,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{ChangesResponse, Consistency, KeyRange, RequestId, Response, Unknown, UnknownReason};
+use kuroshio_proto::{ChangesResponse, Consistency, RequestId, Response, Unknown, UnknownReason};
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use crate::context::{Context, PollKey};
-use crate::feed::FeedRead;
+use crate::feed::{FeedRead, Selection};
 use crate::gate::{
-    Query, QueryKind, encode_database_not_found, encode_request_id_expired, encode_result, encode_unknown,
+    Query, QueryKind, encode_database_not_found, encode_load_mismatch, encode_request_id_expired,
+    encode_result, encode_unknown,
 };
 use crate::job::Task;
 use crate::read::{CapturedRead, ReadOutput};
@@ -76,6 +77,14 @@ impl Database {
         let header = &self.committed.header;
         let trimmed_sequence = self.committed.contents.feed_trimmed_sequence;
         let reply = match &mut query.kind {
+            QueryKind::Read { request, .. }
+                if header.is_active() && !request.is_permitted_during(header.settings.load_id) =>
+            {
+                encode_load_mismatch(true)
+            }
+            QueryKind::Changes { .. } if header.is_active() && header.settings.load_id.is_some() => {
+                encode_load_mismatch(true)
+            }
             QueryKind::Read { request, start_time_ms }
                 if header.is_active()
                     && (query.is_confirmed || request.consistency == Consistency::Eventual) =>
@@ -93,9 +102,8 @@ impl Database {
             }
             QueryKind::Changes { request, deadline_us } if header.is_active() => match request.after {
                 Some(after) if (trimmed_sequence..header.sequence).contains(&after) => {
-                    let (limit, key_range) =
-                        (request.limit, request.prefix.as_ref().map(KeyRange::from_prefix));
-                    return self.read_feed(query, after, limit, key_range, context);
+                    let (limit, selection) = (request.limit, Selection::new(request.prefix.as_ref()));
+                    return self.read_feed(query, after, limit, selection, context);
                 }
                 Some(after) if after < trimmed_sequence => encode_feed_trimmed(after, trimmed_sequence + 1),
                 Some(_) if context.now.monotonic_us < *deadline_us => {
@@ -134,7 +142,7 @@ impl Database {
         query: Query,
         after: u64,
         limit: u32,
-        key_range: Option<KeyRange>,
+        selection: Selection,
         context: &mut Context,
     ) -> Result<(), StorageError> {
         let last_sequence = self.committed.header.sequence.min(after.saturating_add(limit.into()));
@@ -149,7 +157,7 @@ impl Database {
         let stored_event_count = applied_sequence.min(last_sequence).saturating_sub(after) as usize;
         let read_count = stored_event_count
             + unapplied_records.iter().map(Bytes::len).sum::<usize>() / FEED_BYTES_PER_READ;
-        let read = FeedRead { after, last_sequence, key_range, applied_sequence, unapplied_records };
+        let read = FeedRead { after, last_sequence, selection, applied_sequence, unapplied_records };
         self.dispatch_task(Task::ReadFeed { query, read, reply: Bytes::new() }, Some(read_count), context)
     }
 

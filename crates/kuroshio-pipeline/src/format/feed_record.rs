@@ -2,7 +2,8 @@
 //!
 //! Layout: the first versionstamp and the commit time, then per bundle the number of changes, then per
 //! change the key and the encoded row (empty for a removal). The applier derives the row writes from this
-//! record, so a Raft entry holds each value once.
+//! record, so a Raft entry holds each value once. A bundle with a permanent request id begins with one more
+//! change, whose key is empty and whose row is the id and whether it committed.
 
 use kuroshio_proto::{Key, Versionstamp, codec};
 use kuroshio_storage::StorageError;
@@ -24,8 +25,15 @@ impl FeedRecordBuilder {
         codec::encode_into(&(first_versionstamp, time_ms), &mut self.record);
     }
 
-    pub fn begin_event(&mut self, change_count: usize) {
-        codec::encode_into(&change_count, &mut self.record);
+    /// `request` is a permanent request id, with whether its bundle committed.
+    pub fn begin_event(&mut self, change_count: usize, request: Option<(&str, bool)>) {
+        codec::encode_into(&(change_count + usize::from(request.is_some())), &mut self.record);
+        if let Some(request) = request {
+            self.row_buffer.clear();
+            codec::encode_into(&request, &mut self.row_buffer);
+            append_slice(&[], &mut self.record);
+            append_slice(&self.row_buffer, &mut self.record);
+        }
     }
 
     pub fn append_change(&mut self, key: &Key, row: Option<&Row>) {
@@ -45,6 +53,8 @@ impl FeedRecordBuilder {
 /// Decodes a feed record event by event.
 pub(crate) struct FeedRecordReader<'a> {
     pub time_ms: u64,
+    /// The permanent request id of the event that was read last, with whether its bundle committed.
+    pub request: Option<(&'a [u8], bool)>,
     next_versionstamp: Versionstamp,
     reader: Reader<'a>,
 }
@@ -53,7 +63,7 @@ impl<'a> FeedRecordReader<'a> {
     pub fn new(record: &'a [u8]) -> Result<Self, StorageError> {
         let mut reader = Reader(record);
         let (next_versionstamp, time_ms) = reader.read_value()?;
-        Ok(Self { time_ms, next_versionstamp, reader })
+        Ok(Self { time_ms, request: None, next_versionstamp, reader })
     }
 
     /// Returns the versionstamp of the next event, or `None` at the end of the record.
@@ -66,9 +76,14 @@ impl<'a> FeedRecordReader<'a> {
         &mut self,
         mut visitor: impl FnMut(&'a [u8], Option<&'a [u8]>) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
+        self.request = None;
         for _ in 0..self.reader.read_value::<usize>()? {
             let (key, row): (&[u8], &[u8]) = self.reader.read_value()?;
-            visitor(key, Some(row).filter(|row| !row.is_empty()))?;
+            if key.is_empty() {
+                self.request = Some(Reader(row).read_value()?);
+            } else {
+                visitor(key, Some(row).filter(|row| !row.is_empty()))?;
+            }
         }
         self.next_versionstamp.sequence = self.next_versionstamp.sequence.wrapping_add(1);
         Ok(())

@@ -7,7 +7,7 @@
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use kuroshio_proto::{BundleHash, RequestId, codec};
+use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, codec};
 use kuroshio_storage::{Direction, ReadError, StorageError};
 
 use super::layout::{Section, StoreView};
@@ -73,6 +73,15 @@ pub(crate) fn scan_timed_records(
         }
         Ok(ControlFlow::Continue(()))
     })
+}
+
+/// Returns the outcome in the stored record of a permanent id.
+pub(crate) fn decode_permanent_outcome(record: &[u8]) -> Result<Outcome, StorageError> {
+    let (_, reply): (Option<BundleHash>, &[u8]) = Reader(record).read_value()?;
+    match Reader(reply).read_value::<OperationResult>()? {
+        Ok(Response::Outcome(outcome)) => Ok(outcome),
+        _ => Err(StorageError::Corruption("a request record holds no outcome".to_owned())),
+    }
 }
 
 /// Returns whether one store read finds both ids.

@@ -8,7 +8,7 @@ use proptest::sample::Index;
 
 use super::host::{Host, SHARD, START_MS};
 use super::scenarios::{DATABASE, start_host};
-use crate::feed::FeedRead;
+use crate::feed::{FeedRead, Selection};
 use crate::format::descriptor::Descriptor;
 use crate::format::layout::{KeySpace, StoreView};
 use crate::format::request_record::find_records;
@@ -86,7 +86,7 @@ proptest! {
         let store = MemoryStore::new();
         store.write_batch(&batch).unwrap();
         let view = StoreView { snapshot: &*store.take_snapshot(), key_space, mode: ReadMode::Blocking };
-        let feed_read = FeedRead { after: 0, last_sequence: 3, key_range: None, applied_sequence: 3, unapplied_records: Vec::new() };
+        let feed_read = FeedRead { after: 0, last_sequence: 3, selection: Selection::Export, applied_sequence: 3, unapplied_records: Vec::new() };
         let results = [
             Row::load_from(view, &get_key()).is_ok(),
             find_records(view, &list_ids()).is_ok(),

@@ -55,6 +55,7 @@ impl Generator {
             feed_retention_ms: self.choose_value(&[500, 3_600_000]),
             max_feed_bytes: self.choose_value(&[2000, 1 << 30]),
             initial_sequence: self.choose_value(&[0, 0, 1000]),
+            load_id: None,
         }
     }
 

@@ -1,0 +1,61 @@
+//! The reserved keys through which backup, restore and import reach what applications do not see.
+//!
+//! **Loads.** While `DatabaseSettings::load_id` is set, a database serves only the bundles whose first check,
+//! and the reads whose first key, is the load key of that id. A bundle with any other load key is never
+//! executed, which fences an earlier load.
+//!
+//! **Permanent request ids** are exported as pseudo entries. The key is the byte 0xFF, which begins no tuple,
+//! and then the id. The value is the counter 1 if the request committed and 0 if it did not.
+
+use bytes::Bytes;
+
+use crate::{Bundle, Check, Key, KeyRange, ReadRequest, Value};
+
+/// The tuple part `"$load"`, and the tag of a string part.
+const LOAD_KEY_PREFIX: &[u8] = b"\x02$load\x00\x02";
+const REQUEST_KEY_TAG: u8 = 0xff;
+
+/// As the `prefix` of a feed request, it selects all changes and the pseudo entry of each permanent request id.
+pub const EXPORT_FEED_PREFIX: Key = Key(Bytes::from_static(b"\x02$export\x00"));
+/// A read of only this range, or of its remainder, returns the pseudo entries of the permanent request ids. Its
+/// `sequence` is that of the applied state, which can trail the committed state.
+pub const REQUEST_KEY_RANGE: KeyRange = KeyRange {
+    start: Key(Bytes::from_static(&[REQUEST_KEY_TAG])),
+    end: Key(Bytes::from_static(&[REQUEST_KEY_TAG, 0xff])),
+};
+
+/// Returns the tuple `["$load", ID]`, with `load_id` as a decimal string.
+pub fn build_load_key(load_id: u64) -> Key {
+    Key([LOAD_KEY_PREFIX, load_id.to_string().as_bytes(), &[0]].concat().into())
+}
+
+fn parse_load_key(key: &[u8]) -> Option<u64> {
+    str::from_utf8(key.strip_prefix(LOAD_KEY_PREFIX)?.strip_suffix(&[0])?).ok()?.parse().ok()
+}
+
+/// Returns the key and the value of the pseudo entry of the permanent request id `id_text`.
+pub fn build_request_entry(id_text: &[u8], is_committed: bool) -> (Key, Value) {
+    (REQUEST_KEY_RANGE.start.append_bytes(id_text), Value::Int(is_committed.into()))
+}
+
+/// Returns the text of the request id if `key` is that of a pseudo entry.
+pub fn parse_request_key(key: &[u8]) -> Option<&[u8]> {
+    key.strip_prefix(&[REQUEST_KEY_TAG])
+}
+
+impl Bundle {
+    /// Returns the load to which the bundle belongs.
+    pub fn get_load_id(&self) -> Option<u64> {
+        match self.checks.first()? {
+            Check::Versionstamp { key, .. } => parse_load_key(key),
+            _ => None,
+        }
+    }
+}
+
+impl ReadRequest {
+    /// Returns whether a database whose settings have `load_id` serves the read.
+    pub fn is_permitted_during(&self, load_id: Option<u64>) -> bool {
+        load_id.is_none() || self.keys.first().and_then(|key| parse_load_key(key)) == load_id
+    }
+}
