@@ -2,6 +2,7 @@
 
 mod admin_client;
 mod cluster;
+mod data;
 mod dev;
 mod force_recovery;
 mod founding;
@@ -52,6 +53,8 @@ enum Command {
     Bench(kuroshio_bench::BenchArguments),
     /// Inject faults into a cluster under load, and check every answer against the guarantees.
     Verify(kuroshio_verify::VerifyArguments),
+    #[command(flatten)]
+    Data(data::DataCommand),
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {
@@ -69,6 +72,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Bench(arguments) => return kuroshio_bench::run_bench(arguments),
         Command::Verify(arguments) => return kuroshio_verify::run_verify(arguments),
+        Command::Data(command) => return data::run_data_command(command),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -59,7 +59,7 @@ pub fn resolve_repository_path(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap().join(path)
 }
 
-/// Installs the npm packages that tests run, and returns their directory.
+/// Installs the programs that tests run, and returns their directory.
 pub fn install_test_tools() -> PathBuf {
     static INSTALLATION: Once = Once::new();
     INSTALLATION.call_once(|| {

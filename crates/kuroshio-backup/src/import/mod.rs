@@ -1,0 +1,227 @@
+//! Copies a Deno KV database into a new database.
+//!
+//! 1. A scan finds the source's highest versionstamp, above which the new database starts.
+//! 2. The copy continues after the last key that the new database has, which resumes an interrupted import.
+//! 3. A comparison of all keys, values and deadlines repairs each difference. The load finishes only after a
+//!    comparison that found none.
+
+mod remote;
+mod sqlite;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use kuroshio_client::{Client, DatabaseDefinition};
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::{Entry, Key, KeyRange, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::remote::RemoteSource;
+use self::sqlite::SqliteSource;
+use crate::load::Load;
+use crate::progress::start_progress;
+
+const MAX_COMPARISON_COUNT: usize = 3;
+
+/// A Deno KV database.
+pub struct ImportSource {
+    reader: Reader,
+    /// Equal for equal sources, so that an import resumes only its own load.
+    load_id: u64,
+}
+
+enum Reader {
+    Remote(RemoteSource),
+    Sqlite(SqliteSource),
+}
+
+/// The result of an import.
+#[derive(Debug, Clone, Copy)]
+pub struct ImportSummary {
+    /// The keys that are equal in the source and the new database.
+    pub verified_key_count: u64,
+    /// The keys that this run wrote or removed.
+    pub written_key_count: u64,
+}
+
+/// All entries of `range`.
+struct SourcePage {
+    range: KeyRange,
+    entries: Vec<Entry>,
+}
+
+impl SourcePage {
+    fn get_size_bytes(&self) -> u64 {
+        self.entries.iter().map(|entry| (entry.key.len() + entry.value.get_size_bytes()) as u64).sum()
+    }
+}
+
+fn build_full_range() -> KeyRange {
+    KeyRange::from_prefix(&Key::default())
+}
+
+/// Converts a value in one of the encodings of KV Connect.
+fn decode_value(content: Vec<u8>, encoding: i64) -> Result<Value> {
+    Ok(match encoding {
+        denokv_proto::VALUE_ENCODING_V8 => Value::V8(content.into()),
+        denokv_proto::VALUE_ENCODING_BYTES => Value::Bytes(content.into()),
+        denokv_proto::VALUE_ENCODING_LE64 => {
+            let bytes = content[..].try_into();
+            Value::Int(i64::from_le_bytes(
+                bytes.with_context(|| format!("a KvU64 has {} bytes, expected 8", content.len()))?,
+            ))
+        }
+        _ => bail!("a value has the encoding {encoding}, expected 1..=3"),
+    })
+}
+
+impl ImportSource {
+    /// Opens a KV Connect URL, which requires `token`, or a SQLite file.
+    pub fn open(text: &str, token: Option<String>) -> Result<Self> {
+        if text.starts_with("http://") || text.starts_with("https://") {
+            let token = token.context("a KV Connect URL requires --source-token or DENO_KV_ACCESS_TOKEN")?;
+            let reader = Reader::Remote(RemoteSource::new(text, token)?);
+            return Ok(Self { reader, load_id: xxh3_64(text.as_bytes()) });
+        }
+        let path = std::fs::canonicalize(text).with_context(|| format!("cannot open {text}"))?;
+        let source =
+            SqliteSource::open(&path).with_context(|| format!("{text} is not a Deno KV SQLite file"))?;
+        Ok(Self { reader: Reader::Sqlite(source), load_id: xxh3_64(path.as_os_str().as_encoded_bytes()) })
+    }
+
+    /// Returns a first part of `remainder`, and removes it. The parts cover the whole range.
+    async fn take_page(&mut self, remainder: &mut KeyRange) -> Result<Option<SourcePage>> {
+        if remainder.is_empty() {
+            return Ok(None);
+        }
+        let entries = match &mut self.reader {
+            Reader::Remote(source) => source.read_entries(remainder).await,
+            Reader::Sqlite(source) => source.read_entries(remainder),
+        };
+        let entries = entries.context("cannot read the source")?;
+        let is_ordered = entries.is_sorted_by(|first, second| first.key < second.key);
+        ensure!(
+            is_ordered && entries.iter().all(|entry| remainder.contains_key(&entry.key)),
+            "the source returned keys that are out of order or outside the requested range"
+        );
+        let end = entries.last().map_or(remainder.end.clone(), |entry| entry.key.get_successor());
+        let start = std::mem::replace(&mut remainder.start, end.clone());
+        Ok(Some(SourcePage { range: KeyRange { start, end }, entries }))
+    }
+
+    /// Returns the highest sequence number of a versionstamp, and the total size.
+    async fn survey_entries(&mut self) -> Result<(u64, u64)> {
+        let (progress, mut remainder, mut max_sequence) =
+            (start_progress("scanning", None), build_full_range(), 0);
+        while let Some(page) = self.take_page(&mut remainder).await? {
+            max_sequence =
+                page.entries.iter().map(|entry| entry.versionstamp.sequence).fold(max_sequence, u64::max);
+            progress.inc(page.get_size_bytes());
+        }
+        Ok((max_sequence, progress.position()))
+    }
+}
+
+/// Creates the database of `definition` as a copy of `source`. After an error the database is absent or
+/// incomplete, and the same call resumes.
+pub async fn import_database(
+    client: &Client,
+    mut source: ImportSource,
+    definition: DatabaseDefinition,
+) -> Result<ImportSummary> {
+    let (load, total_bytes) = match Load::resume_load(client, &definition, source.load_id).await? {
+        Some(load) => (load, None),
+        None => {
+            let (max_sequence, total_bytes) = source.survey_entries().await?;
+            (Load::begin_load(client, &definition, source.load_id, max_sequence).await?, Some(total_bytes))
+        }
+    };
+    let mut import = Import { source, load, total_bytes, written_key_count: 0 };
+    import.copy_remaining_keys().await?;
+    for _ in 0..MAX_COMPARISON_COUNT {
+        let written_key_count = import.written_key_count;
+        let verified_key_count = import.compare_keys().await?;
+        if import.written_key_count == written_key_count {
+            import.load.finish_load().await?;
+            return Ok(ImportSummary { verified_key_count, written_key_count });
+        }
+    }
+    bail!(
+        "the source changed during each of {MAX_COMPARISON_COUNT} comparisons; stop its writers and run again"
+    )
+}
+
+struct Import {
+    source: ImportSource,
+    load: Load,
+    total_bytes: Option<u64>,
+    written_key_count: u64,
+}
+
+impl Import {
+    async fn write_entry(&mut self, entry: Entry) -> Result<()> {
+        self.written_key_count += 1;
+        self.load.write_key(entry.key, Some(entry.value), entry.expires_at_ms).await
+    }
+
+    async fn copy_remaining_keys(&mut self) -> Result<()> {
+        let (progress, mut remainder) = (start_progress("copying", self.total_bytes), build_full_range());
+        if let Some(last_entry) = self.load.read_page(build_full_range(), 1, true).await?.0.entries.first() {
+            remainder.start = last_entry.key.get_successor();
+        }
+        while let Some(page) = self.source.take_page(&mut remainder).await? {
+            progress.inc(page.get_size_bytes());
+            for entry in page.entries {
+                self.write_entry(entry).await?;
+            }
+        }
+        self.load.flush_writes().await
+    }
+
+    /// Repairs every difference, and returns the number of equal keys.
+    async fn compare_keys(&mut self) -> Result<u64> {
+        let (progress, mut remainder) = (start_progress("verifying", self.total_bytes), build_full_range());
+        let mut equal_count = 0;
+        while let Some(page) = self.source.take_page(&mut remainder).await? {
+            progress.inc(page.get_size_bytes());
+            equal_count += self.compare_page(page).await?;
+        }
+        self.load.flush_writes().await?;
+        Ok(equal_count)
+    }
+
+    async fn compare_page(&mut self, page: SourcePage) -> Result<u64> {
+        ensure!(
+            page.entries.iter().all(|entry| entry.versionstamp.sequence <= self.load.initial_sequence),
+            "the source's versionstamps have passed those of the incomplete database; delete it and run again"
+        );
+        let mut expected_entries: BTreeMap<_, _> =
+            page.entries.into_iter().map(|entry| (entry.key.clone(), entry)).collect();
+        let (mut remainder, mut equal_count, mut time_ms) = (Some(page.range), 0, 0);
+        while let Some(range) = remainder {
+            let (result, read_time_ms) = self.load.read_page(range, MAX_READ_ENTRY_COUNT, false).await?;
+            (remainder, time_ms) = (result.remainder, read_time_ms);
+            for actual in result.entries {
+                match expected_entries.remove(&actual.key) {
+                    Some(entry)
+                        if entry.value == actual.value && entry.expires_at_ms == actual.expires_at_ms =>
+                    {
+                        equal_count += 1;
+                    }
+                    Some(entry) => self.write_entry(entry).await?,
+                    None => {
+                        self.written_key_count += 1;
+                        self.load.write_key(actual.key, None, None).await?;
+                    }
+                }
+            }
+        }
+        // The source keeps expired keys for a while.
+        for entry in expected_entries.into_values() {
+            if entry.expires_at_ms.is_none_or(|deadline_ms| deadline_ms > time_ms) {
+                self.write_entry(entry).await?;
+            }
+        }
+        Ok(equal_count)
+    }
+}

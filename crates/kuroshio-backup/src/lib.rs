@@ -1,0 +1,33 @@
+//! Backup, restore and import, as clients of a running cluster. `docs/backup.md` is the manual.
+//!
+//! A backup is a scan whose pages see different sequence numbers, and the change feed from before the first page.
+//! A change holds the resulting value, so replaying the feed over the pages gives the exact state at any sequence
+//! number from that of the newest page on. Restore and import write into a database that serves no other client
+//! until they have finished.
+
+mod backup;
+mod import;
+mod load;
+mod location;
+mod manifest;
+mod object;
+mod progress;
+mod restore;
+mod snapshot;
+
+pub use backup::Backup;
+pub use import::{ImportSource, ImportSummary, import_database};
+pub use location::Location;
+pub use manifest::{Manifest, ObjectSeries, Point};
+pub use restore::{RestorePoint, restore_database};
+
+fn read_clock_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// The HTTP client takes its cryptography from the process-wide default.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; the other algorithms are current")]
+fn install_crypto_provider() {
+    // An error means that one is installed already.
+    _ = rustls::crypto::ring::default_provider().install_default();
+}

@@ -1,0 +1,195 @@
+//! Loads the snapshot of a backup into a new database, and replays its feed up to the chosen point.
+//!
+//! Only the last change of a key matters, so the feed is merged in windows of bounded size, and each window is
+//! written concurrently. No client sees the states in between.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use indicatif::ProgressBar;
+use kuroshio_client::{Client, DatabaseDefinition};
+use kuroshio_proto::transfer::parse_request_key;
+use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
+
+use crate::backup::validate_succession;
+use crate::load::Load;
+use crate::object::{Element, ObjectDirectory};
+use crate::progress::start_progress;
+use crate::{Location, Manifest, ObjectSeries, Point};
+
+const PREFETCHED_OBJECT_COUNT: usize = 8;
+const WINDOW_BYTES: usize = 64 << 20;
+/// The end of a load expires all earlier UUIDv7s. It comes at least this long after the restored point, which
+/// covers clients whose clocks were ahead of the commit time.
+const HORIZON_MARGIN_MS: u64 = 2000;
+/// The longest wait for the cluster's clock to pass that margin.
+const MAX_CLOCK_WAIT_MS: u64 = 60_000;
+
+/// The last transaction to restore.
+#[derive(Debug, Clone, Copy)]
+pub enum RestorePoint {
+    /// The one with this sequence number.
+    Sequence(u64),
+    /// The last one whose commit time is at or before this Unix time.
+    TimeMs(u64),
+}
+
+impl RestorePoint {
+    fn validate_range(self, manifest: &Manifest) -> Result<()> {
+        let Manifest { first_point: first, last_point: last, current_at_ms, .. } = manifest;
+        let (name, value, range) = match self {
+            Self::Sequence(sequence) => ("sequence", sequence, first.sequence..=last.sequence),
+            Self::TimeMs(time_ms) => {
+                ("time in ms", time_ms, first.time_ms..=last.time_ms.max(*current_at_ms))
+            }
+        };
+        ensure!(range.contains(&value), "the {name} is {value}, but the backup covers {range:?}");
+        Ok(())
+    }
+
+    fn includes_event(self, event: &FeedEvent) -> bool {
+        match self {
+            Self::Sequence(sequence) => event.versionstamp.sequence <= sequence,
+            Self::TimeMs(time_ms) => event.time_ms <= time_ms,
+        }
+    }
+}
+
+/// Creates the database of `definition` with the source's state at `target`, or at the end of the backup, and
+/// returns that point. After an error the database is absent or incomplete.
+pub async fn restore_database(
+    client: &Client,
+    location: &Location,
+    manifest: &Manifest,
+    target: Option<RestorePoint>,
+    definition: DatabaseDefinition,
+) -> Result<Point> {
+    let target = target.unwrap_or(RestorePoint::Sequence(manifest.last_point.sequence));
+    target.validate_range(manifest)?;
+    let load = Load::begin_load(client, &definition, rand::random(), manifest.last_point.sequence).await?;
+    let mut restore = Restore {
+        load,
+        directory: ObjectDirectory { location: location.clone(), backup_id: manifest.backup_id.clone() },
+        progress: start_progress("restoring", Some(manifest.snapshot.size_bytes + manifest.feed.size_bytes)),
+    };
+    let fill_database = async {
+        restore.load_snapshot(manifest).await?;
+        let point = restore.replay_feed(manifest, target).await?;
+        restore.wait_for_clock(point.time_ms + HORIZON_MARGIN_MS).await?;
+        anyhow::Ok(point)
+    };
+    match fill_database.await {
+        Ok(point) => restore.load.finish_load().await.map(|()| point),
+        Err(error) => match restore.load.abort_load().await {
+            Ok(()) => Err(error),
+            Err(_) => Err(error.context(format!("database {:?} remains incomplete", definition.name))),
+        },
+    }
+}
+
+struct Restore {
+    load: Load,
+    directory: ObjectDirectory,
+    progress: ProgressBar,
+}
+
+impl Restore {
+    /// Streams the elements of each object of `series`, in order.
+    fn read_objects<T: Element>(
+        &self,
+        series: ObjectSeries,
+    ) -> impl Stream<Item = Result<Vec<T>>> + Unpin + use<T> {
+        let (directory, progress) = (self.directory.clone(), self.progress.clone());
+        let reads = stream::iter(0..series.object_count).map(move |index| {
+            let directory = directory.clone();
+            tokio::spawn(async move { directory.read_object(index).await })
+        });
+        reads.buffered(PREFETCHED_OBJECT_COUNT).map(move |result| {
+            let (elements, size_bytes) = result??;
+            progress.inc(size_bytes);
+            Ok(elements)
+        })
+    }
+
+    async fn write_change(&mut self, Change { key, value, expires_at_ms }: Change) -> Result<()> {
+        match parse_request_key(&key) {
+            Some(id_text) => {
+                self.load
+                    .occupy_request_id(str::from_utf8(id_text)?.parse()?, value == Some(Value::Int(1)))
+                    .await
+            }
+            None => self.load.write_key(key, value, expires_at_ms).await,
+        }
+    }
+
+    async fn load_snapshot(&mut self, manifest: &Manifest) -> Result<()> {
+        let mut pages = self.read_objects(manifest.snapshot);
+        while let Some(entries) = pages.try_next().await? {
+            for Entry { key, value, expires_at_ms, .. } in entries {
+                self.write_change(Change { key, value: Some(value), expires_at_ms }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn replay_feed(&mut self, manifest: &Manifest, target: RestorePoint) -> Result<Point> {
+        let mut pages = self.read_objects::<FeedEvent>(manifest.feed);
+        let (mut sequence, mut point) = (manifest.start_sequence, manifest.first_point);
+        let (mut window, mut window_bytes) = (BTreeMap::new(), 0);
+        // Objects after the target are not used, so their damage does not prevent the restore.
+        let mut has_reached_target = matches!(target, RestorePoint::Sequence(last) if last == sequence);
+        while !has_reached_target && let Some(events) = pages.try_next().await? {
+            sequence = validate_succession(&events, sequence)?.sequence;
+            has_reached_target = match target {
+                RestorePoint::Sequence(last) => sequence >= last,
+                RestorePoint::TimeMs(_) => !events.iter().all(|event| target.includes_event(event)),
+            };
+            for event in events.into_iter().take_while(|event| target.includes_event(event)) {
+                point = point.max(Point { sequence: event.versionstamp.sequence, time_ms: event.time_ms });
+                for change in event.changes {
+                    window_bytes += measure_change(&change);
+                    window_bytes -=
+                        window.insert(change.key.clone(), change).as_ref().map_or(0, measure_change);
+                }
+            }
+            if window_bytes >= WINDOW_BYTES {
+                self.write_window(std::mem::take(&mut window)).await?;
+                window_bytes = 0;
+            }
+        }
+        let last_sequence = manifest.last_point.sequence;
+        ensure!(
+            has_reached_target || sequence == last_sequence,
+            "the backup is damaged: its feed ends at sequence {sequence}, expected {last_sequence}"
+        );
+        self.write_window(window).await?;
+        self.load.flush_writes().await?;
+        Ok(point)
+    }
+
+    async fn write_window(&mut self, window: BTreeMap<Key, Change>) -> Result<()> {
+        self.load.flush_writes().await?;
+        for change in window.into_values() {
+            self.write_change(change).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_clock(&self, time_ms: u64) -> Result<()> {
+        while let wait_ms @ 1.. = time_ms.saturating_sub(self.load.advance_time().await?) {
+            ensure!(
+                wait_ms <= MAX_CLOCK_WAIT_MS,
+                "the cluster's clock is {wait_ms} ms behind the backup, expected at most {MAX_CLOCK_WAIT_MS}"
+            );
+            tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+        }
+        Ok(())
+    }
+}
+
+/// Estimates the memory of a change in a window.
+fn measure_change(change: &Change) -> usize {
+    2 * size_of::<(Key, Change)>() + change.key.len() + change.value.as_ref().map_or(0, Value::get_size_bytes)
+}

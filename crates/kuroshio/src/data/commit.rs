@@ -1,0 +1,116 @@
+//! `kuroshio commit`: sends one bundle, and reports its outcome as text and as the exit code.
+
+use std::io::Read;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use kuroshio_client::{
+    CommitOutcome, InvalidRequest, NotCommitted, Outcome, RequestId, Unknown, UnknownReason,
+    generate_request_id,
+};
+use kuroshio_json::{CommitRequest, ErrorReply, parse_json};
+use serde_json::value::RawValue;
+
+use super::connection::CommonArguments;
+use super::output::{format_text, print_lines, print_table};
+
+const NOT_COMMITTED_EXIT_CODE: u8 = 3;
+const UNKNOWN_EXIT_CODE: u8 = 4;
+/// The limit of the HTTP API on a request body.
+const MAX_INPUT_BYTES: usize = 8 << 20;
+/// The fields of an outcome, in the order of their display.
+const OUTCOME_FIELDS: [&str; 9] = [
+    "status",
+    "reason",
+    "message",
+    "request_id",
+    "sequence",
+    "versionstamp",
+    "mutation_index",
+    "failed_checks",
+    "results",
+];
+
+#[derive(clap::Args)]
+pub struct CommitArguments {
+    database: String,
+    /// The bundle in the JSON form of the HTTP API. Without it, or with `-`, it is read from standard input.
+    bundle: Option<String>,
+    /// Pass the same id and bundle again to resolve an unknown outcome [default: the bundle's, or a new UUIDv7]
+    #[arg(long, value_name = "ID")]
+    request_id: Option<RequestId>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+fn read_input(argument: Option<String>) -> Result<Vec<u8>> {
+    if let Some(text) = argument.filter(|text| text != "-") {
+        return Ok(text.into());
+    }
+    let mut input = Vec::new();
+    let mut reader = std::io::stdin().take(MAX_INPUT_BYTES as u64 + 1);
+    reader.read_to_end(&mut input).context("cannot read the bundle from standard input")?;
+    ensure!(input.len() <= MAX_INPUT_BYTES, "the bundle exceeds the limit of {MAX_INPUT_BYTES} bytes");
+    Ok(input)
+}
+
+/// Prints `outcome_json`, which is an object, with `request_id` as an additional field.
+fn print_outcome(outcome_json: &str, request_id: Option<&RequestId>, is_json: bool) -> Result<()> {
+    let mut fields: std::collections::BTreeMap<&str, Box<RawValue>> = serde_json::from_str(outcome_json)?;
+    if let Some(request_id) = request_id {
+        fields.insert("request_id", serde_json::value::to_raw_value(&request_id.to_string())?);
+    }
+    if is_json {
+        return print_lines([serde_json::to_string(&fields)?]);
+    }
+    print_table(OUTCOME_FIELDS.into_iter().filter_map(|field| {
+        let text = fields.get(field)?.get();
+        Some(vec![field.to_owned(), serde_json::from_str(text).unwrap_or_else(|_| text.to_owned())])
+    }))
+}
+
+fn report_outcome(outcome: CommitOutcome, request_id: Option<&RequestId>, is_json: bool) -> ExitCode {
+    let (outcome_json, exit_code) = match outcome {
+        CommitOutcome::Committed(commit) => (format_text(&Outcome::Committed(commit)), 0),
+        CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection)) => {
+            (format_text(&Outcome::NotCommitted(rejection)), NOT_COMMITTED_EXIT_CODE)
+        }
+        CommitOutcome::NotCommitted(NotCommitted::Invalid(error)) => {
+            (format_text(&ErrorReply::Invalid(error)), NOT_COMMITTED_EXIT_CODE)
+        }
+        CommitOutcome::Unknown { cause, .. } => (format_text(&ErrorReply::Unknown(cause)), UNKNOWN_EXIT_CODE),
+    };
+    // The exit code reports the outcome even if the output is closed.
+    if let Err(error) = print_outcome(&outcome_json, request_id, is_json) {
+        eprintln!("error: {error:#}");
+    }
+    exit_code.into()
+}
+
+pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
+    let CommitArguments { database, bundle, request_id, common } = arguments;
+    let parse_result: Result<CommitRequest, InvalidRequest> = parse_json(&read_input(bundle)?);
+    let request = match parse_result {
+        Ok(request) => request,
+        Err(error) => {
+            let outcome = CommitOutcome::NotCommitted(NotCommitted::Invalid(error));
+            return Ok(report_outcome(outcome, None, common.json));
+        }
+    };
+    if let (Some(flag_id), Some(bundle_id)) = (&request_id, &request.request_id) {
+        ensure!(
+            flag_id == bundle_id,
+            "--request-id is {flag_id}, but the bundle's request_id is {bundle_id}"
+        );
+    }
+    let request_id = request_id.or(request.request_id).unwrap_or_else(generate_request_id);
+    let database = common.connect_client().await?.get_database(database);
+    let outcome = tokio::select! {
+        outcome = database.commit_with_id(request_id.clone(), request.bundle) => outcome,
+        Ok(()) = tokio::signal::ctrl_c() => CommitOutcome::Unknown {
+            request_id: request_id.clone(),
+            cause: Unknown::new(UnknownReason::Timeout, "SIGINT arrived before the reply"),
+        },
+    };
+    Ok(report_outcome(outcome, Some(&request_id), common.json))
+}

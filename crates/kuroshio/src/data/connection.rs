@@ -1,0 +1,98 @@
+//! The flags that every data command shares: the cluster to connect to, and the form of the output.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use kuroshio_client::{Client, ClientConfig, ClusterFile};
+
+const DEFAULT_CLUSTER_PATH: &str = ".kuroshio/cluster.json";
+/// The time for which a transfer waits for one request, unless `--timeout-s` is given.
+const BULK_TOTAL_TIMEOUT: Duration = Duration::from_secs(120);
+/// A transfer keeps megabytes in flight, which a slow link must not receive twice.
+const BULK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection and output")]
+pub struct CommonArguments {
+    /// The cluster file that `init` or `dev` wrote [env: KUROSHIO_CLUSTER] [default: .kuroshio/cluster.json]
+    #[arg(long, global = true, value_name = "FILE", conflicts_with = "url")]
+    cluster: Option<PathBuf>,
+    /// The region of the cluster file whose nodes to use [default: the first that answers]
+    #[arg(long, global = true, conflicts_with = "url")]
+    region: Option<String>,
+    /// The URLs of nodes, separated by commas, in place of a cluster file [env: KUROSHIO_URL]
+    #[arg(long, global = true)]
+    url: Option<String>,
+    /// The bearer token [default: the admin token of the cluster file]
+    #[arg(long, global = true, env = "KUROSHIO_TOKEN", hide_env_values = true, allow_hyphen_values = true)]
+    token: Option<String>,
+    /// The PEM file of the authority that signed the nodes' TLS certificates.
+    #[arg(long, global = true, value_name = "FILE", env = "KUROSHIO_AUTHORITY")]
+    authority: Option<PathBuf>,
+    /// The time for which one request is retried [default: 30; 120 for import, backup and restore]
+    #[arg(long, global = true, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
+    timeout_s: Option<u32>,
+    /// Print one JSON object per line instead of a table.
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl CommonArguments {
+    pub async fn connect_client(&self) -> Result<Client> {
+        self.connect_first(self.list_configs(None)?).await
+    }
+
+    /// Connects for a transfer, if possible to `home_region`, so that its data stays off the links between nodes.
+    pub async fn connect_bulk_client(&self, home_region: Option<&str>) -> Result<Client> {
+        let adapt_config = |config| ClientConfig {
+            total_timeout: BULK_TOTAL_TIMEOUT,
+            attempt_timeout: BULK_ATTEMPT_TIMEOUT,
+            silence_timeout: BULK_ATTEMPT_TIMEOUT,
+            ..config
+        };
+        self.connect_first(self.list_configs(home_region)?.into_iter().map(adapt_config).collect()).await
+    }
+
+    /// Returns the configurations to try, in order. A flag overrides the environment.
+    fn list_configs(&self, preferred_region: Option<&str>) -> Result<Vec<ClientConfig>> {
+        let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let has_cluster_flag = self.cluster.is_some() || self.region.is_some();
+        if let Some(urls) = self.url.clone().or(read_variable("KUROSHIO_URL").filter(|_| !has_cluster_flag)) {
+            let token = self.token.as_ref().context("a URL requires --token or KUROSHIO_TOKEN")?;
+            return Ok(vec![ClientConfig::new(urls.split(',').map(str::trim), token)]);
+        }
+        let path = self.cluster.clone().or(read_variable("KUROSHIO_CLUSTER").map(PathBuf::from));
+        let cluster = ClusterFile::load(path.unwrap_or(DEFAULT_CLUSTER_PATH.into()))
+            .context("expected --cluster FILE, or --url and --token")?;
+        let mut regions = cluster.regions.clone();
+        if let Some(region) = &self.region {
+            ensure!(regions.contains(region), "--region is {region:?}, expected one of {regions:?}");
+            regions = vec![region.clone()];
+        }
+        regions.sort_by_key(|region| Some(region.as_str()) != preferred_region);
+        Ok(regions.iter().map(|region| cluster.build_client_config(region)).collect())
+    }
+
+    async fn connect_first(&self, configs: Vec<ClientConfig>) -> Result<Client> {
+        let read_authority = |path: &PathBuf| {
+            std::fs::read_to_string(path).with_context(|| format!("cannot read --authority {path:?}"))
+        };
+        let authority_pem = self.authority.as_ref().map(read_authority).transpose()?;
+        let total_timeout = self.timeout_s.map(|seconds| Duration::from_secs(seconds.into()));
+        let mut first_error = None;
+        for config in configs {
+            let config = ClientConfig {
+                token: self.token.clone().unwrap_or(config.token),
+                authority_pem: authority_pem.clone().or(config.authority_pem),
+                total_timeout: total_timeout.unwrap_or(config.total_timeout),
+                ..config
+            };
+            match Client::connect(config).await {
+                Ok(client) => return Ok(client),
+                Err(error) => first_error = first_error.or(Some(error.into())),
+            }
+        }
+        Err(first_error.unwrap_or_else(|| anyhow!("the cluster file has 0 regions, expected at least 1")))
+    }
+}

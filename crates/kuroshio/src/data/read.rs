@@ -1,0 +1,143 @@
+//! `kuroshio get`, `list` and `watch`.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use futures::StreamExt;
+use kuroshio_client::{
+    Change, Consistency, Entry, FeedEvent, Key, KeyRange, RangeRead, ReadRequest, RequestError, UnknownReason,
+};
+use kuroshio_json::parse_json;
+
+use super::connection::CommonArguments;
+use super::output::{format_text, format_time, print_lines, print_table};
+
+const ABSENT_EXIT_CODE: u8 = 5;
+const PAGE_LENGTH: u64 = 1000;
+
+#[derive(clap::Args)]
+pub struct GetArguments {
+    database: String,
+    /// Keys as JSON arrays, such as '["gold", 42]'.
+    #[arg(value_name = "KEY", required = true, value_parser = parse_key)]
+    keys: Vec<Key>,
+    /// Let any replica answer, from a state that can be older.
+    #[arg(long)]
+    eventual: bool,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    database: String,
+    /// Lists the longer keys that begin with this JSON array.
+    #[arg(default_value = "[]", value_parser = parse_key)]
+    prefix: Key,
+    /// The inclusive lower bound.
+    #[arg(long, value_name = "KEY", value_parser = parse_key)]
+    start: Option<Key>,
+    /// The exclusive upper bound.
+    #[arg(long, value_name = "KEY", value_parser = parse_key)]
+    end: Option<Key>,
+    /// The most entries to print [default: all]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
+    limit: Option<u64>,
+    /// List in descending order.
+    #[arg(long)]
+    reverse: bool,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(clap::Args)]
+pub struct WatchArguments {
+    database: String,
+    /// Omits the changes of keys that do not extend this JSON array.
+    #[arg(value_parser = parse_key)]
+    prefix: Option<Key>,
+    /// Start after this sequence number [default: the latest]
+    #[arg(long, value_name = "SEQUENCE")]
+    after: Option<u64>,
+    /// End after this many events, including those without changes.
+    #[arg(long, value_name = "COUNT")]
+    limit: Option<usize>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+fn parse_key(text: &str) -> Result<Key, String> {
+    parse_json(text.as_bytes()).map_err(|error| format!(r#"{error}; a key is written as '["gold", 42]'"#))
+}
+
+fn build_heading_row() -> Vec<String> {
+    ["KEY", "VERSIONSTAMP", "EXPIRES", "VALUE"].map(String::from).into()
+}
+
+fn build_entry_row(key: &Key, entry: Option<&Entry>) -> Vec<String> {
+    let Some(entry) = entry else { return vec![format_text(key), "-".into(), "-".into(), "absent".into()] };
+    let expiry = entry.expires_at_ms.map_or("-".into(), format_time);
+    vec![format_text(key), entry.versionstamp.to_string(), expiry, format_text(&entry.value)]
+}
+
+pub async fn run_get(GetArguments { database, keys, eventual, common }: GetArguments) -> Result<ExitCode> {
+    let consistency = if eventual { Consistency::Eventual } else { Consistency::Strong };
+    let request = ReadRequest { keys: keys.clone(), consistency, ..ReadRequest::default() };
+    let entries = common.connect_client().await?.get_database(database).read(request).await?.entries;
+    if common.json {
+        print_lines(entries.iter().map(format_text))?;
+    } else {
+        let rows = keys.iter().zip(&entries).map(|(key, entry)| build_entry_row(key, entry.as_ref()));
+        print_table([build_heading_row()].into_iter().chain(rows))?;
+    }
+    Ok(if entries.contains(&None) { ABSENT_EXIT_CODE.into() } else { ExitCode::SUCCESS })
+}
+
+pub async fn run_list(arguments: ListArguments) -> Result<()> {
+    let ListArguments { database, prefix, start, end, limit, reverse, common } = arguments;
+    let database = common.connect_client().await?.get_database(database);
+    let prefix_range = KeyRange::from_prefix(&prefix);
+    let mut remainder = Some(KeyRange {
+        start: start.into_iter().fold(prefix_range.start, Ord::max),
+        end: end.into_iter().fold(prefix_range.end, Ord::min),
+    });
+    let (mut remaining_count, mut heading_row) = (limit.unwrap_or(u64::MAX), Some(build_heading_row()));
+    while let Some(range) = remainder.filter(|_| remaining_count > 0) {
+        let limit = remaining_count.min(PAGE_LENGTH) as u32;
+        let ranges = vec![RangeRead { range, limit, reverse, count_only: false }];
+        let page = database.read(ReadRequest { ranges, ..ReadRequest::default() }).await?.ranges.remove(0);
+        if common.json {
+            print_lines(page.entries.iter().map(format_text))?;
+        } else {
+            let rows = page.entries.iter().map(|entry| build_entry_row(&entry.key, Some(entry)));
+            print_table(heading_row.take().into_iter().chain(rows))?;
+        }
+        remaining_count -= u64::from(page.count);
+        remainder = page.remainder;
+    }
+    Ok(())
+}
+
+fn format_change(event: &FeedEvent, change: &Change) -> String {
+    let value = change.value.as_ref().map_or("removed".into(), format_text);
+    let (sequence, time) = (event.versionstamp.sequence, format_time(event.time_ms));
+    format!("{sequence}  {time}  {}  {value}", format_text(&change.key))
+}
+
+pub async fn run_watch(
+    WatchArguments { database, prefix, after, limit, common }: WatchArguments,
+) -> Result<()> {
+    let database = common.connect_client().await?.get_database(database);
+    let mut events = database.watch_changes(after, prefix).take(limit.unwrap_or(usize::MAX));
+    while let Some(result) = events.next().await {
+        match result {
+            Ok(event) if common.json => print_lines([format_text(&event)])?,
+            Ok(event) => print_lines(event.changes.iter().map(|change| format_change(&event, change)))?,
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => {
+                bail!("the feed is trimmed: {cause}")
+            }
+            Err(error) => bail!(error),
+        }
+    }
+    Ok(())
+}

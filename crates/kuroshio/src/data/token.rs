@@ -1,0 +1,84 @@
+//! `kuroshio token`: the administration of tokens, which requires the admin token.
+
+use anyhow::{Context, Result, ensure};
+use kuroshio_client::{Access, IssuedToken, TokenDefinition, TokenRecord};
+use serde_json::json;
+
+use super::connection::CommonArguments;
+use super::output::{Record, print_record, print_records};
+
+const ACCESS_NAMES: [(&str, Access); 3] =
+    [("read", Access::Read), ("write", Access::Write), ("admin", Access::Admin)];
+
+#[derive(clap::Args)]
+pub struct TokenArguments {
+    #[command(subcommand)]
+    command: TokenCommand,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum TokenCommand {
+    /// Issue a token, and print its only copy.
+    Create {
+        /// A database name, or a prefix that ends in `*`. Repeat the flag for several.
+        #[arg(long = "database", value_name = "NAME", required = true)]
+        databases: Vec<String>,
+        /// The highest level of access.
+        #[arg(long, value_name = "read|write|admin", value_parser = parse_access)]
+        access: Access,
+        /// Free text for operators.
+        #[arg(long, default_value = "")]
+        description: String,
+    },
+    /// List the tokens, without their secrets.
+    List,
+    /// Replace the secret of a token. The old secret becomes invalid.
+    Rotate { id: String },
+    /// Invalidate a token.
+    Revoke { id: String },
+}
+
+fn parse_access(text: &str) -> Result<Access, &'static str> {
+    let entry = ACCESS_NAMES.into_iter().find(|(name, _)| *name == text);
+    entry.map(|(_, access)| access).ok_or("expected read, write or admin")
+}
+
+fn convert_record(TokenRecord { id, definition, issued_at_ms }: TokenRecord) -> Record {
+    let access_name = ACCESS_NAMES.into_iter().find(|(_, access)| *access == definition.access);
+    vec![
+        ("id", json!(id)),
+        ("databases", json!(definition.databases)),
+        ("access", json!(access_name.map(|(name, _)| name))),
+        ("issued_at_ms", json!(issued_at_ms)),
+        ("description", json!(definition.description)),
+    ]
+}
+
+fn convert_issued_token(IssuedToken { token, record }: IssuedToken) -> Record {
+    [convert_record(record), vec![("token", json!(token))]].concat()
+}
+
+pub async fn run_token(TokenArguments { command, common }: TokenArguments) -> Result<()> {
+    let client = common.connect_client().await?;
+    let describe_absence = |id: &str| format!("no token has the id {id:?}");
+    let record = match command {
+        TokenCommand::Create { databases, access, description } => convert_issued_token(
+            client.create_token(TokenDefinition { databases, access, description }).await?,
+        ),
+        TokenCommand::List => {
+            let records: Vec<_> = client.list_tokens().await?.into_iter().map(convert_record).collect();
+            let fields = ["id", "databases", "access", "issued_at_ms", "description"];
+            return print_records(&records, &fields, common.json);
+        }
+        TokenCommand::Rotate { id } => {
+            convert_issued_token(client.rotate_token(&id).await?.with_context(|| describe_absence(&id))?)
+        }
+        TokenCommand::Revoke { id } => {
+            ensure!(client.revoke_token(&id).await?, describe_absence(&id));
+            vec![("id", json!(id)), ("revoked", json!(true))]
+        }
+    };
+    print_record(&record, common.json)
+}

@@ -1,0 +1,11 @@
+//! The data commands of the program, against real node processes.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod backup;
+mod backup_faults;
+mod daily;
+mod import;
+mod model;
+mod program;
