@@ -22,9 +22,12 @@ pub(crate) struct PeerState {
     pub next_ping_us: u64,
 }
 
+#[derive(Default)]
 struct Region {
     rtt_us: u64,
     ingresses: Vec<NodeId>,
+    /// The ingresses before the last change, which serve while the links to new ones are established.
+    previous_ingresses: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -53,7 +56,19 @@ impl IngressTable {
             self.neighbors = rotated_nodes.clone().copied().filter(|&node| node != local_node).collect();
         }
         let ingresses: Vec<NodeId> = rotated_nodes.take(ingress_count).copied().collect();
-        self.regions.insert(region, Region { rtt_us, ingresses: ingresses.clone() });
+        let state = self.regions.entry(region).or_default();
+        state.rtt_us = rtt_us;
+        if state.ingresses != ingresses {
+            let previous = std::mem::replace(&mut state.ingresses, ingresses.clone());
+            // A new ingress is avoided until it answers a ping, so that no request waits for its handshake.
+            for &node in ingresses.iter().filter(|node| !previous.is_empty() && !previous.contains(node)) {
+                self.peers.entry(node).or_default().is_suspect = true;
+            }
+            state.previous_ingresses = previous
+                .into_iter()
+                .filter(|node| nodes.contains(node) && !ingresses.contains(node))
+                .collect();
+        }
         ingresses
     }
 
@@ -87,7 +102,8 @@ impl IngressTable {
     }
 
     /// Returns the first healthy node among the leader (if `prefers_leader` and it is an ingress or has
-    /// left the home region), the ingresses of the home region, and the members of a region-survivable shard.
+    /// left the home region), the current and previous ingresses of the home region, and
+    /// the members of a region-survivable shard.
     /// If none is healthy, it returns the candidate at `rotation`.
     pub fn choose_ingress(
         &self,
@@ -96,8 +112,10 @@ impl IngressTable {
         prefers_leader: bool,
         rotation: usize,
     ) -> Option<NodeId> {
-        let ingresses = self.regions.get(&shard.get_region()).map_or(&[][..], |region| &region.ingresses);
-        let candidates = || ingresses.iter().chain(&state.members).copied();
+        let region = self.regions.get(&shard.get_region());
+        let (ingresses, previous_ingresses) =
+            region.map_or((&[][..], &[][..]), |region| (&region.ingresses, &region.previous_ingresses));
+        let candidates = || ingresses.iter().chain(previous_ingresses).chain(&state.members).copied();
         // A link to the leader from every gateway would be cold, and their number would grow with the cluster.
         let is_away =
             |leader: &NodeId| leader.get_region() != shard.get_region() && state.members.contains(leader);

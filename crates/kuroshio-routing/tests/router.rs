@@ -190,6 +190,19 @@ fn silent_ingress_is_avoided_until_it_answers_a_ping() {
 }
 
 #[test]
+fn new_ingress_is_used_only_after_it_has_answered_a_ping() {
+    let mut network = Network::new(RouterConfig { ingress_count: 1, ..RouterConfig::default() });
+    network.get_router(GATEWAY).set_region(HOME, RTT_US, &[BYSTANDER, MEMBERS[0]]);
+    for (caller, expected_counts) in [(1, [1, 0]), (2, [1, 1])] {
+        network.submit_request(GATEWAY, caller, false);
+        network.run_for_ms(1000);
+        let relayed_counts =
+            [MEMBERS[0], BYSTANDER].map(|node| network.get_router(node).get_metrics().relayed_count);
+        assert_eq!(relayed_counts, expected_counts);
+    }
+}
+
+#[test]
 fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
     let mut network = Network::new(RouterConfig::default());
     network.submit_request(BYSTANDER, 1, false);
