@@ -33,8 +33,6 @@ const MAX_BATCH_REQUEST_COUNT: usize = 1024;
 const ROTATION_QUEUE_LENGTH: usize = 256;
 /// The interval of the test for silent gateways, and the shortest backoff.
 const MAX_TIMER_DELAY_MS: u64 = 10;
-/// The calls of one throttled database that one run of the timers releases.
-const MAX_TIMER_RELEASE_COUNT: usize = 256;
 
 /// Receives the reply that completes a call, or the reason that there is none.
 pub(crate) type CallSender = oneshot::Sender<Result<StreamReply, Unknown>>;
@@ -325,7 +323,10 @@ impl Dispatcher {
             if let Some(refusal) = get_refusal(&reply) {
                 self.handle_refusal(now_ms, index, reply.tag, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
-                let release_count = self.throttles.get_mut(&call.database).map_or(0, Throttle::record_answer);
+                let release_count = self
+                    .throttles
+                    .get_mut(&call.database)
+                    .map_or(0, |throttle| throttle.record_answer(now_ms));
                 self.retry_budget.record_answer(call.attempt_count > 1 || release_count > 0);
                 for _ in 0..release_count {
                     self.release_call(now_ms, &call.database, false);
@@ -375,11 +376,20 @@ impl Dispatcher {
 
     /// Lets the databases whose refusals have stopped take turns in spending the retry budget.
     fn resume_throttles(&mut self, now_ms: u64) {
-        let resumed = self.throttles.iter().filter(|(_, throttle)| throttle.can_resume(now_ms));
-        let mut databases: Vec<Arc<str>> = resumed.map(|(database, _)| database.clone()).collect();
-        databases.shuffle(&mut rand::rng());
-        for _ in 0..MAX_TIMER_RELEASE_COUNT {
-            databases.retain(|database| self.release_call(now_ms, database, true));
+        let counts = self
+            .throttles
+            .iter()
+            .map(|(database, throttle)| (database, throttle.count_timer_releases(now_ms)));
+        let mut releases: Vec<_> = counts
+            .filter(|(_, count)| *count > 0)
+            .map(|(database, count)| (database.clone(), count))
+            .collect();
+        releases.shuffle(&mut rand::rng());
+        while !releases.is_empty() {
+            releases.retain_mut(|(database, count)| {
+                *count -= 1;
+                self.release_call(now_ms, database, true) && *count > 0
+            });
         }
     }
 

@@ -3,46 +3,82 @@
 //! A refusal costs the cluster almost half as much as a commit, so the excess must wait in the client. From the
 //! first refusal until the backlog is empty, the calls of the database pass through a queue. Each answer releases
 //! one call and a fraction of another, and a refusal releases none, so the calls in flight converge to the number
-//! that the cluster accepts. Once refusals have stopped for long enough, the retry budget releases further calls.
+//! that the cluster accepts. The fraction grows with the time since the last refusal. A timer restarts the flow
+//! if there are no answers, within the retry budget.
 
 use std::collections::VecDeque;
 
 use kuroshio_proto::Unknown;
 
-/// The answers after which one additional call is released. About one call in this many is refused.
-const ANSWERS_PER_INCREASE: u32 = 32;
-/// While answers release calls, the time without a refusal after which the overload counts as ended.
-const RECOVERY_MS: u64 = 300;
+/// The time without a refusal in which the fraction of an additional call per answer doubles.
+const DOUBLING_MS: u64 = 250;
+/// The credit for one additional call. An answer directly after a refusal earns 1.
+const CALL_CREDIT: u32 = 32;
+/// The calls that one run of the timers releases without a recent answer, and with one.
+const RESTART_CALL_COUNT: usize = 256;
+const PROBE_CALL_COUNT: usize = 2;
 
 pub(crate) struct Throttle {
     /// The tags of the waiting calls, oldest first. Calls that have ended are skipped.
     pub(crate) tags: VecDeque<u64>,
     pub(crate) first_refusal: Unknown,
     last_refusal_ms: u64,
-    /// The time from which the retry budget releases calls.
+    last_answer_ms: Option<u64>,
+    /// The time from which the timer releases calls.
     resume_ms: u64,
-    answer_count: u32,
+    credit: u32,
 }
 
 impl Throttle {
     pub(crate) fn new(first_refusal: Unknown) -> Self {
-        Self { tags: VecDeque::new(), first_refusal, last_refusal_ms: 0, resume_ms: 0, answer_count: 0 }
+        Self {
+            tags: VecDeque::new(),
+            first_refusal,
+            last_refusal_ms: 0,
+            last_answer_ms: None,
+            resume_ms: 0,
+            credit: 0,
+        }
     }
 
     pub(crate) fn record_refusal(&mut self, now_ms: u64, backoff_ms: u64) {
         self.last_refusal_ms = now_ms;
-        self.resume_ms = self.resume_ms.max(now_ms + backoff_ms);
-    }
-
-    /// Returns whether the retry budget may release calls.
-    pub(crate) fn can_resume(&self, now_ms: u64) -> bool {
-        self.resume_ms <= now_ms
+        self.resume_ms = now_ms + backoff_ms;
     }
 
     /// Records an answered call, and returns the number of calls to release.
-    pub(crate) fn record_answer(&mut self) -> usize {
-        self.resume_ms = self.resume_ms.max(self.last_refusal_ms + RECOVERY_MS);
-        self.answer_count = (self.answer_count + 1) % ANSWERS_PER_INCREASE;
-        1 + usize::from(self.answer_count == 0)
+    pub(crate) fn record_answer(&mut self, now_ms: u64) -> usize {
+        self.last_answer_ms = Some(now_ms);
+        let doubling_count = now_ms.saturating_sub(self.last_refusal_ms) / DOUBLING_MS;
+        self.credit += 1 << doubling_count.min(CALL_CREDIT.ilog2().into());
+        let additional_count = self.credit / CALL_CREDIT;
+        self.credit %= CALL_CREDIT;
+        1 + additional_count as usize
+    }
+
+    /// Returns the number of calls that a run of the timers may release.
+    pub(crate) fn count_timer_releases(&self, now_ms: u64) -> usize {
+        match self.last_answer_ms {
+            _ if now_ms < self.resume_ms => 0,
+            Some(answer_ms) if now_ms < answer_ms + DOUBLING_MS => PROBE_CALL_COUNT,
+            _ => RESTART_CALL_COUNT,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::UnknownReason;
+
+    use super::*;
+
+    #[test]
+    fn releases_grow_with_the_time_since_the_last_refusal() {
+        let mut throttle = Throttle::new(Unknown::new(UnknownReason::Overloaded, "refused"));
+        throttle.record_refusal(1000, 20);
+        assert_eq!([1019, 1020].map(|now_ms| throttle.count_timer_releases(now_ms)), [0, RESTART_CALL_COUNT]);
+        let mut count_releases = |now_ms| (0..320).map(|_| throttle.record_answer(now_ms)).sum::<usize>();
+        assert_eq!([1100, 1300, 5000].map(&mut count_releases), [330, 340, 640]);
+        assert_eq!(throttle.count_timer_releases(5010), PROBE_CALL_COUNT);
     }
 }
