@@ -20,6 +20,7 @@ const MAX_BACKGROUND_THREAD_COUNT: usize = 256;
 const MAX_OPEN_FILES: i32 = 512;
 /// Larger memtables make each insertion slower, and each flush longer.
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
+const LEVEL_ZERO_FILE_COUNT: i32 = 10;
 /// A compaction thread gets a third of the CPU share of a foreground thread. RocksDB's own setting, 19, gets
 /// 1.5%, which starves compaction on a saturated machine until writes stall.
 const COMPACTION_NICE_INCREMENT: i32 = 5;
@@ -137,7 +138,7 @@ impl RocksOptions {
         options.set_write_buffer_size(memtable_bytes);
         options.set_max_write_buffer_number(4);
         options.set_arena_block_size(256 << 10);
-        options.set_max_bytes_for_level_base(4 * memtable_bytes as u64);
+        options.set_max_bytes_for_level_base(LEVEL_ZERO_FILE_COUNT as u64 * memtable_bytes as u64);
         // Files grow with their level, so that `MAX_OPEN_FILES` covers a large store.
         options.set_target_file_size_multiplier(2);
         // A write stall ends the epochs of the node's leaders, which costs more than slower reads do.
@@ -151,6 +152,8 @@ impl RocksOptions {
             Table::Replica | Table::Metadata | Table::Data => {
                 // A queue leaves runs of tombstones that every scan of its head must skip.
                 options.add_compact_on_deletion_collector_factory(16_384, 8192, 0.0);
+                // Each compaction of level 0 rewrites the whole base level, because flushes span all keys.
+                options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_FILE_COUNT);
             }
             Table::Requests | Table::Feed => {
                 options.set_compaction_style(DBCompactionStyle::Universal);
