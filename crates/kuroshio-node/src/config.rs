@@ -96,6 +96,8 @@ pub struct ClientTlsConfig {
 pub struct TuningConfig {
     /// Whether a batch is evaluated before its predecessor is durable.
     pub speculation: Option<bool>,
+    /// The store reads of one database that run at the same time.
+    pub max_database_job_count: Option<NonZeroUsize>,
     /// The time for which committed entries accumulate before they are applied together.
     pub apply_interval_ms: Option<u16>,
     /// The interval at which a busy event loop runs. 0 handles every event at once.

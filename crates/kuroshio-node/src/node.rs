@@ -1,6 +1,7 @@
 //! The state that all tasks of a node share, and the set of replicas that it hosts.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -196,6 +197,8 @@ impl Node {
         config.timing = Timing::for_round_trip(max_rtt);
         config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
         config.snapshot_bytes_per_s = u64::from(self.config.placement.snapshot_mib_per_s) << 20;
+        config.pipeline.max_database_job_count =
+            tuning.max_database_job_count.map_or(config.pipeline.max_database_job_count, NonZeroUsize::get);
         config.apply_interval_us =
             tuning.apply_interval_ms.map_or(config.apply_interval_us, |ms| u64::from(ms) * 1000);
         config

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardRequest};
+use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardReply, ShardRequest};
 use kuroshio_replica::{
     JobKind, JobResult, Replica, ReplicaMetrics, ReplicaOutput, ReplicaStatus, is_bulk_message,
 };
@@ -26,6 +26,8 @@ const MAX_INPUT_COUNT: usize = 256;
 /// This many requests fill an entry well enough, so they do not wait for more.
 const MAX_HELD_REQUEST_COUNT: usize = 512;
 const DEFAULT_MAX_REQUEST_INTERVAL_US: u16 = 1500;
+/// Routing this many replies costs more than waking another thread.
+const MIN_OFFLOADED_REPLY_COUNT: usize = 64;
 const REPORT_INTERVAL_US: u64 = 20_000;
 
 pub(crate) type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now) + Send>;
@@ -110,6 +112,14 @@ pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica
     handle
 }
 
+fn route_replies(node: &Node, replies: Vec<(ReplyAddress, ShardReply)>) {
+    node.update_router(|router, now| {
+        for (address, reply) in replies {
+            router.handle_replica_reply(now, address, reply);
+        }
+    });
+}
+
 impl ShardTask {
     /// Runs the event loop until the replica is removed, on a thread of its own while it is busy.
     async fn run_replica(mut self) -> Result<(), StorageError> {
@@ -143,7 +153,7 @@ impl ShardTask {
             }
             self.release_requests(now);
             self.replica.advance(now, &mut outputs)?;
-            self.perform_outputs(&mut outputs);
+            self.perform_outputs(&mut outputs, mode);
             if self.is_removed {
                 return Ok(ControlFlow::Break(()));
             }
@@ -190,7 +200,11 @@ impl ShardTask {
         let interval_us =
             (self.node.log_writer.get_sync_interval().as_micros() as u64).min(max_interval_us.into());
         self.next_release_us = now.monotonic_us + interval_us;
-        for (address, request) in self.held_requests.drain(..) {
+        let mut requests = self.held_requests.drain(..);
+        while let Some((address, request)) = requests.next() {
+            if let Some((_, later)) = requests.as_slice().get(ShardRequest::PREFETCH_DISTANCE) {
+                later.prefetch_operation();
+            }
             self.replica.handle_request(now, address, request);
         }
     }
@@ -208,7 +222,7 @@ impl ShardTask {
         Ok(())
     }
 
-    fn perform_outputs(&mut self, outputs: &mut Vec<ReplicaOutput>) {
+    fn perform_outputs(&mut self, outputs: &mut Vec<ReplicaOutput>, mode: ThreadMode) {
         let (node, shard) = (&self.node, &self.shard);
         let mut messages = Vec::new();
         for output in outputs.drain(..) {
@@ -224,11 +238,16 @@ impl ShardTask {
                         Box::new(move || handle.send_input(ShardInput::LogDurable(write_id)));
                     node.log_writer.submit_records(records, needs_sync.then_some(on_durable));
                 }
-                ReplicaOutput::Replies(replies) => node.update_router(|router, now| {
-                    for (address, reply) in replies {
-                        router.handle_replica_reply(now, address, reply);
-                    }
-                }),
+                // A busy loop leaves the routing of results to another thread. Redirects stay in order.
+                ReplicaOutput::Replies(replies)
+                    if mode == ThreadMode::Dedicated
+                        && replies.len() >= MIN_OFFLOADED_REPLY_COUNT
+                        && replies.iter().all(|(_, reply)| matches!(reply, ShardReply::Done(_))) =>
+                {
+                    let node = node.clone();
+                    tokio::spawn(async move { route_replies(&node, replies) });
+                }
+                ReplicaOutput::Replies(replies) => route_replies(node, replies),
                 ReplicaOutput::RunJob(job) => {
                     let (handle, owner) = (self.handle.clone(), node.clone());
                     let is_awaited = matches!(job.get_kind(), JobKind::Evaluate | JobKind::Read);

@@ -194,6 +194,19 @@ pub struct ShardRequest {
 }
 
 impl ShardRequest {
+    /// The number of requests by which a loop should call [`Self::prefetch_operation`] ahead of decoding.
+    pub const PREFETCH_DISTANCE: usize = 4;
+
+    /// Starts to load the first 512 bytes of the operation, which another core wrote, into the CPU cache.
+    pub fn prefetch_operation(&self) {
+        #[cfg(target_arch = "x86_64")]
+        for cache_line in self.operation.chunks(64).take(8) {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            // SAFETY: every x86-64 processor has the instruction, and it does not fault.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(cache_line.as_ptr().cast()) };
+        }
+    }
+
     /// Encodes `operation` for the database at `route`.
     pub fn new(route: Route, operation: &Operation) -> Self {
         let allows_follower =

@@ -75,6 +75,9 @@ impl RequestQueue {
         };
         let queue = entry.get_mut();
         let queued = queue.requests.pop_front().expect("no queue is empty");
+        if let Some(later) = queue.requests.get(ShardRequest::PREFETCH_DISTANCE) {
+            later.request.prefetch_operation();
+        }
         let size_bytes = measure_request_bytes(&queued.request);
         queue.size_bytes -= size_bytes;
         self.size_bytes -= size_bytes;
