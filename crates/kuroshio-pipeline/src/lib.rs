@@ -26,6 +26,7 @@ mod feed;
 mod fetch;
 mod format;
 mod gate;
+mod id_hash;
 mod inspection;
 mod job;
 mod key_map;

@@ -3,23 +3,27 @@
 //! An id stays here until its record is visible in store snapshots, and every further copy joins it. So an id
 //! that is not here either has no record or has one in every later snapshot, and it is never sequenced twice.
 
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::ops::{Index, IndexMut};
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use kuroshio_proto::{BundleHash, RequestId, UnknownReason};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::evaluator::Work;
-use crate::format::request_record::RequestRecord;
+use crate::format::request_record::{BUCKET_MS, RequestRecord};
 use crate::gate::{Gate, Waiter, encode_unknown};
+use crate::id_hash::localize_hash;
 
 /// The copies of one request that wait at the same time.
 const MAX_WAITER_COUNT: usize = 64;
 /// The capacity above which an empty table frees its memory.
 const MAX_IDLE_CAPACITY: usize = 16;
+const MIN_PREFETCHED_COUNT: usize = 8;
 
 /// A request's handle in its [`RequestTable`].
 #[derive(Debug, Clone, Copy)]
@@ -72,28 +76,51 @@ fn select_reply(request_id: &RequestId, record: &RequestRecord, bundle_hash: Opt
     }
 }
 
+fn hash_id(hasher: &RandomState, request_id: &RequestId) -> u64 {
+    let hash = hasher.hash_one(request_id);
+    request_id.get_time_ms().map_or(hash, |time_ms| localize_hash(time_ms / BUCKET_MS, hash))
+}
+
 #[derive(Default)]
 pub(crate) struct RequestTable {
-    indexes: HashMap<RequestId, RequestIndex>,
+    /// The keys of `requests`, by the hash of their id. Without the ids it is small enough for the CPU cache.
+    indexes: HashTable<u32>,
+    hasher: RandomState,
     requests: Slab<Request>,
 }
 
 impl RequestTable {
     pub fn find_request(&mut self, request_id: &RequestId) -> Option<&mut Request> {
-        Some(&mut self.requests[self.indexes.get(request_id)?.0])
+        let has_id = |index: &u32| self.requests[*index as usize].id == *request_id;
+        let index = *self.indexes.find(hash_id(&self.hasher, request_id), has_id)?;
+        Some(&mut self.requests[index as usize])
     }
 
     /// Adds a request whose id is not in the table.
     pub fn insert_request(&mut self, request: Request) -> RequestIndex {
-        match self.indexes.entry(request.id.clone()) {
-            Entry::Vacant(entry) => *entry.insert(RequestIndex(self.requests.insert(request))),
-            Entry::Occupied(_) => panic!("request_id {} is already in flight", request.id),
+        assert!(self.find_request(&request.id).is_none(), "request_id {} is already in flight", request.id);
+        let index = self.requests.insert(request);
+        let hash_request = |index: &u32| hash_id(&self.hasher, &self.requests[*index as usize].id);
+        let short_index = u32::try_from(index).expect("admission bounds the number of requests");
+        self.indexes.insert_unique(hash_request(&short_index), short_index, hash_request);
+        RequestIndex(index)
+    }
+
+    /// Loads what the removal of `indexes` reads into the CPU cache. Short loops overlap their cache misses.
+    pub fn prefetch_requests(&self, indexes: &[RequestIndex]) {
+        if indexes.len() < MIN_PREFETCHED_COUNT {
+            return;
         }
+        let hashes: Vec<u64> = indexes.iter().map(|&index| hash_id(&self.hasher, &self[index].id)).collect();
+        let candidates = hashes.into_iter().filter_map(|hash| self.indexes.iter_hash(hash).next());
+        black_box(candidates.fold(0, |sum, index| sum ^ index));
     }
 
     pub fn remove_request(&mut self, index: RequestIndex) -> Request {
         let request = self.requests.remove(index.0);
-        self.indexes.remove(&request.id);
+        let entry =
+            self.indexes.find_entry(hash_id(&self.hasher, &request.id), |other| *other as usize == index.0);
+        entry.expect("every request is indexed").remove();
         if self.requests.is_empty() && self.requests.capacity() > MAX_IDLE_CAPACITY {
             *self = Self::default();
         }

@@ -125,6 +125,10 @@ impl Sequencer {
         self.is_paused = false;
     }
 
+    pub fn count_queued_inputs(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }

@@ -25,6 +25,10 @@ use crate::recent_ids::IdStatus;
 use crate::requests::{Request, RequestIndex};
 use crate::sequencer::{Input, Refusal};
 
+/// The bundles that may wait for the fetches of earlier batches. Cold reads are slow, so the memory limit alone
+/// would admit a backlog of many seconds.
+const MAX_QUEUED_BUNDLE_COUNT: usize = 40_960;
+
 impl Database {
     pub fn handle_request(&mut self, waiter: Waiter, operation: Operation, context: &mut Context) {
         self.request_count += 1;
@@ -92,6 +96,11 @@ impl Database {
         let max_bundle_count = context.config.max_database_bundle_count;
         if self.requests.get_request_count() >= max_bundle_count {
             let message = format!("the database has {max_bundle_count} bundles in flight, the maximum");
+            return refuse_as_overloaded(waiter, message, context);
+        }
+        if self.sequencer.count_queued_inputs() >= MAX_QUEUED_BUNDLE_COUNT {
+            let message =
+                format!("the database has {MAX_QUEUED_BUNDLE_COUNT} bundles that wait for evaluation");
             return refuse_as_overloaded(waiter, message, context);
         }
         let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };

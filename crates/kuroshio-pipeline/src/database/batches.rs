@@ -433,6 +433,7 @@ impl Database {
             let batch = self.evaluated_batches.pop_front().expect("an applied batch was evaluated");
             self.unapplied_bytes -= batch.size_bytes;
             self.release_memory(batch.size_bytes, context);
+            self.requests.prefetch_requests(&batch.requests);
             for index in batch.requests {
                 let request = self.remove_request(index, context);
                 self.recent_ids.insert_id(&request.id, context.now.monotonic_us);
