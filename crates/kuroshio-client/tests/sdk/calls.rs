@@ -207,6 +207,35 @@ async fn retry_budget_bounds_the_attempts_under_overload() {
 }
 
 #[tokio::test]
+async fn overloaded_database_queues_its_calls_and_delays_no_other() {
+    let mut cluster = MockCluster::start(1, None);
+    let client = cluster.connect_client(|config| config.min_retries_per_s = 0).await;
+    let first_call = spawn_commit(&client);
+    let first_attempt = cluster.receive_attempt().await;
+    // Refusals spend the whole retry budget, so that afterwards only an answer releases a call.
+    let mut calls: Vec<_> = (0..10_000).map(|_| spawn_commit(&client)).collect();
+    wait_until(|| client.get_metrics().call_count == 10_001).await;
+    for _ in 0..20_000 {
+        cluster.receive_attempt().await.send_unknown(UnknownReason::Overloaded);
+    }
+    wait_until(|| client.get_metrics().refusal_count == 20_000).await;
+    calls.push(spawn_commit(&client));
+    wait_until(|| client.get_metrics().call_count == 10_002).await;
+
+    let other = client.get_database("other");
+    let other_call = tokio::spawn(async move { other.commit(BundleBuilder::new()).await });
+    cluster.receive_attempt().await.send_commit(1);
+    assert_eq!(other_call.await.unwrap(), CommitOutcome::Committed(build_commit(1)));
+    assert_eq!(client.get_metrics().attempt_count, 20_002);
+
+    cluster.answer_attempts(|attempt| attempt.send_commit(2));
+    first_attempt.send_commit(2);
+    for outcome in join_all(calls.into_iter().chain([first_call])).await {
+        assert_eq!(outcome.unwrap(), CommitOutcome::Committed(build_commit(2)));
+    }
+}
+
+#[tokio::test]
 async fn pending_calls_are_bounded() {
     let cluster = MockCluster::start(1, None);
     let client = cluster.connect_client(|config| config.max_pending_call_count = 1).await;

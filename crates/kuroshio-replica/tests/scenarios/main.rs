@@ -3,6 +3,7 @@
 mod cluster;
 mod elections;
 mod membership;
+mod overload;
 mod random_faults;
 mod replication;
 mod restarts;
