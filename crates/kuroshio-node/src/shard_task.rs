@@ -157,7 +157,8 @@ impl ShardTask {
             if self.is_removed {
                 return Ok(ControlFlow::Break(()));
             }
-            if meter.choose_mode(now.monotonic_us) != mode {
+            // A node with one thread has no core to spare, and would count its preemption as load.
+            if self.node.config.worker_thread_count.get() > 1 && meter.choose_mode(now.monotonic_us) != mode {
                 return Ok(ControlFlow::Continue(()));
             }
             if now.monotonic_us >= next_report_us {
