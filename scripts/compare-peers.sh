@@ -143,23 +143,26 @@ find_etcd_leader() {
 }
 
 run_etcd() {
-    local members="" index label session_count=64
+    local members="" index version tuning=() session_count=64
     stop_signal=KILL
+    version="$("${options[etcd]}" --version | sed -n 's/^etcd Version: //p')"
+    # etcd 3.4 copies its write buffer for every Txn, so a small buffer doubles its rate (journal/peers.md).
+    [[ "$version" != 3.4.* ]] || tuning=(--backend-batch-limit 1000)
     for index in 0 1 2; do members+=",member$index=http://127.0.0.1:$((port + 10 + index))"; done
     for index in 0 1 2; do
         local client_url="http://127.0.0.1:$((port + index))" peer_url="http://127.0.0.1:$((port + 10 + index))"
         start_server env GOGC=400 "${options[etcd]}" --name "member$index" --data-dir "$data/$index" \
             --listen-client-urls "$client_url" --advertise-client-urls "$client_url" \
             --listen-peer-urls "$peer_url" --initial-advertise-peer-urls "$peer_url" \
-            --initial-cluster "${members#,}" --quota-backend-bytes $((8 << 30)) --logger zap --log-level error
+            --initial-cluster "${members#,}" --quota-backend-bytes $((8 << 30)) --logger zap --log-level error \
+            "${tuning[@]}"
     done
     wait_until find_etcd_leader
-    label="etcd $("${options[etcd]}" --version | sed -n 's/^etcd Version: //p')"
     # On one key, a second session only adds conflicts.
     [[ $workload == purchase ]] || session_count=1
-    measure_peer "$label, compare-and-swap" "" \
+    measure_peer "etcd $version, compare-and-swap" "" \
         --system etcd-cas --address "$leader_address" --session-count $session_count
-    measure_peer "$label, version as counter" "weaker: counts by 1 only" \
+    measure_peer "etcd $version, version as counter" "weaker: counts by 1 only" \
         --system etcd-version --address "$leader_address" --session-count 2048 --skip-preload
 }
 
