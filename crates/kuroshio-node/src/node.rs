@@ -104,11 +104,13 @@ impl Node {
             }
             result => result?,
         };
-        set_thread_class(ThreadClass::Latency);
+        set_thread_class(ThreadClass::Log);
         let mut log_options =
             LogWriterOptions { fsync_delay: config.testing.get_fsync_delay(), ..Default::default() };
         log_options.max_concurrent_syncs =
             config.tuning.max_concurrent_syncs.unwrap_or(log_options.max_concurrent_syncs);
+        let log_writer = LogWriter::start(log, log_options);
+        set_thread_class(ThreadClass::Latency);
         let router_config = RouterConfig {
             max_pending_bytes: config.get_memory_share(ROUTER_MEMORY_PERCENT),
             ..config.routing
@@ -124,7 +126,7 @@ impl Node {
             clock: Clock::new(),
             directory,
             store: Arc::new(store),
-            log_writer: LogWriter::start(log, log_options),
+            log_writer,
             background_pool,
             budget: NodeBudget::new(config.get_memory_share(PIPELINE_MEMORY_PERCENT)),
             router_state: Mutex::new(RouterState { router, timer_deadline_us: u64::MAX }),

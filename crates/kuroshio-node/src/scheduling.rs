@@ -5,7 +5,9 @@
 /// The class of a thread. New threads inherit it.
 #[derive(Clone, Copy)]
 pub(crate) enum ThreadClass {
-    /// Event loops, evaluators and log writers.
+    /// Log writers, which run for microseconds between waits for the disk.
+    Log,
+    /// Event loops and evaluators.
     Latency,
     /// Apply, flush, compaction and snapshots.
     Throughput,
@@ -13,6 +15,7 @@ pub(crate) enum ThreadClass {
 
 pub(crate) fn set_thread_class(class: ThreadClass) {
     let (policy, slice_ns) = match class {
+        ThreadClass::Log => (libc::SCHED_OTHER, 100_000),
         ThreadClass::Latency => (libc::SCHED_OTHER, 500_000),
         ThreadClass::Throughput => (libc::SCHED_BATCH, 3_000_000),
     };

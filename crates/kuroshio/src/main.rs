@@ -1,6 +1,7 @@
 //! The `kuroshio` program: it founds, runs, measures and uses a cluster.
 
 mod admin_client;
+mod allocator;
 mod cluster;
 mod data;
 mod dev;
@@ -17,9 +18,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Atomic, ordered key-value transactions across regions in one round trip.
 #[derive(Parser)]
@@ -58,6 +56,9 @@ enum Command {
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {
+    if matches!(command, Command::Node { .. } | Command::Bench(_)) {
+        allocator::keep_memory_resident()?;
+    }
     match command {
         Command::Dev(arguments) => dev::run_dev(arguments)?,
         Command::Init(arguments) => init::run_init(&arguments)?,
