@@ -154,6 +154,36 @@ fn isolated_region_changes_no_placement_of_its_own_and_recovers() {
 }
 
 #[test]
+fn fence_admits_one_of_the_concurrent_drains() {
+    let mut simulation = start_cluster(&[4], build_fast_placement());
+    simulation.wait_until_placed();
+    let tasks = simulation.list_nodes().into_iter().map(|node| {
+        let (catalog, change) =
+            (simulation.get_catalog(node).unwrap(), MembershipChange::DrainNode(format!("node-{node}")));
+        simulation.spawn_task(Some(node), async move { catalog.change_membership(&change).await.is_ok() })
+    });
+    let tasks: Vec<_> = tasks.collect();
+    assert_eq!(tasks.into_iter().filter_map(|task| simulation.wait_for_task(task).then_some(())).count(), 1);
+    assert_eq!(simulation.wait_until_placed().nodes.values().filter(|node| node.is_draining).count(), 1);
+}
+
+#[test]
+fn erased_founder_finds_the_catalog_after_all_its_replicas_have_moved() {
+    let mut simulation = start_cluster(&[3], build_fast_placement());
+    let founders = simulation.list_nodes();
+    for (index, founder) in founders.iter().enumerate() {
+        simulation.join_node(HOME, &format!("zone-{index}"));
+        simulation.change_membership(MembershipChange::DrainNode(format!("node-{founder}"))).unwrap();
+    }
+    let topology = simulation.wait_until_placed();
+    simulation.erase_disk(founders[0]);
+    simulation.start_node(founders[0]);
+    simulation.wait_until("the node has the topology", |simulation| {
+        simulation.get_catalog(founders[0]).unwrap().get_topology().shards == topology.shards
+    });
+}
+
+#[test]
 fn steady_cluster_is_never_changed() {
     for node_counts in [&[3][..], &[4], &[5, 3], &[3, 3, 3], &[12, 7, 3]] {
         let mut simulation = start_cluster(node_counts, build_fast_placement());

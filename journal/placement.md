@@ -1,0 +1,66 @@
+# Placement
+
+## Problem
+
+A cluster of 1,000 nodes must grow, repair and balance itself with no master on the commit path. Control traffic per
+node may grow with its region, but not with the cluster.
+
+## Election and fence
+
+Only the last option was built; the others were rejected by reasoning.
+
+| Option | Result |
+|---|---|
+| A lease in the catalog | Safety would depend on clocks, and every region would renew it across the WAN |
+| A fence key in the regional database | It cannot guard the shard records, which are in the catalog |
+| The control shard's leader acts, and each write checks and increments a version in the catalog | Chosen. Raft supplies the failure detector, and there is no step that acquires the role |
+
+One version for the whole topology would let a region near the catalog starve a distant one. There is one per region,
+plus one for the operator's changes, which every controller checks. The second is why a drained node can be removed
+without a race against the controller of another region.
+
+## Liveness
+
+The first version wrote each report with a time to live, so that one read showed the live nodes. It passed every test
+on real processes. In 400 simulated runs, one never marked a destroyed node dead: wall clocks had jumped an hour ahead
+and back, so commit time stood still and nothing expired. The controller now watches versionstamps change on its own
+monotonic clock. A new controller pays two intervals before its first decision.
+
+## Founding at run time
+
+A founder that hears from another before it has seen the shard's record would open as a replica that has lost its data.
+Two such founders block the third for ever. So a node with a copy of the catalog opens no replica of a shard that the
+copy lacks. A founding also needs every founder, so one that dies blocks it; such a shard is abandoned before any
+database is placed on it.
+
+## What grew with the cluster
+
+| Cost | Before | After |
+|---|---|---|
+| Followers of the catalog's feed | Every node, and a bulk creation crossed the WAN once per node | One relay per region |
+| Links of the busiest node, among 252 (measured) | 251: every gateway went straight to the leader of a region-survivable shard | See [the manual](../docs/placement.md#measurements) |
+| Link states polled ten times per second | One for every node | Those in use |
+
+Relaying the feed as an exact copy, with the catalog's own sequence numbers, was rejected: a second relay's failed
+check would take a number. Chunks that name their numbers need no exclusion.
+
+## Latency during repair
+
+In the first second of each repair, the p99 beyond the round trip rose from about 25 ms to 101 and 111 ms (two runs,
+100 ms round trip). The first guess was the snapshot. The cause was the record that marks the node dead: it shifted every
+gateway's ingresses, and requests waited for new handshakes. A new ingress is now avoided until it answers a ping.
+
+The first measurement ran on a disk shared with compilers, and its p99 varied from 17 to 137 ms without any repair. It
+also copied no snapshot, because a log is truncated only after two flush intervals.
+
+## Balance
+
+Replicas, request rate and size form one weight, and a move must leave its new node below 85% of the old one's load.
+With separate rules for count, load and disk, one rule can undo another's move. A balanced region first searched every
+candidate for every replica in each round; two lower bounds now skip that search, which cut the planner's unit tests from
+15.7 s to 5.3 s.
+
+## Deleted data
+
+RocksDB compacts only as writes arrive, so nothing removed the files of a deleted database from an idle node. The store
+now compacts the span of deleted ranges once they make up a tenth of a table.
