@@ -55,7 +55,7 @@ ran at the same time on one disk. CPU is that of the writer's threads, including
 | | 8 | 9.6–10.2 | 17.6–25.0 | 681–762 | 29–32 |
 | | 4, no added delay | 0.7–1.2 | 5.8–9.4 | 1,482–2,217 | 28–30 |
 
-**The default is 4:** it takes 3.5 ms off the median for about 8% of a core; 8 takes 0.7 ms more for another 10%.
+**The first default was 4** (`event-coalescing.md` has why it became 2): it takes 3.5 ms off the median for about 8% of a core; 8 takes 0.7 ms more for another 10%.
 
 We guessed 70 µs per sync from the C loop, and measured 230 to 330. The same writer costs 90 to 120 µs per sync when it
 never sleeps for long, so we suspect cold caches and idle-CPU wake-ups in the VM; this was not profiled. The cost follows

@@ -101,7 +101,7 @@ impl IngressTable {
             .collect()
     }
 
-    /// Returns the first healthy node among the leader (if `prefers_leader` and it is an ingress or has
+    /// Returns the first healthy node among the leader (if `prefers_leader` and it is an ingress, or if it has
     /// left the home region), the current and previous ingresses of the home region, and
     /// the members of a region-survivable shard.
     /// If none is healthy, it returns the candidate at `rotation`.
@@ -120,7 +120,7 @@ impl IngressTable {
         let is_away =
             |leader: &NodeId| leader.get_region() != shard.get_region() && state.members.contains(leader);
         let leader =
-            state.leader.filter(|leader| prefers_leader && (ingresses.contains(leader) || is_away(leader)));
+            state.leader.filter(|leader| (prefers_leader && ingresses.contains(leader)) || is_away(leader));
         let is_healthy = |node: &NodeId| self.peers.get(node).is_none_or(|peer| !peer.is_suspect);
         let healthy_node = leader.into_iter().chain(candidates()).find(is_healthy);
         healthy_node.or_else(|| candidates().nth(rotation.checked_rem(candidates().count())?))

@@ -50,7 +50,9 @@ pub struct RouterConfig {
     /// The number of nodes in each other region to which this node keeps a link.
     pub ingress_count: usize,
     /// Whether a request goes to the shard's leader if that is one of the ingresses, which saves the hop
-    /// inside the home region.
+    /// inside the home region, 0.3 to 0.7 ms. It is off because it spreads a gateway's traffic over three times
+    /// as many links, whose emptier packets cost more CPU; turn it on where CPU is plentiful
+    /// (`journal/routing.md`).
     pub prefers_leader: bool,
     /// The memory of pending requests above which new ones are refused.
     #[serde(skip)]
@@ -59,7 +61,7 @@ pub struct RouterConfig {
 
 impl Default for RouterConfig {
     fn default() -> Self {
-        Self { ingress_count: 3, prefers_leader: true, max_pending_bytes: 256 << 20 }
+        Self { ingress_count: 3, prefers_leader: false, max_pending_bytes: 256 << 20 }
     }
 }
 

@@ -17,6 +17,10 @@ const MEMBERS: [NodeId; 3] = [NodeId::new(HOME, 0), NodeId::new(HOME, 1), NodeId
 /// A node of the home region without a replica.
 const BYSTANDER: NodeId = NodeId::new(HOME, 3);
 
+fn build_config() -> RouterConfig {
+    RouterConfig { prefers_leader: true, ..RouterConfig::default() }
+}
+
 #[derive(Default)]
 struct Network {
     now: Now,
@@ -150,7 +154,7 @@ impl Network {
 
 #[test]
 fn first_request_takes_one_round_trip_and_later_ones_go_to_the_leader() {
-    let mut network = Network::new(RouterConfig::default());
+    let mut network = Network::new(build_config());
     network.submit_request(GATEWAY, 1, false);
     network.run_for_ms(200);
     network.submit_request(GATEWAY, 2, false);
@@ -161,7 +165,7 @@ fn first_request_takes_one_round_trip_and_later_ones_go_to_the_leader() {
 
 #[test]
 fn ingress_holds_requests_through_a_failover_and_keeps_their_order() {
-    let mut network = Network::new(RouterConfig::default());
+    let mut network = Network::new(build_config());
     network.elect_leader(2, None);
     for caller in 0..100 {
         network.submit_request(GATEWAY, caller, false);
@@ -175,7 +179,7 @@ fn ingress_holds_requests_through_a_failover_and_keeps_their_order() {
 
 #[test]
 fn silent_ingress_is_avoided_until_it_answers_a_ping() {
-    let mut network = Network::new(RouterConfig { prefers_leader: false, ..RouterConfig::default() });
+    let mut network = Network::new(RouterConfig::default());
     network.silent_nodes.insert(MEMBERS[0]);
     network.submit_request(GATEWAY, 1, false);
     network.run_for_ms(500);
@@ -204,7 +208,7 @@ fn new_ingress_is_used_only_after_it_has_answered_a_ping() {
 
 #[test]
 fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
-    let mut network = Network::new(RouterConfig::default());
+    let mut network = Network::new(build_config());
     network.submit_request(BYSTANDER, 1, false);
     network.run_for_ms(100);
     network.silent_nodes.insert(MEMBERS[1]);
@@ -218,7 +222,7 @@ fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
 
 #[test]
 fn without_a_leader_only_eventual_reads_succeed() {
-    let mut network = Network::new(RouterConfig::default());
+    let mut network = Network::new(build_config());
     network.silent_nodes.insert(MEMBERS[1]);
     network.elect_leader(2, None);
     network.submit_request(BYSTANDER, 1, true);
@@ -231,7 +235,7 @@ fn without_a_leader_only_eventual_reads_succeed() {
 
 #[test]
 fn request_for_a_moved_database_is_forwarded() {
-    let mut network = Network::new(RouterConfig::default());
+    let mut network = Network::new(build_config());
     network.is_sealed = true;
     network.submit_request(BYSTANDER, 1, false);
     network.run_for_ms(200);
@@ -240,7 +244,7 @@ fn request_for_a_moved_database_is_forwarded() {
 
 #[test]
 fn requests_over_the_memory_bound_or_for_a_congested_link_are_refused() {
-    let mut network = Network::new(RouterConfig { max_pending_bytes: 1, ..RouterConfig::default() });
+    let mut network = Network::new(RouterConfig { max_pending_bytes: 1, ..build_config() });
     network.submit_request(GATEWAY, 1, false);
     network.submit_request(GATEWAY, 2, false);
     network.run_for_ms(200);
@@ -254,7 +258,7 @@ fn requests_over_the_memory_bound_or_for_a_congested_link_are_refused() {
 
 #[test]
 fn congested_link_gets_no_retransmission_until_it_recovers() {
-    let mut network = Network::new(RouterConfig::default());
+    let mut network = Network::new(build_config());
     network.submit_request(GATEWAY, 1, false);
     network.get_router(GATEWAY).take_outputs();
     network.get_router(GATEWAY).set_link_status(MEMBERS[0], RTT_US, true);

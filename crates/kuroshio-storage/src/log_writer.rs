@@ -42,7 +42,7 @@ pub struct LogWriterOptions {
 
 impl Default for LogWriterOptions {
     fn default() -> Self {
-        Self { fsync_delay: Duration::ZERO, max_concurrent_syncs: const { NonZeroUsize::new(4).unwrap() } }
+        Self { fsync_delay: Duration::ZERO, max_concurrent_syncs: const { NonZeroUsize::new(2).unwrap() } }
     }
 }
 

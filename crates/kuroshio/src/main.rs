@@ -57,7 +57,7 @@ enum Command {
 
 fn run_command(command: Command) -> Result<ExitCode> {
     if matches!(command, Command::Node { .. } | Command::Bench(_)) {
-        allocator::keep_memory_resident()?;
+        allocator::keep_memory_resident();
     }
     match command {
         Command::Dev(arguments) => dev::run_dev(arguments)?,
