@@ -35,11 +35,19 @@ commits/s in the target's region, for clients in the source's region.
 | 438 MB | 0 | 48 MiB/s | 16 s | 185 ms | 178 ms, 195 ms |
 | 438 MB | 0 | 24 MiB/s | 24 s | 189 ms | 181 ms, 177 ms |
 | 300 MB | 1% | 48 MiB/s | 20 s | 184 ms | 207 ms, 183 ms |
+| 231 MB | 1% | 24 MiB/s | 17 s | 194 ms | 174 ms, 183 ms |
 | 32 MB | 0 | 48 MiB/s | 2.6 s | 190 ms | 174 ms, 176 ms |
 
 The floor is the round trip, one commit on each side and one apply: about 175 ms. The first default, 48 MiB/s, raised other
 databases' p99, so it is now 24 MiB/s. In the first row a database in the source's region suffered equally, which points to
 the one disk that all six nodes shared.
+
+## Can the checks fail?
+
+Seven faults were planted one at a time, and run on up to 400 simulator seeds. Five failed within the first 13: a dedupe filter
+or a row cache that is not reset at the activation, chunks written out of order, a page that skips one feed record, and a
+sequencer that continues after the seal. Two passed, and neither can change an answer: replaying the row writes of copied feed
+records, which the log then overwrites, and forwarding a request again instead of holding it.
 
 ## What went wrong
 
@@ -49,4 +57,5 @@ the one disk that all six nodes shared.
   near the default throttle, so this was left.
 - **A page scan deposed the leader.** See `bugs.md`.
 - **A starved machine.** A 1 GB run without scheduling priority, beside a 32-thread simulation, had leaders stall on their
-  disks every few seconds. The move resumed after each failover, but a client's call exceeded 30 s and ended the run.
+  disks every few seconds. The move resumed after each failover, but a client's call exceeded 30 s and ended the run. A second
+  one, at a load average above 100, had copied about half when its 170 s ended. So 1 GB at 1% loss is still unmeasured.
