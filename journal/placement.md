@@ -50,6 +50,10 @@ In the first second of each repair, the p99 beyond the round trip rose from abou
 100 ms round trip). The first guess was the snapshot. The cause was the record that marks the node dead: it shifted every
 gateway's ingresses, and requests waited for new handshakes. A new ingress is now avoided until it answers a ping.
 
+With that fixed, snapshots at 32 MiB/s raised the median per-second p99 by 32% (a node) and 15% (a zone), and at 16 MiB/s
+by 0% (a node), in one run each on a busy machine. The default is 16. A slow snapshot of a shard with heavy writes would
+lose its log and start over for ever, so the throttle ends once an eighth of the log's bound has accumulated.
+
 The first measurement ran on a disk shared with compilers, and its p99 varied from 17 to 137 ms without any repair. It
 also copied no snapshot, because a log is truncated only after two flush intervals.
 

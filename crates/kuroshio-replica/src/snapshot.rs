@@ -169,8 +169,13 @@ impl Replica {
                 && let Some(cursor) = snapshot.cursor.take()
             {
                 let (shard, max_bytes) = (config.shard, config.snapshot_chunk_bytes);
-                leadership.snapshot_read_us =
-                    time_us + max_bytes as u64 * 1_000_000 / config.snapshot_bytes_per_s;
+                // A transfer starts over once the log after its view exceeds the bound, so it hurries well before.
+                if self.raft.store().measure_bytes(snapshot.applied.position.index, u64::MAX)
+                    < config.max_log_bytes / 8
+                {
+                    leadership.snapshot_read_us =
+                        time_us + max_bytes as u64 * 1_000_000 / config.snapshot_bytes_per_s;
+                }
                 let (view, transfer) = (snapshot.view.clone(), snapshot.transfer);
                 self.outbox.start_job(JobKind::Snapshot, move || {
                     let (items, cursor) = read_chunk(&*view, shard, cursor, max_bytes)?;

@@ -53,7 +53,7 @@ impl Default for PlacementConfig {
             balance_delay_ms: 60_000,
             hot_requests_per_s: 20_000,
             large_database_mib: 4_096,
-            snapshot_mib_per_s: 32,
+            snapshot_mib_per_s: 16,
         }
     }
 }

@@ -90,3 +90,17 @@ fn versionstamps_increase_after_the_newest_key_and_all_its_records_are_removed()
     assert!(commit.versionstamp.term > deletion.versionstamp.term);
     scenario.finish();
 }
+
+#[test]
+fn throttled_snapshot_finishes_before_the_log_reaches_its_bound() {
+    let mut scenario = Scenario::start(|setup| {
+        setup.shorten_log();
+        (setup.config.replica.snapshot_bytes_per_s, setup.config.replica.max_log_bytes) = (100, 512 << 10);
+    });
+    scenario.start_load();
+    scenario.simulation.run_for(2 * SECOND);
+    scenario.simulation.set_members(scenario.shard, vec![A, B, SPARE]);
+    scenario.wait_for_status(SPARE, |status| status.is_ready);
+    assert_eq!(scenario.get_metrics(A).sent_snapshot_count, 1);
+    scenario.finish();
+}
