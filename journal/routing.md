@@ -13,7 +13,7 @@ region must find the leader, so each needed the other's logic. `Router` picks th
 - **Leader discovery by query.** A leader could announce itself to its region, but with 110 nodes that is 110 messages
   and connections per election. A router instead asks the three members, and only while it has unanswered requests and
   the leader has been silent for 80 ms. Within a term it believes only the leader itself: followers keep naming a leader
-  that has stepped down, and following their hints re-sent every held request in a loop.
+  that has stepped down, and following their hints would re-send every held request in a loop.
 - **No cache of moves.** The catalog's feed corrects routes within a second, and a cache can cycle after a move back.
 - **Tokens start at a random number**, so a late reply to the previous process cannot complete a request of this one.
 - **A congested link gets no retransmission.** The first version sent three copies per request into a link that CPU
