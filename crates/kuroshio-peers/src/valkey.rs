@@ -36,15 +36,15 @@ impl Peer for Valkey {
         let load_library = redis::cmd("FUNCTION").arg(&["LOAD", "REPLACE", LIBRARY]).clone();
         load_library.exec_async(&mut session.connection).await?;
         for chunk in workload.split_keys(CHUNK_SIZE) {
-            let mut pipeline = redis::pipe();
-            pipeline.cmd("MSET");
+            let mut command = redis::cmd("MSET");
             for key_index in chunk {
-                pipeline.arg(format_counter_key(key_index)).arg(INITIAL_COUNTER);
-                pipeline.arg(format_item_key(key_index)).arg(generate_item());
+                command.arg(format_counter_key(key_index)).arg(INITIAL_COUNTER);
+                command.arg(format_item_key(key_index)).arg(generate_item());
             }
-            session.write_durably(pipeline.ignore()).await?;
+            command.exec_async(&mut session.connection).await?;
         }
-        Ok(())
+        // Without other traffic a WAITAOF takes up to 1 s, so one covers all chunks.
+        session.write_durably(&mut redis::pipe()).await
     }
 
     async fn read_counters(&self, workload: &Workload) -> Result<Vec<i64>> {
