@@ -57,3 +57,33 @@ application would have to make each transaction idempotent.
 - **Concurrency** is the best of an earlier study on the 32-core machine, which used other load generators.
 - **etcd 3.4.16 is a weak opponent.** It is conda-forge's newest; Debian 12 has 3.4.23. It copies its write buffer for every `Txn`,
   which [3.5 avoids](https://github.com/etcd-io/etcd/pull/12896). The first version of the script missed this.
+- **Valkey's preload took 100 s** with a `WAITAOF` after each of 100 chunks: without other traffic, each took about 1 s. One at
+  the end is enough. Debugging with few keys had hidden this.
+
+The rest was measured on 8-core AMD EPYC VMs, with the servers on 6 cores and the load on 2, in **one run each**.
+
+| Setting (3 to 4 s a row; etcd with 50,000 keys) | Purchases/s | Hot-counter adds/s |
+|---|---|---|
+| etcd, version as counter, `--backend-batch-limit` 10,000 (its default) | 2,702 | 12,206 |
+| The same, **1,000** | 8,013 | 16,636 |
+| The same, 500 | 7,534 | 16,382 |
+| The same, 250 | 6,753 | 13,918 |
+| Valkey, pipelined, **1 I/O thread** | 51,064 | 185,576 |
+| The same, 4 I/O threads in each server, which oversubscribes 6 cores | 23,576 | 120,368 |
+
+Even tuned, 3.4.16 is well below what the earlier study measured for etcd 3.5.30 on 12 cores: 27,331 purchases/s at 316 µs, and
+68,337 adds/s at 102 µs. **A throughput ratio to the script's etcd rows overstates the advantage over a current etcd**, by an
+estimated factor of 2 to 4.
+
+A full pass, with 1,000,000 keys, 10 s a row and Kuroshio at 4a07d41. Kuroshio's rates were chosen low for the small machine, and are
+not its capacity.
+
+| System | Purchases/s | p99 ms | CPU µs | Hot-counter adds/s | p99 ms | CPU µs |
+|---|---|---|---|---|---|---|
+| etcd, compare-and-swap | 715 | 1,772 | 7,241 | 616 | 4 | 3,975 |
+| etcd, version as counter (weaker) | 7,408 | 1,063 | 735 | 16,837 | 160 | 301 |
+| PostgreSQL 18.6 | 4,729 | 695 | 924 | 638 | 4 | 1,615 |
+| Valkey 9.1.0, pipelined (weaker) | 48,160 | 66 | 37 | 178,362 | 19 | 9 |
+| Kuroshio, offered 80,000/s and 100,000/s | 79,952 | 45 | 50 | 100,165 | 46 | 33 |
+
+Valkey used less CPU per commit than Kuroshio in both workloads.
