@@ -8,6 +8,6 @@ scripts/install-browser.sh
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 # A test of the `kuroshio` package starts a whole cluster, so few run at a time.
-cargo test --workspace --locked -- --test-threads "$((($(nproc) + 3) / 4))"
+cargo test --workspace --locked --no-fail-fast -- --test-threads "$((($(nproc) + 3) / 4))"
 scripts/test-typescript.sh
 scripts/check-planted-bugs.sh --dry-run
