@@ -9,7 +9,12 @@ packets, system calls and wake-ups, not bytes.
 
 One task per node drives `quinn-proto` directly, with one `timerfd`, `recvmmsg`, `sendmmsg`, GSO and GRO. The `quinn`
 crate's task and millisecond timer per connection were not built or measured. Acknowledgments are requested every 32
-packets or 50 ms. Above one event per coalescing window, the task removes its socket from epoll and runs once per window.
+packets or 50 ms.
+
+The task first had a polling mode, `redundancy.coalescing_window_us`: above one event per window, it removed its socket from
+epoll and ran once per window. That is the window of the tables below. The node later got an event window for its whole event
+loop ([event-coalescing.md](event-coalescing.md)), which also covers this task, so the polling mode and its setting were removed.
+`echo_benchmark` has no event window, and corresponds to the rows "Window 0".
 
 ## Measurements
 
@@ -43,8 +48,7 @@ no consistent order.
 - **Piggybacking** halves the packets. It saves 21% of CPU at 125,000/s and 36% at 50,000/s, where two copies cost about as
   much as none. It adds up to 7 ms after a loss.
 - **The window** saves wake-ups, not packets. 500 µs saves 28% at 125,000/s and nothing at 50,000/s. 1,000 µs saves a further
-  15 to 20% and adds 1.2 ms. The default is 500 µs because the 8 ms disk leaves only about 3 ms of the median's budget. Use
-  1,000 µs when CPU is the constraint.
+  15 to 20% and adds 1.2 ms. The default was 500 µs because the 8 ms disk leaves only about 3 ms of the median's budget.
 - The cost is mostly per wake-up: 2.5 times the rate costs only about 1.5 times the CPU. In a profile at 50,000/s, the kernel
   had 46%, with 17% in the task switch and an unlock function. No user-space function had more than 2.4%.
 - One link at 30,000 requests/s each way, with full packets, costs 7 to 10 µs per request. Fewer, busier links are the

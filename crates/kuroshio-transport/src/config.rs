@@ -56,8 +56,6 @@ pub struct RedundancyConfig {
     pub piggyback_window_ms: u64,
     /// Whether the first copy of a message larger than a packet is replaced by Reed-Solomon parity.
     pub fragment_parity: bool,
-    /// The interval at which a busy node sends and receives. 0 handles every event immediately.
-    pub coalescing_window_us: u64,
     /// The largest UDP payload. Every path between regions must carry it without fragmentation.
     pub max_packet_bytes: u16,
 }
@@ -71,7 +69,6 @@ impl Default for RedundancyConfig {
             copy_delays_ms: [3, 22, 55],
             piggyback_window_ms: 7,
             fragment_parity: true,
-            coalescing_window_us: 0,
             max_packet_bytes: 1350,
         }
     }
@@ -116,7 +113,6 @@ impl RedundancyConfig {
             "ascending values in 1..=500",
         )?;
         validate_value("piggyback_window_ms", self.piggyback_window_ms, |&ms| ms <= 100, "0..=100")?;
-        validate_value("coalescing_window_us", self.coalescing_window_us, |&us| us <= 10_000, "0..=10000")?;
         validate_value(
             "max_packet_bytes",
             self.max_packet_bytes,

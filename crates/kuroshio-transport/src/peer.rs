@@ -73,32 +73,22 @@ pub(crate) enum QueueKind {
     Bulk,
 }
 
-/// Wakes the task that owns one or more connections.
-#[derive(Default)]
-pub(crate) struct TaskWaker {
-    pub notify: Notify,
-    /// Set while the task runs periodically, and therefore needs no notification.
-    pub is_polling: AtomicBool,
-}
-
 /// Tells one connection that the state of its peer has changed.
 #[derive(Default)]
 pub(crate) struct ConnectionSignal {
     is_raised: AtomicBool,
-    pub waker: Arc<TaskWaker>,
+    /// Wakes the task that owns the connection. It may own several.
+    pub waker: Arc<Notify>,
 }
 
 impl ConnectionSignal {
-    pub fn new(waker: Arc<TaskWaker>) -> Self {
+    pub fn new(waker: Arc<Notify>) -> Self {
         Self { is_raised: AtomicBool::new(false), waker }
     }
 
-    /// The task clears `is_polling` before it reads `is_raised`, so one side observes the other's store.
     pub fn raise_signal(&self) {
         self.is_raised.store(true, Ordering::SeqCst);
-        if !self.waker.is_polling.load(Ordering::SeqCst) {
-            self.waker.notify.notify_one();
-        }
+        self.waker.notify_one();
     }
 
     /// Clears the signal, and returns whether it was raised.

@@ -246,7 +246,7 @@ impl Connection {
             if batch.is_empty() {
                 tokio::select! {
                     biased;
-                    () = self.signal.waker.notify.notified() => {}
+                    () = self.signal.waker.notified() => {}
                     _ = idle_check.tick() => if self.is_idle_close_due() {
                         return Ok(());
                     },

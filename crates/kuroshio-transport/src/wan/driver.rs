@@ -1,22 +1,19 @@
 //! The task that drives all QUIC connections of a node.
 //!
 //! One iteration receives the waiting packets, polls the links that have input, new messages or an
-//! expired deadline, and sends their packets in one batch. At a low event rate, every event starts an
-//! iteration immediately. Above one event per coalescing window, the task *polls*: it runs once per
-//! window, and neither a sender nor an arriving packet wakes it. That bounds the wake-ups and system
-//! calls of a node whatever its number of links, and adds at most one window to each step.
+//! expired deadline, and sends their packets in one batch. Every event starts an iteration. The caller's
+//! runtime may batch events, as the node's event window does (`journal/transport-cpu.md`).
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use foldhash::HashMap;
 use kuroshio_proto::NodeId;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, Incoming, Transmit};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::emulation::Emulator;
 use super::endpoint::{
@@ -30,10 +27,8 @@ use crate::TransportConfig;
 use crate::context::Context;
 use crate::credentials::format_certificate_name;
 use crate::error::ConnectionError;
-use crate::peer::{ConnectionSignal, Peer, TaskWaker};
+use crate::peer::{ConnectionSignal, Peer};
 
-/// The event rate is measured over this number of coalescing windows.
-const RATE_SAMPLE_WINDOW_COUNT: u32 = 32;
 /// After this number of receive calls, the task sends and lets other tasks run.
 const MAX_RECEIVE_BATCH_COUNT: usize = 8;
 /// With this number of connections that are not established, new inbound ones are ignored.
@@ -73,14 +68,10 @@ pub(crate) struct Driver {
     links: HashMap<ConnectionHandle, Link>,
     socket: BatchSocket,
     timer: PreciseTimer,
-    waker: Arc<TaskWaker>,
+    waker: Arc<Notify>,
     emulator: Emulator,
     received_packets: Vec<(SocketAddr, BytesMut)>,
     outgoing_packets: Vec<Packet>,
-    coalescing_window: Duration,
-    sample_started_at: Instant,
-    /// The number of link polls and socket writes since `sample_started_at`.
-    event_count: u32,
 }
 
 impl Driver {
@@ -104,16 +95,11 @@ impl Driver {
             emulator: Emulator::new(now, &config.emulation.clone().unwrap_or_default(), rand::random()),
             received_packets: Vec::new(),
             outgoing_packets: Vec::new(),
-            coalescing_window: Duration::from_micros(config.redundancy.coalescing_window_us),
-            sample_started_at: now,
-            event_count: 0,
         })
     }
 
     pub async fn run_event_loop(mut self, mut connect_requests: mpsc::Receiver<ConnectRequest>) {
         loop {
-            let started_at = Instant::now();
-            let is_polling = self.update_polling_mode(started_at);
             let has_more_packets = self.receive_packets();
             let deadline = self.poll_links();
             self.send_packets();
@@ -121,19 +107,16 @@ impl Driver {
                 tokio::task::yield_now().await;
                 continue;
             }
-            let deadline = match self.emulator.get_next_deadline() {
-                _ if is_polling => started_at + self.coalescing_window,
-                Some(release_at) => release_at.min(deadline),
-                None => deadline,
-            };
+            let deadline =
+                self.emulator.get_next_deadline().map_or(deadline, |release_at| release_at.min(deadline));
             let result = tokio::select! {
                 biased;
                 Some(request) = connect_requests.recv() => {
                     self.open_connection(request);
                     Ok(())
                 }
-                result = self.socket.wait_until_readable(), if !is_polling => result,
-                () = self.waker.notify.notified(), if !is_polling => Ok(()),
+                result = self.socket.wait_until_readable() => result,
+                () = self.waker.notified() => Ok(()),
                 result = self.timer.sleep_until(deadline) => result,
             };
             if let Err(error) = result {
@@ -141,23 +124,6 @@ impl Driver {
                 tokio::time::sleep(IO_RETRY_DELAY).await;
             }
         }
-    }
-
-    /// Returns whether the task polls. It must precede `poll_links`; see `ConnectionSignal::raise_signal`.
-    fn update_polling_mode(&mut self, now: Instant) -> bool {
-        let mut is_polling = self.waker.is_polling.load(Ordering::Relaxed);
-        let is_sample_over =
-            now >= self.sample_started_at + self.coalescing_window * RATE_SAMPLE_WINDOW_COUNT;
-        if is_sample_over {
-            is_polling = self.event_count >= RATE_SAMPLE_WINDOW_COUNT && !self.coalescing_window.is_zero();
-            self.waker.is_polling.store(is_polling, Ordering::SeqCst);
-            self.sample_started_at = now;
-            self.event_count = 0;
-        }
-        if is_polling {
-            self.socket.disable_notifications();
-        }
-        is_polling
     }
 
     /// Returns whether more packets may be waiting.
@@ -236,7 +202,6 @@ impl Driver {
         let mut deadline = now + MAX_POLL_INTERVAL;
         self.links.retain(|&handle, link| {
             if link.signal.take_signal() || link.has_input || link.deadline <= now {
-                self.event_count = self.event_count.saturating_add(1);
                 link.poll_link(now, &mut self.environment);
                 // The delay starts after the poll, which may have sent messages queued later than `now`.
                 let sent_at = if self.environment.packets.is_empty() { now } else { Instant::now() };
@@ -267,7 +232,6 @@ impl Driver {
     fn send_packets(&mut self) {
         self.emulator.release_packets(Instant::now(), &mut self.outgoing_packets);
         if !self.outgoing_packets.is_empty() {
-            self.event_count = self.event_count.saturating_add(1);
             self.socket.send_packets(&mut self.outgoing_packets);
             self.outgoing_packets.clear();
         }

@@ -35,8 +35,8 @@ pub(super) struct Packet {
 pub(super) struct BatchSocket {
     socket: UdpSocket,
     state: UdpSocketState,
-    /// The registration with the runtime. Without it, an arriving packet wakes no thread.
-    registration: Option<AsyncFd<OwnedFd>>,
+    /// The registration with the runtime, of a duplicate of the socket's descriptor.
+    registration: AsyncFd<OwnedFd>,
     receive_buffer: Vec<u8>,
 }
 
@@ -53,22 +53,14 @@ impl BatchSocket {
             );
         }
         let receive_buffer = vec![0; BATCH_SIZE * RECEIVE_SLOT_BYTES];
-        Ok(Self { socket, state, registration: None, receive_buffer })
+        let registration = register_readable(socket.try_clone()?.into())?;
+        Ok(Self { socket, state, registration, receive_buffer })
     }
 
     /// Waits until a packet arrives that the last [`Self::receive_packets`] call may not have returned.
-    pub async fn wait_until_readable(&mut self) -> io::Result<()> {
-        let registration = match &mut self.registration {
-            Some(registration) => registration,
-            empty => empty.insert(register_readable(self.socket.try_clone()?.into())?),
-        };
-        registration.readable().await?.clear_ready();
+    pub async fn wait_until_readable(&self) -> io::Result<()> {
+        self.registration.readable().await?.clear_ready();
         Ok(())
-    }
-
-    /// Stops wake-ups until the next [`Self::wait_until_readable`].
-    pub fn disable_notifications(&mut self) {
-        self.registration = None;
     }
 
     /// Appends one batch of packets to `packets`. Returns whether more may be waiting.
