@@ -31,7 +31,7 @@ exit_with_error() {
 
 packages="$repository/.peers/bin"
 declare -A options=(
-    [systems]=etcd,postgresql,valkey,kuroshio [workloads]=purchase,hot-counter
+    [systems]="etcd,postgresql,valkey,kuroshio" [workloads]="purchase,hot-counter"
     [duration-s]=10 [warmup-s]=2 [key-count]=1000000 [purchase-rates]=300000 [hot-counter-rates]=500000
     [server-cpus]=0-11 [load-cpus]="12-$(($(nproc --all) - 1))" [data-parent]=/var/tmp [base-port]=23000
     [kuroshio]="" [etcd]="$packages/etcd" [report]=""

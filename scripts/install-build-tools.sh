@@ -15,8 +15,5 @@ has_libclang() {
 if ! command -v apt-get >/dev/null; then
   echo "This system has no apt-get. The build needs g++ and libclang with its headers." >&2
 elif ! command -v g++ >/dev/null || ! command -v patch >/dev/null || ! has_libclang; then
-  as_root=()
-  [ "$(id -u)" = 0 ] || as_root=(sudo)
-  "${as_root[@]}" apt-get update -qq
-  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq g++ libclang-dev patch
+  "$(dirname "$0")/install-debian-packages.sh" g++ libclang-dev patch
 fi

@@ -5,6 +5,11 @@ set -eu
 tools_directory="$(cd "$(dirname "$0")/.." && pwd)/.test-tools"
 packages="deno@2.9.10 @deno/kv@0.14.2 playwright-core@1.64.1"
 
+if ! command -v npm >/dev/null; then
+    echo "npm is missing; install Node.js 20 or later" >&2
+    exit 1
+fi
+
 if [ "$(cat "$tools_directory/packages.txt" 2>/dev/null)" != "$packages" ]; then
     mkdir -p "$tools_directory"
     # shellcheck disable=SC2086
@@ -12,16 +17,12 @@ if [ "$(cat "$tools_directory/packages.txt" 2>/dev/null)" != "$packages" ]; then
     echo "$packages" >"$tools_directory/packages.txt"
 fi
 
-# Moto is the S3-compatible server of the backup tests.
+# Moto is the S3-compatible server of the backup tests, and Ruff is the Python linter.
 python_directory="$tools_directory/python"
-python_packages="moto[s3]==5.2.7 flask==3.1.3 flask-cors==6.1.0"
+python_packages="moto[s3]==5.2.7 flask==3.1.3 flask-cors==6.1.0 ruff==0.17.8"
 
 if [ "$(cat "$python_directory/packages.txt" 2>/dev/null)" != "$python_packages" ]; then
-    if ! python3 -c 'import ensurepip, venv' 2>/dev/null; then
-        as_root=$([ "$(id -u)" = 0 ] || echo sudo)
-        $as_root apt-get update -qq
-        $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq python3-venv
-    fi
+    python3 -c 'import ensurepip, venv' 2>/dev/null || "$(dirname "$0")/install-debian-packages.sh" python3-venv
     python3 -m venv "$python_directory"
     set -f
     # shellcheck disable=SC2086

@@ -50,7 +50,9 @@ def measure_nodes(cluster):
     return {
         "connections": [metrics["link_is_connected"] for metrics in after],
         "Raft messages/s": raft_rates,
-        "control messages/s": [total - raft for total, raft in zip(compute_rates("link_sent_messages_total"), raft_rates)],
+        "control messages/s": [
+            total - raft for total, raft in zip(compute_rates("link_sent_messages_total"), raft_rates)
+        ],
         "UDP packets/s": compute_rates("link_sent_packets_total"),
         "CPU, % of a core": cpu_percent,
     }

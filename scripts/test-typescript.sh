@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Lints the TypeScript SDK and the recipes, tests them against real clusters, and uses the packed SDK from Node.js and
-# Deno outside the checkout. It builds the `kuroshio` program unless KUROSHIO_PROGRAM names one.
+# Lints all TypeScript and JavaScript, tests the SDK and the recipes against real clusters, and uses the packed SDK from
+# Node.js and Deno outside the checkout. It builds the `kuroshio` program unless KUROSHIO_PROGRAM names one.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

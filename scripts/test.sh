@@ -1,12 +1,11 @@
 #!/usr/bin/env bash
-# Installs the tools, then runs the formatter, the linter and every test.
+# Installs the tools, then runs the formatters, the linters and every test.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-build-tools.sh
 scripts/install-browser.sh
-cargo fmt --all --check
-cargo clippy --workspace --all-targets --locked -- -D warnings
+scripts/lint.sh
 # A test of the `kuroshio` package starts a whole cluster, so few run at a time.
 cargo test --workspace --locked --no-fail-fast -- --test-threads "$((($(nproc) + 3) / 4))"
 scripts/test-typescript.sh
