@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use async_trait::async_trait;
 use futures::future::try_join_all;
+use kuroshio_client::DatabaseDefinition;
 use kuroshio_proto::{
     Bundle, ChangesRequest, ChangesResponse, Outcome, ReadRequest, ReadResponse, RequestError, RequestId,
 };
@@ -32,8 +33,8 @@ pub trait Connector: Send + Sync {
 /// A client in one region. Every method retries until the total timeout.
 #[async_trait]
 pub trait Connection: Send + Sync {
-    /// Creates the databases, given as name and home region, that do not exist yet.
-    async fn create_databases(&self, databases: Vec<(String, String)>) -> Result<()>;
+    /// Creates the databases that do not exist yet.
+    async fn create_databases(&self, databases: Vec<DatabaseDefinition>) -> Result<()>;
     async fn commit_bundle(
         &self,
         database: &str,

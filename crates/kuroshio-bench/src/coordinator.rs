@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use kuroshio_client::generate_request_id;
+use kuroshio_client::{DatabaseDefinition, generate_request_id};
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
     Bundle, Check, Entry, Key, KeyRange, Mutation, Outcome, RangeRead, ReadRequest, Value, codec, key,
@@ -54,8 +54,8 @@ impl Coordinator {
     ) -> Result<Self> {
         let coordinator = Self { connection, run_id: run_id.to_owned(), position, timeout };
         let databases = vec![
-            (coordinator.get_barrier_name(), first_region.to_owned()),
-            (coordinator.get_inbox_name(position.index), worker_region.to_owned()),
+            DatabaseDefinition::new(coordinator.get_barrier_name(), first_region),
+            DatabaseDefinition::new(coordinator.get_inbox_name(position.index), worker_region),
         ];
         coordinator.connection.create_databases(databases).await.context("creating the barrier database")?;
         Ok(coordinator)

@@ -66,13 +66,11 @@ fn convert_outcome(outcome: CommitOutcome) -> Result<Outcome, RequestError> {
 
 #[async_trait]
 impl Connection for Client {
-    async fn create_databases(&self, databases: Vec<(String, String)>) -> Result<()> {
-        let definitions = databases.into_iter().map(|(name, home_region)| {
-            let mut definition = DatabaseDefinition::new(name, home_region);
+    async fn create_databases(&self, mut databases: Vec<DatabaseDefinition>) -> Result<()> {
+        for definition in &mut databases {
             definition.settings.max_size_bytes = Some(MAX_DATABASE_BYTES);
-            definition
-        });
-        Client::create_databases(self, definitions.collect()).await?;
+        }
+        Client::create_databases(self, databases).await?;
         Ok(())
     }
 

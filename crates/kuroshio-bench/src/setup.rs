@@ -1,9 +1,11 @@
 //! The creation and the preload of a run's databases.
 
+use std::num::NonZeroU64;
+
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use kuroshio_client::generate_request_id;
+use kuroshio_client::{DatabaseDefinition, generate_request_id};
 use kuroshio_proto::{Bundle, Mutation, Outcome};
 
 use crate::history::{History, Interval, Record};
@@ -24,7 +26,11 @@ pub async fn create_databases(context: &RunContext, databases: &[DatabaseIndex])
     let creations = stream::iter(databases.chunks(DATABASES_PER_REQUEST)).map(async |databases| {
         let definitions = databases.iter().map(|&database| {
             let home_region = &plan.topology.region_names[plan.get_home_region(database)];
-            (plan.get_database_name(database).to_owned(), home_region.clone())
+            let mut definition = DatabaseDefinition::new(plan.get_database_name(database), home_region);
+            let retention_ms = plan.get_tenant(database).settings.retention_ms.map(NonZeroU64::get);
+            definition.settings.request_retention_ms = retention_ms;
+            definition.settings.feed_retention_ms = retention_ms;
+            definition
         });
         context.connections.get_connection(0).create_databases(definitions.collect()).await?;
         progress.inc(databases.len() as u64);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
+use kuroshio_client::DatabaseDefinition;
 use kuroshio_proto::*;
 use parking_lot::Mutex;
 
@@ -141,8 +142,8 @@ impl Connector for MemoryCluster {
 
 #[async_trait]
 impl Connection for MemoryCluster {
-    async fn create_databases(&self, databases: Vec<(String, String)>) -> Result<()> {
-        for (name, _) in databases {
+    async fn create_databases(&self, databases: Vec<DatabaseDefinition>) -> Result<()> {
+        for DatabaseDefinition { name, .. } in databases {
             self.databases.lock().entry(name).or_default();
         }
         Ok(())

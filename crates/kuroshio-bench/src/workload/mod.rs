@@ -6,6 +6,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
@@ -62,6 +63,8 @@ pub struct Tenant {
     pub preload_fraction: f64,
     #[serde(default, deserialize_with = "deserialize_integer")]
     pub initial_counter: i64,
+    /// The databases' `request_retention_ms` and `feed_retention_ms`. If `None`, they keep the defaults.
+    pub retention_ms: Option<NonZeroU64>,
     #[serde(rename = "transaction")]
     pub transactions: Vec<TransactionType>,
 }
