@@ -116,11 +116,6 @@ impl ClusterSpec {
         self.nodes.iter().find(|node| node.id == id)
     }
 
-    /// Returns the founders of `shard`, each with the disk that may found it.
-    pub fn get_founder_disks(&self, shard: &ShardSpec) -> Vec<(NodeId, DiskId)> {
-        shard.founders.iter().filter_map(|&id| Some((id, self.get_node(id)?.disk))).collect()
-    }
-
     /// Checks the consistency of a specification that was read from a file.
     pub fn validate_spec(&self) -> Result<(), SpecError> {
         validate_regions(&self.regions)?;

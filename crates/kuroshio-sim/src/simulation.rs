@@ -10,7 +10,6 @@ use futures::FutureExt;
 use kuroshio_control::Catalog;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::{ReplicaMetrics, ReplicaStatus, Role};
-use kuroshio_routing::ClusterClient;
 use kuroshio_storage::StateStore;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -96,11 +95,6 @@ impl Simulation {
     /// Returns the catalog of the process on `node`, if there is one.
     pub fn get_catalog(&self, node: NodeId) -> Option<Arc<Catalog>> {
         self.get_process(node)?.catalog.clone()
-    }
-
-    /// Returns the access of the process on `node` to the cluster, for a task that the node owns.
-    pub fn get_cluster_client(&self, node: NodeId) -> Option<Arc<dyn ClusterClient>> {
-        Some(self.get_process(node)?.client.clone())
     }
 
     /// Returns the committed steps of all moves, in order.

@@ -72,7 +72,6 @@ pub(crate) struct Process {
     pub replicas: BTreeMap<ShardId, ReplicaHost>,
     pub log: LogHost,
     pub budget: Arc<NodeBudget>,
-    pub client: Arc<dyn ClusterClient>,
     pub catalog: Option<Arc<Catalog>>,
     pub job_faults: BTreeMap<JobKind, JobFault>,
     /// The shards that this process has opened.
@@ -107,8 +106,7 @@ impl Process {
             replicas: BTreeMap::new(),
             log: LogHost::new(id, log),
             budget: NodeBudget::with_limits(config.max_in_flight_bytes, config.max_cache_bytes),
-            move_driver: Arc::new(MoveDriver::new(client.clone(), catalog.clone(), config.moves.clone())),
-            client,
+            move_driver: Arc::new(MoveDriver::new(client, catalog.clone(), config.moves.clone())),
             catalog,
             job_faults: BTreeMap::new(),
             opened_shards: BTreeSet::new(),
