@@ -5,12 +5,12 @@ mod common;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{TestCluster, wait_until};
+use common::{TestCluster, expect_commit, wait_until};
 use futures::future::{join, join_all};
 use futures::{StreamExt, TryStreamExt};
 use kuroshio_client::{
-    Bundle, BundleBuilder, Commit, CommitOutcome, Database, MutationResult, RequestId, Survive, Value,
-    generate_request_id, key,
+    Bundle, BundleBuilder, Commit, Database, MutationResult, RequestId, Survive, Value, generate_request_id,
+    key,
 };
 use serde_json::{Value as Json, json};
 
@@ -19,10 +19,7 @@ fn build_increment() -> Bundle {
 }
 
 async fn commit_bundle(database: &Database, request_id: RequestId, bundle: Bundle) -> Commit {
-    match database.commit_with_id(request_id, bundle).await {
-        CommitOutcome::Committed(commit) => commit,
-        outcome => panic!("expected a commit, got {outcome:?}"),
-    }
+    expect_commit(database.commit_with_id(request_id, bundle).await)
 }
 
 async fn wait_for_home(cluster: &TestCluster, node: &str, name: &str, home_region: &str) -> Json {

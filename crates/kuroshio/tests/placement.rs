@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use common::{PROGRAM, TestCluster, reserve_base_port, wait_until};
+use common::{PROGRAM, TestCluster, expect_commit, reserve_base_port, wait_until};
 use kuroshio_client::{
     Bundle, BundleBuilder, ClusterFile, CommitOutcome, Database, DatabaseDefinition, Mutation, ReadRequest,
     Value, key,
@@ -35,8 +35,7 @@ struct Writer {
 async fn commit_value(database: &Database, value: i64) {
     let mutations =
         vec![Mutation::Set { key: key!["value", value as f64], value: Value::Int(value), expiry: None }];
-    let outcome = database.commit(Bundle { checks: Vec::new(), mutations }).await;
-    let CommitOutcome::Committed(commit) = outcome else { panic!("expected a commit, got {outcome:?}") };
+    let commit = expect_commit(database.commit(Bundle { checks: Vec::new(), mutations }).await);
     assert_eq!(commit.versionstamp.sequence, value as u64);
 }
 

@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 
-use common::{TestCluster, wait_until};
+use common::{TestCluster, expect_commit, wait_until};
 use futures::StreamExt;
 use futures::future::join_all;
 use kuroshio_client::{BundleBuilder, CommitOutcome, MutationResult, Value, key};
@@ -27,7 +27,7 @@ async fn commits_and_feed_survive_paused_and_killed_gateways() {
         let mut values = Vec::new();
         while !is_stopped.load(SeqCst) {
             let outcome = database.commit(BundleBuilder::new().add_to_counter(key!["counter"], 1)).await;
-            let CommitOutcome::Committed(commit) = outcome else { panic!("the outcome is {outcome:?}") };
+            let commit = expect_commit(outcome);
             let [MutationResult::Value(Value::Int(value))] = commit.results[..] else { panic!("{commit:?}") };
             values.push(value);
             commit_count.fetch_add(1, SeqCst);

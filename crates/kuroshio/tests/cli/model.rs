@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kuroshio_client::{
-    Bundle, BundleBuilder, Commit, CommitOutcome, Database, Entry, Expiry, Key, KeyRange, Mutation,
-    MutationResult, Value, key,
+    Bundle, BundleBuilder, Commit, Database, Entry, Expiry, Key, KeyRange, Mutation, MutationResult, Value,
+    key,
 };
 use rand::random_range;
 use tokio::task::JoinSet;
+
+use crate::common::expect_commit;
 
 /// Several pages of a scan.
 pub const KEY_COUNT: u32 = 40_000;
@@ -21,10 +23,7 @@ const WRITER_COUNT: usize = 4;
 pub type State = BTreeMap<Key, (Value, Option<u64>)>;
 
 pub async fn commit_bundle(database: &Database, bundle: impl Into<Bundle>) -> Commit {
-    match database.commit(bundle).await {
-        CommitOutcome::Committed(commit) => commit,
-        outcome => panic!("expected a commit: {outcome:?}"),
-    }
+    expect_commit(database.commit(bundle).await)
 }
 
 pub async fn list_entries(database: &Database) -> Vec<Entry> {

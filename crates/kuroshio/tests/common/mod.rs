@@ -10,7 +10,9 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::Once;
 use std::time::{Duration, Instant};
 
-use kuroshio_client::{Client, ClientConfig, ClusterFile, ClusterNode, Database, DatabaseDefinition};
+use kuroshio_client::{
+    Client, ClientConfig, ClusterFile, ClusterNode, Commit, CommitOutcome, Database, DatabaseDefinition,
+};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value as Json;
 use tempfile::TempDir;
@@ -52,6 +54,14 @@ pub fn run_program(arguments: &[&str]) -> Output {
 pub fn assert_failure(output: &Output, expected_text: &str) {
     let error_text = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && error_text.contains(expected_text), "{error_text}");
+}
+
+#[track_caller]
+pub fn expect_commit(outcome: CommitOutcome) -> Commit {
+    match outcome {
+        CommitOutcome::Committed(commit) => commit,
+        outcome => panic!("expected a commit, got {outcome:?}"),
+    }
 }
 
 /// Returns the absolute form of `path`, which starts at the root of the repository.
@@ -169,10 +179,16 @@ impl TestCluster {
         (response.status().as_u16(), response.json().await.unwrap())
     }
 
+    /// Returns the lines of a node's metrics that are samples.
+    pub async fn fetch_samples(&self, node_name: &str) -> String {
+        let response = self.http.get(format!("{}/metrics", self.get_node(node_name).url)).send().await;
+        let text = response.unwrap().text().await.unwrap();
+        text.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect()
+    }
+
     /// Returns the sum of the samples of the metric `name` on a node.
     pub async fn read_metric(&self, node_name: &str, name: &str) -> f64 {
-        let url = format!("{}/metrics", self.get_node(node_name).url);
-        let text = self.http.get(url).send().await.unwrap().text().await.unwrap();
+        let text = self.fetch_samples(node_name).await;
         let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
         let values = samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
         values.reduce(|sum, value| sum + value).unwrap_or_else(|| panic!("the metric {name} does not exist"))

@@ -21,13 +21,6 @@ fn find_metric_names(text: &str) -> BTreeSet<&str> {
     words.filter(|word| word.starts_with("kuroshio_") || word.starts_with("process_")).collect()
 }
 
-/// Returns the lines of a node's metrics that are samples.
-async fn fetch_samples(cluster: &TestCluster, node_name: &str) -> String {
-    let response = cluster.http.get(format!("{}/metrics", cluster.get_node(node_name).url)).send().await;
-    let text = response.unwrap().text().await.unwrap();
-    text.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect()
-}
-
 #[tokio::test]
 async fn metrics_match_the_commits_the_alert_rules_and_the_documentation() {
     let cluster = TestCluster::start(CLUSTER_FLAGS).await;
@@ -43,7 +36,7 @@ async fn metrics_match_the_commits_the_alert_rules_and_the_documentation() {
     };
     join_all(names.iter().map(commit_to)).await;
 
-    let samples = fetch_samples(&cluster, "us-west-1").await;
+    let samples = cluster.fetch_samples("us-west-1").await;
     for expected_line in [
         "kuroshio_commit_latency_seconds_bucket{le=\"0.03\",home_region=\"us-east\"} 0\n",
         "kuroshio_commit_latency_seconds_bucket{le=\"+Inf\",home_region=\"us-east\"} 50\n",
@@ -56,7 +49,7 @@ async fn metrics_match_the_commits_the_alert_rules_and_the_documentation() {
     let rtt_s = (latency_sum_s - read_metric("kuroshio_commit_excess_seconds_sum").await) / 50.0;
     assert!((rtt_s - 0.040).abs() < 0.001, "{rtt_s}");
     let leader = cluster.find_leader(&names[0]).await;
-    assert!(!samples.contains("tenant-") && !fetch_samples(&cluster, &leader).await.contains("tenant-"));
+    assert!(!samples.contains("tenant-") && !cluster.fetch_samples(&leader).await.contains("tenant-"));
 
     let metric_names = find_metric_names(&samples);
     let rules: Json = serde_norway::from_str(ALERTS_TEXT).unwrap();
