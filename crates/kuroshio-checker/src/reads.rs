@@ -53,7 +53,7 @@ fn compare_range(model: &Model, read: &RangeRead, result: &RangeResult) -> Resul
     if list_in_order(&result.token.range) != page {
         return Err("the token's range does not hold exactly the entries that were read".into());
     }
-    // A hole between the token and the remainder would hide a key that is inserted there later.
+    // A gap between the token and the remainder would hide a key that is inserted there later.
     let covered = &result.token.range;
     let is_partition = match &result.remainder {
         None => *covered == read.range || (read.range.is_empty() && covered.is_empty()),

@@ -23,7 +23,7 @@ pub enum ViolationKind {
     WrongFeed,
     /// A commit time decreased, or lies outside the [`ClockBounds`](crate::ClockBounds).
     CommitTime,
-    /// An answer has the wrong type, or misjudges the validity of its request.
+    /// An answer has the wrong type, or contradicts the validity of its request.
     WrongResponse,
     /// The history lacks its final read. See [`History::plan_closing_operations`](crate::History).
     IncompleteHistory,

@@ -6,7 +6,7 @@ use kuroshio_proto::{
     Bounds, Bundle, Check, CounterOperation, Expiry, Key, KeyRange, Mutation, RangeToken, Value, Versionstamp,
 };
 
-/// Builds a [`Bundle`]. All checks are judged first, then the mutations apply in order.
+/// Builds a [`Bundle`]. All checks are evaluated first, then the mutations apply in order.
 #[must_use]
 #[derive(Debug, Clone, Default)]
 pub struct BundleBuilder(Bundle);

@@ -17,7 +17,7 @@ pub struct ClientConfig {
     pub total_timeout: Duration,
     /// The time to open a stream to one gateway.
     pub connect_timeout: Duration,
-    /// The time, beyond one round trip, for which a gateway that owes replies may send nothing before its calls
+    /// The time, beyond one round trip, for which a gateway with pending calls may send nothing before its calls
     /// move to other gateways. It should be a few times the gateways' heartbeat interval of 100 ms.
     pub silence_timeout: Duration,
     /// The retries per second, after refusals and attempt timeouts, that are permitted while no call succeeds.
@@ -27,7 +27,7 @@ pub struct ClientConfig {
     pub max_pending_call_count: usize,
     /// The capacity of the cache of [`Database::transact`](crate::Database::transact), over all databases.
     pub transaction_cache_bytes: u64,
-    /// The number of times that `transact` runs its function before it gives up on conflicts.
+    /// The number of times that `transact` runs its function before it returns a conflict.
     pub max_transaction_run_count: u32,
 }
 

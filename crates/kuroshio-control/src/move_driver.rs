@@ -34,7 +34,7 @@ pub struct MoveConfig {
     pub chunk_bytes: u32,
     /// The time without progress after which an unsealed move is aborted.
     pub stall_timeout: Duration,
-    /// The size of the move log at which an unsealed move is aborted, because writes outrun the transfer.
+    /// The size of the move log at which an unsealed move is aborted, because writes are faster than the transfer.
     pub max_log_bytes: u64,
 }
 

@@ -177,7 +177,7 @@ pub enum Grant {
 
 impl Grant {
     /// Returns whether the caller has `access` to the named database.
-    pub fn permits(&self, database_name: &str, access: Access) -> bool {
+    pub fn permits_access(&self, database_name: &str, access: Access) -> bool {
         match self {
             Self::ClusterAdmin => true,
             Self::Scoped(record) => {
@@ -209,11 +209,14 @@ pub(crate) mod tests {
     fn grant_requires_both_scope_and_access() {
         let grant = Grant::Scoped(issue_token(1).record);
         for name in ["game", "studio-", "studio-1"] {
-            assert!(grant.permits(name, Access::Read) && grant.permits(name, Access::Write), "{name}");
-            assert!(!grant.permits(name, Access::Admin), "{name}");
+            assert!(
+                grant.permits_access(name, Access::Read) && grant.permits_access(name, Access::Write),
+                "{name}"
+            );
+            assert!(!grant.permits_access(name, Access::Admin), "{name}");
         }
         for name in ["gam", "game2", "studio", "my-studio-1"] {
-            assert!(!grant.permits(name, Access::Read), "{name}");
+            assert!(!grant.permits_access(name, Access::Read), "{name}");
         }
         assert!(!grant.is_cluster_admin());
     }

@@ -177,7 +177,7 @@ impl Writer {
         self.entries[self.committed_count - 1].clone()
     }
 
-    /// Forgets the `entry_count` oldest entries, and returns the database of each of their batches.
+    /// Removes the `entry_count` oldest entries, and returns the database of each of their batches.
     pub fn remove_applied_entries(&mut self, entry_count: usize) -> Vec<DatabaseId> {
         let committed_count = self.committed_count;
         assert!(

@@ -1,6 +1,6 @@
 //! Bundles: the checks and mutations of one transaction.
 //!
-//! All checks are judged against the state that earlier sequence numbers left. If they pass, the
+//! All checks are evaluated against the state that earlier sequence numbers left. If they pass, the
 //! mutations apply in order, and each sees the ones before it. A bundle applies entirely or not at all.
 
 use serde::{Deserialize, Serialize};

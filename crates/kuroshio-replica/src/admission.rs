@@ -22,7 +22,7 @@ const QUERY_INTERVAL_US: u64 = 1_000_000;
 /// The time after which a replica without data that has learned of no membership is closed.
 const UNKNOWN_SHARD_TIMEOUT_US: u64 = 30_000_000;
 
-/// The steps of a removal. The store's tombstone is durable before the log forgets the shard.
+/// The steps of a removal. The store's tombstone is durable before the log removes the shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Removal {
     AwaitingStore,
@@ -45,7 +45,7 @@ impl Admission {
         Self { peers: peers.to_vec(), query_us: 0, has_stored_data, removal: None }
     }
 
-    pub fn remember_peer(&mut self, node: NodeId) {
+    pub fn record_peer(&mut self, node: NodeId) {
         if !self.peers.contains(&node) {
             self.peers.drain(..self.peers.len().saturating_sub(MAX_PEER_COUNT));
             self.peers.push(node);
@@ -61,7 +61,7 @@ impl Replica {
     /// Adds nodes to ask for the membership. The host passes the shard's members whenever it learns them, because
     /// every node that an isolated replica knows may have left the shard.
     pub fn add_peers(&mut self, nodes: &[NodeId]) {
-        nodes.iter().for_each(|&node| self.admission.remember_peer(node));
+        nodes.iter().for_each(|&node| self.admission.record_peer(node));
     }
 
     pub(crate) fn send_membership_notice(&mut self, node: NodeId) {

@@ -104,7 +104,7 @@ impl Replica {
         log.store = EntryLog::new(base);
         (log.committed, log.persisted, log.unstable.offset) = (base.index, base.index, base.index + 1);
         self.history.truncate_from(0);
-        self.writes.forget_entries();
+        self.writes.discard_entries();
         self.writes.push_record(LogRecord::Reset { shard: self.config.shard });
         self.admission.has_stored_data = true;
         self.absorb_raft_changes();

@@ -123,7 +123,7 @@ impl Replica {
     }
 
     pub(crate) fn advance_reconfiguration(&mut self) {
-        self.review_membership();
+        self.reconcile_membership();
         let Some(leadership) = &self.leadership else { return };
         if leadership.pipeline.is_none() || leadership.transfer.is_some() || self.history.pending.is_some() {
             return;
@@ -143,7 +143,7 @@ impl Replica {
     }
 
     /// Answers waiters. Periodically and after each change, invites target nodes and informs removed ones.
-    fn review_membership(&mut self) {
+    fn reconcile_membership(&mut self) {
         let (committed, time_us) = (&self.history.committed, self.clock.time_us);
         let Some(Leadership { reconfiguration, .. }) = &mut self.leadership else { return };
         let answered =

@@ -78,7 +78,7 @@ impl Replica {
             }
         };
         tracing::trace!(shard = %self.config.shard, %from, header.term, ?body, "received a message");
-        self.admission.remember_peer(from);
+        self.admission.record_peer(from);
         let sender = Address { node: from, id: header.sender };
         let is_addressed = header.recipient == self.raft.id && sender.id != self.raft.id;
         match body {

@@ -169,7 +169,7 @@ impl Replica {
                 && let Some(cursor) = snapshot.cursor.take()
             {
                 let (shard, max_bytes) = (config.shard, config.snapshot_chunk_bytes);
-                // A transfer starts over once the log after its view exceeds the bound, so it hurries well before.
+                // A transfer starts over once the log after its view exceeds the bound, so it accelerates earlier.
                 if self.raft.store().measure_bytes(snapshot.applied.position.index, u64::MAX)
                     < config.max_log_bytes / 8
                 {

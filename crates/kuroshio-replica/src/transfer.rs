@@ -1,4 +1,4 @@
-//! The ways in which a leader gives up its term.
+//! The ways in which a leader steps down.
 //!
 //! A transfer holds new requests, lets the pipeline drain, waits until the target has the whole log, and tells
 //! it to campaign. A leader steps down if no quorum answers, or if its own work stalls.

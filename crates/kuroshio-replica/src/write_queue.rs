@@ -58,8 +58,8 @@ impl WriteQueue {
         self.records.push(record);
     }
 
-    /// Forgets the entries of all queued writes, after the log was reset.
-    pub fn forget_entries(&mut self) {
+    /// Discards the entries of all queued writes, after the log was reset.
+    pub fn discard_entries(&mut self) {
         self.last_entry = None;
         self.pending.iter_mut().for_each(|write| write.last_entry = None);
     }

@@ -1,4 +1,4 @@
-//! What a router believes about the members and the leader of each shard. A wrong belief costs time only.
+//! A router's cache of the members and the leader of each shard. A stale entry costs time only.
 
 use kuroshio_proto::{NodeId, ShardId};
 

@@ -15,7 +15,7 @@ const OTHER_SHARD: ShardId = ShardId::new(RegionId(0), 1);
 const GATEWAY: NodeId = NodeId::new(RegionId(0), 0);
 const MEMBERS: [NodeId; 3] = [NodeId::new(HOME, 0), NodeId::new(HOME, 1), NodeId::new(HOME, 2)];
 /// A node of the home region without a replica.
-const BYSTANDER: NodeId = NodeId::new(HOME, 3);
+const NON_MEMBER: NodeId = NodeId::new(HOME, 3);
 
 fn build_config() -> RouterConfig {
     RouterConfig { prefers_leader: true, ..RouterConfig::default() }
@@ -38,7 +38,7 @@ struct Network {
 impl Network {
     fn new(config: RouterConfig) -> Self {
         let mut network = Self::default();
-        for node in [GATEWAY, BYSTANDER].into_iter().chain(MEMBERS) {
+        for node in [GATEWAY, NON_MEMBER].into_iter().chain(MEMBERS) {
             let mut router = Router::new(node, config.clone(), u64::from(node.0) << 32);
             router.set_region(RegionId(0), RTT_US, &[GATEWAY]);
             router.set_region(HOME, RTT_US, &MEMBERS);
@@ -196,12 +196,12 @@ fn silent_ingress_is_avoided_until_it_answers_a_ping() {
 #[test]
 fn new_ingress_is_used_only_after_it_has_answered_a_ping() {
     let mut network = Network::new(RouterConfig { ingress_count: 1, ..RouterConfig::default() });
-    network.get_router(GATEWAY).set_region(HOME, RTT_US, &[BYSTANDER, MEMBERS[0]]);
+    network.get_router(GATEWAY).set_region(HOME, RTT_US, &[NON_MEMBER, MEMBERS[0]]);
     for (caller, expected_counts) in [(1, [1, 0]), (2, [1, 1])] {
         network.submit_request(GATEWAY, caller, false);
         network.run_for_ms(1000);
         let relayed_counts =
-            [MEMBERS[0], BYSTANDER].map(|node| network.get_router(node).get_metrics().relayed_count);
+            [MEMBERS[0], NON_MEMBER].map(|node| network.get_router(node).get_metrics().relayed_count);
         assert_eq!(relayed_counts, expected_counts);
     }
 }
@@ -209,10 +209,10 @@ fn new_ingress_is_used_only_after_it_has_answered_a_ping() {
 #[test]
 fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
     let mut network = Network::new(build_config());
-    network.submit_request(BYSTANDER, 1, false);
+    network.submit_request(NON_MEMBER, 1, false);
     network.run_for_ms(100);
     network.silent_nodes.insert(MEMBERS[1]);
-    network.submit_request(BYSTANDER, 2, false);
+    network.submit_request(NON_MEMBER, 2, false);
     network.run_for_ms(300);
     network.elect_leader(2, Some(MEMBERS[2]));
     network.run_for_ms(100);
@@ -225,19 +225,19 @@ fn without_a_leader_only_eventual_reads_succeed() {
     let mut network = Network::new(build_config());
     network.silent_nodes.insert(MEMBERS[1]);
     network.elect_leader(2, None);
-    network.submit_request(BYSTANDER, 1, true);
-    network.submit_request(BYSTANDER, 2, false);
+    network.submit_request(NON_MEMBER, 1, true);
+    network.submit_request(NON_MEMBER, 2, false);
     network.run_for_ms(TIMEOUT_US / 1000 + 20);
     assert!(network.get_completion_ms(1) < 500);
     assert!(network.get_unknown_reason(2).is_retryable());
-    assert_eq!(network.get_router(BYSTANDER).get_metrics().pending_count, 0);
+    assert_eq!(network.get_router(NON_MEMBER).get_metrics().pending_count, 0);
 }
 
 #[test]
 fn request_for_a_moved_database_is_forwarded() {
     let mut network = Network::new(build_config());
     network.is_sealed = true;
-    network.submit_request(BYSTANDER, 1, false);
+    network.submit_request(NON_MEMBER, 1, false);
     network.run_for_ms(200);
     assert!((150..160).contains(&network.get_completion_ms(1)));
 }
@@ -285,11 +285,11 @@ proptest! {
     ) {
         let mut router = Router::new(GATEWAY, RouterConfig::default(), 1 << 60);
         for message in messages {
-            router.handle_message(Now::default(), BYSTANDER, message.into());
+            router.handle_message(Now::default(), NON_MEMBER, message.into());
         }
         router.take_outputs();
-        router.handle_message(Now::default(), BYSTANDER, encode_replica_message(SHARD, b"vote"));
-        let expected_output = RouterOutput::<u64>::ReplicaMessage(BYSTANDER, SHARD, Bytes::from_static(b"vote"));
+        router.handle_message(Now::default(), NON_MEMBER, encode_replica_message(SHARD, b"vote"));
+        let expected_output = RouterOutput::<u64>::ReplicaMessage(NON_MEMBER, SHARD, Bytes::from_static(b"vote"));
         prop_assert_eq!(router.take_outputs(), [expected_output]);
     }
 }

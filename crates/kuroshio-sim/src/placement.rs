@@ -265,10 +265,11 @@ pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut
     for node in topology.nodes.values().filter(|node| node.is_draining) {
         simulation.remove_node(node.spec.id);
     }
-    let victim = random.choose_value(&simulation.list_nodes());
-    if simulation.list_nodes().iter().filter(|node| node.get_region() == victim.get_region()).count() > 3 {
+    let failed_node = random.choose_value(&simulation.list_nodes());
+    if simulation.list_nodes().iter().filter(|node| node.get_region() == failed_node.get_region()).count() > 3
+    {
         simulation.wait_until_placed();
-        simulation.destroy_node(victim);
+        simulation.destroy_node(failed_node);
     }
     simulation.wait_until_placed();
     loads.iter().for_each(Load::stop_operations);

@@ -56,10 +56,10 @@ fn describe_progress(simulation: &Simulation) -> Vec<u64> {
 }
 
 /// Joins a node, which founds a shard, and drains the controller's node. At step `crash_step` of that, it cuts the
-/// power of the nodes that `choose_victims` returns. Returns false if the change has fewer steps.
+/// power of the nodes that `choose_failed_nodes` returns. Returns false if the change has fewer steps.
 fn crash_during_replacement(
     crash_step: usize,
-    choose_victims: fn(&Simulation, NodeId) -> Vec<NodeId>,
+    choose_failed_nodes: fn(&Simulation, NodeId) -> Vec<NodeId>,
 ) -> bool {
     let mut simulation = start_cluster(&[3], build_fast_placement());
     let load = start_load(&mut simulation, "game", HOME, Survive::Zone);
@@ -72,10 +72,10 @@ fn crash_during_replacement(
             return false;
         }
     }
-    let victims = choose_victims(&simulation, new_node);
-    victims.iter().for_each(|&node| simulation.cut_power(node));
+    let failed_nodes = choose_failed_nodes(&simulation, new_node);
+    failed_nodes.iter().for_each(|&node| simulation.cut_power(node));
     simulation.run_for(SECOND / 2 * (1 + 2 * (crash_step as u32 % 3)));
-    victims.iter().for_each(|&node| simulation.start_node(node));
+    failed_nodes.iter().for_each(|&node| simulation.start_node(node));
     simulation.remove_node(old_node);
     let topology = simulation.wait_until_placed();
     assert!(topology.shards.values().all(|shard| shard.members.contains(&new_node) || !shard.is_founded()));
@@ -83,8 +83,8 @@ fn crash_during_replacement(
     true
 }
 
-fn crash_at_every_step(choose_victims: fn(&Simulation, NodeId) -> Vec<NodeId>) {
-    let step_count = (0..).take_while(|&step| crash_during_replacement(step, choose_victims)).count();
+fn crash_at_every_step(choose_failed_nodes: fn(&Simulation, NodeId) -> Vec<NodeId>) {
+    let step_count = (0..).take_while(|&step| crash_during_replacement(step, choose_failed_nodes)).count();
     assert!(step_count > 50, "the change has only {step_count} steps");
 }
 

@@ -1,6 +1,6 @@
 //! Group commit with overlapped syncs: the threads that drive a [`Log`] on a real node.
 //!
-//! All threads are alike. One takes the whole queue as a group, appends it, syncs it and runs the callbacks,
+//! All threads are identical. One takes the whole queue as a group, appends it, syncs it and runs the callbacks,
 //! so a group is never handed between threads. While it waits for the disk, another thread may start the
 //! next group, but no earlier than `mean sync time / max_concurrent_syncs` after the last start. The syncs
 //! are thus evenly staggered, and a submission waits for that interval at most, instead of for a whole sync.

@@ -105,7 +105,7 @@ impl Versions {
     }
 }
 
-/// The in-memory twin of the production store.
+/// The in-memory implementation of the state store.
 #[derive(Debug)]
 pub struct MemoryStore {
     versions: Mutex<Versions>,

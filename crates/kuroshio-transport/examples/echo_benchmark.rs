@@ -184,7 +184,7 @@ impl Mesh {
         for (peer, address) in self.addresses.lock().clone() {
             if peer != node && (arguments.regions == 1 || peer.get_region() != node.get_region()) {
                 transport.set_peer_address(peer, address);
-                transport.keep_warm(peer);
+                transport.keep_link_warm(peer);
                 peers.push(peer);
             }
         }

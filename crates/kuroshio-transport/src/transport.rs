@@ -125,7 +125,7 @@ impl Transport {
         }
     }
 
-    /// Closes the connections to `node`, and forgets its address and queues. It may connect again.
+    /// Closes the connections to `node`, and removes its address and queues. It may connect again.
     pub fn remove_peer(&self, node: NodeId) {
         self.context.addresses.write().remove(&node);
         let peer = self.context.peers.write().remove(&node);
@@ -145,12 +145,12 @@ impl Transport {
         for peer in self.context.peers.read().values().filter(|peer| !nodes.contains(&peer.node)) {
             peer.state.lock().is_warm = false;
         }
-        nodes.iter().for_each(|&node| self.keep_warm(node));
+        nodes.iter().for_each(|&node| self.keep_link_warm(node));
     }
 
     /// Keeps a connection to `node` open until [`Self::remove_peer`]. Other peers are connected on first
     /// use, and disconnected after 60 s without a message.
-    pub fn keep_warm(&self, node: NodeId) {
+    pub fn keep_link_warm(&self, node: NodeId) {
         let peer = self.context.get_or_create_peer(node);
         let mut state = peer.state.lock();
         state.is_warm = true;
@@ -262,7 +262,7 @@ mod tests {
         });
         modify(&authority, &mut initiator.context.tls.write());
         initiator.set_peer_address(acceptor_node, acceptor.get_local_address().to_string());
-        initiator.keep_warm(acceptor_node);
+        initiator.keep_link_warm(acceptor_node);
         loop {
             tokio::time::sleep(Duration::from_millis(5)).await;
             assert_eq!(acceptor.list_links(), [], "the acceptor admitted the initiator");

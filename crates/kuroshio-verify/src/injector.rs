@@ -202,7 +202,7 @@ impl Injector {
 
     async fn put_faults(&self, index: usize, faults: &Json) -> Result<()> {
         let result = self.nodes.put_faults(index, faults).await;
-        // A node that has exited holds no faults, and `wait_until_ready` judges its exit.
+        // A node that has exited holds no faults, and `wait_until_ready` checks its exit.
         if self.nodes.has_exited(index) { Ok(()) } else { result }
     }
 

@@ -48,7 +48,7 @@ pub(crate) struct Run {
     pub(crate) regions: Vec<String>,
     /// One client per region.
     pub(crate) clients: Vec<Client>,
-    /// One client per region that repeats requests before they can be answered, and gives up early.
+    /// One client per region that repeats requests before they can be answered, and has a short timeout.
     pub(crate) short_timeout_clients: Vec<Client>,
     /// Ends the load and the faults.
     pub(crate) stop: CancellationToken,

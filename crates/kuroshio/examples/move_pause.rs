@@ -1,4 +1,4 @@
-//! Moves a large database under load, and reports how long its commits pause and how other databases fare.
+//! Moves a large database under load, and reports how long its commits pause and the latency of other databases.
 //!
 //! The database moves from the cluster's first region to its second. Clients in the first region commit to it, and to
 //! one other database in each of the two regions, open loop. Every answer is checked.

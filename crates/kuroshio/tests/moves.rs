@@ -58,16 +58,17 @@ async fn repeated_moves_with_killed_leaders_lose_and_double_nothing() {
         ("us-east", Survive::Zone, None),
     ];
     let run_moves = async {
-        for (home_region, survive, victim) in moves {
+        for (home_region, survive, failed_node) in moves {
             let source_leader = cluster.find_leader("game").await;
-            let victim = victim.map(|victim| if victim == "source" { &source_leader } else { victim });
+            let failed_node = failed_node
+                .map(|failed_node| if failed_node == "source" { &source_leader } else { failed_node });
             admin.move_database("game", home_region, Some(survive)).await.unwrap();
-            if let Some(victim) = victim {
-                cluster.kill_node(victim).await;
+            if let Some(failed_node) = failed_node {
+                cluster.kill_node(failed_node).await;
             }
             let record = admin.wait_for_move("game").await.unwrap().record;
             assert_eq!((record.home_region.as_str(), record.survive), (home_region, survive));
-            victim.inspect(|victim| cluster.restart_node(victim));
+            failed_node.inspect(|failed_node| cluster.restart_node(failed_node));
             cluster.wait_until_ready().await;
         }
         is_stopped.store(true, Ordering::Relaxed);

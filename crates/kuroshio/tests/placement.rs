@@ -389,13 +389,13 @@ async fn region_survivable_replica_is_replaced_in_its_own_region() {
     let topology = cluster.fetch_topology().await;
     let shard =
         topology.shards.values().find(|shard| shard.id.0 != 0 && shard.survive == Survive::Region).unwrap();
-    let (victim, victim_name) = (shard.members[1], topology.get_node_name(shard.members[1]));
-    cluster.destroy_node(&victim_name).await;
+    let (failed_node, failed_node_name) = (shard.members[1], topology.get_node_name(shard.members[1]));
+    cluster.destroy_node(&failed_node_name).await;
     cluster
         .wait_for_placement("the replica is replaced", |topology| {
             let members = &topology.shards[&shard.id].members;
-            count_replicas(topology, &victim_name) == 0
-                && members.iter().any(|node| node.get_region() == victim.get_region())
+            count_replicas(topology, &failed_node_name) == 0
+                && members.iter().any(|node| node.get_region() == failed_node.get_region())
         })
         .await;
     writer.stop_and_verify().await;

@@ -15,7 +15,7 @@ export interface ClientConfig {
   maxPendingCallCount?: number;
   /** The capacity of the cache of `transact`, over all databases. The default is 16 MiB. */
   transactionCacheBytes?: number;
-  /** The number of times that `transact` runs its function before it gives up on conflicts. The default is 20. */
+  /** The number of times that `transact` runs its function before it fails with a conflict. The default is 20. */
   maxTransactionRunCount?: number;
   /** Sends the requests. The default is `node:http` on Node.js, and the global `fetch` elsewhere. */
   fetch?: (url: string, init: RequestInit) => Promise<Response>;

@@ -80,7 +80,7 @@ impl MemoryDatabase {
             .checks
             .iter()
             .zip(0..)
-            .filter_map(|(check, index)| self.judge_check(check, index))
+            .filter_map(|(check, index)| self.evaluate_check(check, index))
             .collect();
         if !failed_checks.is_empty() {
             return self.build_rejection(RejectionReason::CheckFailed, None, failed_checks);
@@ -108,7 +108,7 @@ impl MemoryDatabase {
         Outcome::Committed(Commit { versionstamp, time_ms: self.time_ms, results })
     }
 
-    fn judge_check(&self, check: &Check, index: u32) -> Option<FailedCheck> {
+    fn evaluate_check(&self, check: &Check, index: u32) -> Option<FailedCheck> {
         let (key, is_satisfied) = match check {
             Check::Versionstamp { key, expected } => {
                 (key, self.get_entry(key).map(|entry| entry.versionstamp) == *expected)

@@ -122,7 +122,7 @@ impl ReadSet {
         self.confirm_pages(rejection.sequence, |index, _| find_failure(key_count + index).is_none());
     }
 
-    /// Confirms each used page for which `is_unchanged(index among the used pages, page)`, and forgets the others.
+    /// Confirms each used page for which `is_unchanged(index among the used pages, page)`, and discards the others.
     fn confirm_pages(&mut self, sequence: u64, is_unchanged: impl Fn(usize, &RangeResult) -> bool) {
         let mut used_count = 0;
         self.pages.retain_mut(|(_, observation)| {
@@ -149,7 +149,7 @@ impl ReadSet {
         Ok(self.build_checks() == checks)
     }
 
-    /// Reads the used keys again, and forgets the used pages that have changed, in one request.
+    /// Reads the used keys again, and discards the used pages that have changed, in one request.
     pub(super) async fn refresh_reads(&mut self) -> Result<(), RequestError> {
         let keys = self.list_used_keys();
         let recount_page = |page: &Observation<RangeResult>| RangeRead {

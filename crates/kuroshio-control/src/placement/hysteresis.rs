@@ -35,7 +35,7 @@ pub(super) struct Hysteresis {
 }
 
 impl Hysteresis {
-    /// Forgets the conditions that the round that ended did not observe.
+    /// Removes the conditions that the round that ended did not observe.
     pub fn begin_round(&mut self, now_ms: u64) {
         (self.now_ms, self.previous) = (now_ms, std::mem::take(&mut self.current));
     }

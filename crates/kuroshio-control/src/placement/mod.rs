@@ -118,7 +118,7 @@ pub struct NodeSample {
 
 /// The node on which placement runs.
 pub trait PlacementHost: Send + Sync {
-    /// Returns whether the node's replica of `shard` believes that it leads.
+    /// Returns whether the node's replica of `shard` is in the leader role.
     fn is_shard_leader(&self, shard: ShardId) -> bool;
 
     /// Measures the node, and restarts the request counts.

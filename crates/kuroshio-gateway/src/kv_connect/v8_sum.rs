@@ -1,6 +1,6 @@
 //! Sums of JavaScript numbers and bigints, which shards cannot evaluate because V8 values are opaque to them.
 //!
-//! The gateway evaluates them against the entries that it believes the summed keys have, and adds a guard for
+//! The gateway evaluates them against the entries that it expects the summed keys to have, and adds a guard for
 //! each key: a check of that entry's versionstamp. A bundle whose guards pass therefore has exactly the effect
 //! of the original write at its sequence number. A failed guard returns the entry for the next attempt.
 

@@ -56,7 +56,7 @@ impl Session {
 
     /// Refuses with `PermissionDenied` unless the token permits `access` to the database `name`.
     pub fn authorize_access(&self, name: &str, access: Access) -> Result<(), Unknown> {
-        if self.grant.permits(name, access) {
+        if self.grant.permits_access(name, access) {
             return Ok(());
         }
         let access = format!("{access:?}").to_lowercase();

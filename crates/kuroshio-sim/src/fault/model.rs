@@ -66,20 +66,20 @@ impl FaultModel {
         self.damaged_replicas.keys().filter(|(_, other)| *other == node).map(|&(shard, _)| shard).collect()
     }
 
-    /// Returns whether the damaged nodes of `shard`, with `victim`, are a minority of `voters`. Damaged former
+    /// Returns whether the damaged nodes of `shard`, with `failed_node`, are a minority of `voters`. Damaged former
     /// members count too, because an old disk makes them voters in their own view.
-    pub fn is_minority(&self, shard: ShardId, victim: Option<NodeId>, voters: &[NodeId]) -> bool {
+    pub fn is_minority(&self, shard: ShardId, failed_node: Option<NodeId>, voters: &[NodeId]) -> bool {
         let damaged_nodes = self.damaged_replicas.range((shard, NodeId(0))..=(shard, NodeId(u32::MAX)));
-        let other_count = damaged_nodes.filter(|((_, node), _)| Some(*node) != victim).count();
-        2 * (other_count + usize::from(victim.is_some())) < voters.len()
+        let other_count = damaged_nodes.filter(|((_, node), _)| Some(*node) != failed_node).count();
+        2 * (other_count + usize::from(failed_node.is_some())) < voters.len()
     }
 
-    /// Returns whether `victim` may lose its data of `shard`, in every membership that the shard may come to have.
-    pub fn permits_damage(&self, shard: ShardId, victim: NodeId, audit: &ShardAudit) -> bool {
+    /// Returns whether `failed_node` may lose its data of `shard`, in every membership that the shard may come to have.
+    pub fn permits_damage(&self, shard: ShardId, failed_node: NodeId, audit: &ShardAudit) -> bool {
         audit
             .iter_voter_sets()
             .chain(self.iter_targets(shard, audit))
-            .all(|voters| self.is_minority(shard, Some(victim), voters))
+            .all(|voters| self.is_minority(shard, Some(failed_node), voters))
     }
 
     fn iter_targets<'a>(

@@ -11,12 +11,12 @@ use crate::scenario::*;
 
 #[test]
 fn acknowledged_commits_survive_power_loss_on_one_replica_and_on_all() {
-    for (founders, victims) in [(&[A][..], &[A][..]), (&[A, B, C], &[A]), (&[A, B, C], &[A, B, C])] {
+    for (founders, failed_nodes) in [(&[A][..], &[A][..]), (&[A, B, C], &[A]), (&[A, B, C], &[A, B, C])] {
         let mut scenario = Scenario::start(|setup| setup.founders = founders.to_vec());
         scenario.start_load();
         for round in 1..=10 {
             scenario.commit_increments(5);
-            victims.iter().for_each(|&node| scenario.simulation.cut_power(node));
+            failed_nodes.iter().for_each(|&node| scenario.simulation.cut_power(node));
             scenario.simulation.end_faults();
             assert_eq!(scenario.read_gold(), 5 * round);
         }

@@ -45,8 +45,8 @@ fn replica_converges_after_a_crash_at_every_step_of_an_install() {
 
 #[test]
 fn adds_apply_once_after_a_crash_between_any_two_events() {
-    for (victim, event_count) in
-        [A, B].into_iter().flat_map(|victim| (0..120).map(move |count| (victim, count)))
+    for (failed_node, event_count) in
+        [A, B].into_iter().flat_map(|failed_node| (0..120).map(move |count| (failed_node, count)))
     {
         let mut scenario = Scenario::start(|setup| {
             setup.shorten_log();
@@ -60,12 +60,12 @@ fn adds_apply_once_after_a_crash_between_any_two_events() {
             scenario.simulation.run_for(2 * MILLISECOND);
         }
         scenario.run_events(event_count);
-        scenario.simulation.cut_power(victim);
-        scenario.simulation.start_node(victim);
+        scenario.simulation.cut_power(failed_node);
+        scenario.simulation.start_node(failed_node);
         for task in tasks {
             expect_commit(scenario.simulation.wait_for_task(task));
         }
-        scenario.make_leader(victim);
+        scenario.make_leader(failed_node);
         assert_eq!(scenario.read_gold(), 8);
         scenario.finish();
     }

@@ -15,7 +15,7 @@ use crate::harness::*;
 async fn reports_a_stopped_peer_once_and_reconnects_after_its_restart() {
     for peer in PEERS {
         let (local, remote) = start_pair(peer, |_| {});
-        local.transport.keep_warm(peer);
+        local.transport.keep_link_warm(peer);
         wait_until("the warm connection", || local.get_status(peer).is_connected).await;
         remote.transport.shut_down().await;
         wait_until("the disconnect", || {
@@ -99,8 +99,8 @@ async fn stays_connected_while_a_duplicate_connection_is_closed() {
         config.emulation = Some(Emulation { rtt_ms: vec![100.0; 2], ..Emulation::default() });
     });
     remote.add_peer(&local);
-    local.transport.keep_warm(OTHER_REGION);
-    remote.transport.keep_warm(LOCAL);
+    local.transport.keep_link_warm(OTHER_REGION);
+    remote.transport.keep_link_warm(LOCAL);
     tokio::time::sleep(Duration::from_secs(13)).await;
     local.deliver_text(&remote, "request").await;
     remote.deliver_text(&local, "reply").await;
@@ -116,7 +116,7 @@ async fn closes_idle_connections_unless_they_are_warm() {
     for (peer, is_warm) in PEERS.into_iter().flat_map(|peer| [(peer, false), (peer, true)]) {
         let (local, remote) = start_pair(peer, |_| {});
         if is_warm {
-            local.transport.keep_warm(peer);
+            local.transport.keep_link_warm(peer);
         }
         local.deliver_text(&remote, "before").await;
         pairs.push((peer, is_warm, local, remote));

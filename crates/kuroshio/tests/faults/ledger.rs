@@ -128,7 +128,7 @@ impl Ledger {
                 let (ledger, client) = (self.clone(), client.clone());
                 tasks.spawn(async move {
                     loop {
-                        // The checker judges the answer.
+                        // The checker validates the answer.
                         let _ = ledger.read_total(&client, consistency).await;
                         tokio::time::sleep(Duration::from_millis(10)).await;
                     }

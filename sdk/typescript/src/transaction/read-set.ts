@@ -129,7 +129,7 @@ export class ReadSet {
     this.#confirmPages(sequence, (index) => !failures.has(states.length + index));
   }
 
-  /** Confirms each used page that is unchanged and forgets the others. Returns whether all were unchanged. */
+  /** Confirms each used page that is unchanged and discards the others. Returns whether all were unchanged. */
   #confirmPages(sequence: bigint, isUnchanged: (index: number, page: Page) => boolean): boolean {
     const pageCount = this.#pages.size;
     listUsed(this.#pages).forEach(([readText, observation], index) => {

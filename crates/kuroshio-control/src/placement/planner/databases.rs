@@ -71,7 +71,7 @@ impl<'a> Planner<'a> {
         let mut claimed_shards = BTreeSet::new();
         for shard in self.iter_shards() {
             match &shard.purpose {
-                ShardPurpose::Dedicated(name) => self.review_dedication(shard, name),
+                ShardPurpose::Dedicated(name) => self.reconcile_dedication(shard, name),
                 ShardPurpose::Shared => self.isolate_dominant_database(shard, &mut claimed_shards),
                 ShardPurpose::Catalog | ShardPurpose::Vacant => {}
             }
@@ -91,12 +91,12 @@ impl<'a> Planner<'a> {
             }
         }
         for shard in self.iter_shards().filter(|shard| shard.purpose == ShardPurpose::Shared) {
-            self.relieve_shard(shard);
+            self.offload_shard(shard);
         }
     }
 
     /// Vacates a dedicated shard whose database has left the region, or has long been neither hot nor large.
-    fn review_dedication(&mut self, shard: &ShardRecord, name: &str) {
+    fn reconcile_dedication(&mut self, shard: &ShardRecord, name: &str) {
         let databases = &self.observation.databases;
         let is_in_region =
             databases.records.values().any(|record| record.name == name && record.survive == shard.survive);
@@ -160,7 +160,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Moves databases from a hot shard to one with less than half of its load, without reversing their order.
-    fn relieve_shard(&mut self, source: &ShardRecord) {
+    fn offload_shard(&mut self, source: &ShardRecord) {
         let Some((report, target)) =
             self.get_shard_report(source.id).zip(self.find_lightest_shared_shard(source))
         else {

@@ -215,20 +215,20 @@ fn founding_placement_is_a_fixed_point() {
 
 #[test]
 fn silent_node_is_replaced_in_its_zone_only_after_the_delay() {
-    let (mut model, victim) = (Model::new(&[9]), NodeId(4));
-    let replica_count = model.count_replicas(victim);
+    let (mut model, failed_node) = (Model::new(&[9]), NodeId(4));
+    let replica_count = model.count_replicas(failed_node);
     for _ in 0..3 {
-        model.stopped_nodes.insert(victim);
+        model.stopped_nodes.insert(failed_node);
         model.run_for(28_000);
         model.stopped_nodes.clear();
         model.run_for(2_000);
     }
     assert_eq!(model.transfer_count, 0);
-    model.stopped_nodes.insert(victim);
+    model.stopped_nodes.insert(failed_node);
     model.run_for(50_000);
-    assert!(model.topology.nodes[&victim].is_dead);
+    assert!(model.topology.nodes[&failed_node].is_dead);
     assert_eq!(
-        (model.count_replicas(victim), model.transfer_count, model.count_min_zones()),
+        (model.count_replicas(failed_node), model.transfer_count, model.count_min_zones()),
         (0, replica_count, 3)
     );
 }
