@@ -3,7 +3,7 @@
 ## Problem
 
 The one public description of a sequencer, evaluator and writer pipeline is Deno's post "Deno KV internals" (2023). This
-entry works from research notes on that post and on FoundationDB's design documents. The post describes the fault-free
+entry works from summaries of that post and of FoundationDB's design documents. The post describes the fault-free
 path: a counter orders bundles, a data-flow graph evaluates a batch, later batches read results that are not yet durable,
 and a writer persists them. It says nothing on failover, retries, reads, backpressure or measurements, which is where all
 five of our promises are decided.

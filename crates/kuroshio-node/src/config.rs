@@ -39,12 +39,15 @@ pub struct NodeConfig {
     pub memory_mib: usize,
     /// The number of event loop threads.
     pub worker_thread_count: NonZeroUsize,
-    /// Permits clients without TLS on an address other than loopback.
+    /// Permits clients without TLS on an address other than loopback. It is off because tokens would cross the
+    /// network in plain text; turn it on behind a proxy that terminates TLS.
     #[serde(default)]
     pub allow_plaintext_clients: bool,
     /// The free space that is kept beyond what compaction needs. `None` derives it from the size of the file system.
     pub disk_reserve_mib: Option<u32>,
-    /// The time for which a stopping node fails `/readyz` and still accepts clients.
+    /// The time for which a stopping node fails `/readyz` and still accepts clients. It prevents errors on
+    /// connections that a load balancer opens meanwhile. It is 0 because it prolongs every restart, and the SDKs
+    /// do not need it; set it behind a load balancer (`journal/operations.md`).
     #[serde(default)]
     pub stop_delay_ms: u16,
     /// The certificates for mutual TLS between nodes.
@@ -116,7 +119,8 @@ pub struct TuningConfig {
 pub struct TestingConfig {
     /// The time added to every log fsync.
     pub fsync_delay_ms: f64,
-    /// Enables `PUT /v1/node/faults` for the admin token.
+    /// Enables `PUT /v1/node/faults` for the admin token. It is off because it can stop a node from serving; turn
+    /// it on only for `kuroshio verify` (`journal/verify.md`).
     pub allow_fault_injection: bool,
     /// The delay and loss of packets to other regions.
     pub network: Option<Emulation>,

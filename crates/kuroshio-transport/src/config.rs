@@ -34,7 +34,8 @@ pub enum RedundancyMode {
     Adaptive,
     /// Always uses `copy_count`. This gives constant bandwidth and full protection against the first
     /// outage after a period without loss. It is not the default because it sends about 35% more bytes
-    /// under independent loss. See `journal/transport-redundancy.md`.
+    /// under independent loss; use it where outages are rare and bandwidth is cheap. See
+    /// `journal/transport-redundancy.md`.
     Fixed,
 }
 
