@@ -45,9 +45,9 @@ pub struct NodeConfig {
     pub allow_plaintext_clients: bool,
     /// The free space that is kept beyond what compaction needs. `None` derives it from the size of the file system.
     pub disk_reserve_mib: Option<u32>,
-    /// The time for which a stopping node fails `/readyz` and still accepts clients. It prevents errors on
-    /// connections that a load balancer opens meanwhile. It is 0 because it prolongs every restart, and the SDKs
-    /// do not need it; set it behind a load balancer (`journal/operations.md`).
+    /// The time for which a stopping node fails `/readyz` and still accepts clients. It lets a load balancer
+    /// withdraw the node before its idle connections close. It is 0 because it prolongs every restart; set it
+    /// behind a load balancer (`journal/operations.md`).
     #[serde(default)]
     pub stop_delay_ms: u16,
     /// The certificates for mutual TLS between nodes.
@@ -120,7 +120,7 @@ pub struct TestingConfig {
     /// The time added to every log fsync.
     pub fsync_delay_ms: f64,
     /// Enables `PUT /v1/node/faults` for the admin token. It is off because it can stop a node from serving; turn
-    /// it on only for `kuroshio verify` (`journal/verify.md`).
+    /// it on only in tests, such as `kuroshio verify` (`journal/verify.md`).
     pub allow_fault_injection: bool,
     /// The delay and loss of packets to other regions.
     pub network: Option<Emulation>,
