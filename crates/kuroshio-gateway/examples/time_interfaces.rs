@@ -203,7 +203,10 @@ impl Database {
             let sender = sender.clone();
             tokio::spawn(async move {
                 while let Ok(Some(chunk)) = stream.chunk().await {
-                    String::from_utf8_lossy(&chunk).matches("id: ").try_for_each(|_| sender.send(())).ok();
+                    String::from_utf8_lossy(&chunk)
+                        .matches("\ndata: ")
+                        .try_for_each(|_| sender.send(()))
+                        .ok();
                 }
             });
         }

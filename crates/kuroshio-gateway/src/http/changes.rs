@@ -1,7 +1,9 @@
 //! The change feed, as pages and as server-sent events.
 //!
 //! A stream has one message per event, whose `id` is its sequence number, so that a client resumes with
-//! `Last-Event-ID` on any node. A final error is the last message, with the type `error`.
+//! `Last-Event-ID` on any node. If the URL does not state the start position, the stream begins with it as an `id`
+//! without data: a client that reconnected before its first event would otherwise start at a later `now`.
+//! A final error is the last message, with the type `error`.
 
 use std::convert::Infallible;
 use std::io::Write;
@@ -42,15 +44,22 @@ pub async fn get_changes(
 ) -> HttpResult {
     let get_header = |name: &str| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
     let is_stream = get_header(ACCEPT.as_str()).is_some_and(|types| types.contains(EVENT_STREAM_TYPE));
-    let after = match get_header("last-event-id").filter(|id| is_stream && !id.is_empty()) {
-        Some(id) => parse_position("Last-Event-ID", &id)?,
+    let last_event_id = get_header("last-event-id").filter(|id| is_stream && !id.is_empty());
+    let after = match &last_event_id {
+        Some(id) => parse_position("Last-Event-ID", id)?,
         None => parse_position("after", parameters.after.as_deref().unwrap_or("missing"))?,
     };
     let prefix = parameters.prefix.as_deref().map(parse_prefix).transpose()?;
     if is_stream {
         let (first_page, subscription) = service.open_subscription(session, &name, after, prefix).await?;
         let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache")];
-        return Ok((headers, stream_events(&first_page, subscription)).into_response());
+        let is_position_in_url = after.is_some() && last_event_id.is_none();
+        let first_chunk = if is_position_in_url || !first_page.events.is_empty() {
+            format_page(&first_page)
+        } else {
+            format!("id: {}\n\n", first_page.next_after).into()
+        };
+        return Ok((headers, stream_events(first_chunk, subscription)).into_response());
     }
     let limit = parameters.limit.unwrap_or(DEFAULT_EVENT_LIMIT);
     let mut request = ChangesRequest { after, limit, wait_ms: parameters.wait_ms.unwrap_or(0), prefix };
@@ -83,7 +92,7 @@ fn parse_prefix(text: &str) -> Result<Key, InvalidRequest> {
     })
 }
 
-fn stream_events(first_page: &FeedPage, subscription: Subscription) -> Body {
+fn stream_events(first_chunk: Vec<u8>, subscription: Subscription) -> Body {
     let later_chunks = stream::unfold(Some(subscription), |subscription| async {
         let mut subscription = subscription?;
         Some(match subscription.receive_page().await? {
@@ -91,7 +100,7 @@ fn stream_events(first_page: &FeedPage, subscription: Subscription) -> Body {
             Err(error) => (format_error(error), None),
         })
     });
-    Body::from_stream(stream::iter([format_page(first_page)]).chain(later_chunks).map(Ok::<_, Infallible>))
+    Body::from_stream(stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>))
 }
 
 fn format_page(page: &FeedPage) -> Vec<u8> {

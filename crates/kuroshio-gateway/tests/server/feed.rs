@@ -110,6 +110,20 @@ async fn stream_resumes_from_last_event_id_and_filters_by_prefix() {
 }
 
 #[tokio::test]
+async fn stream_after_now_that_reconnects_before_its_first_event_misses_none() {
+    let gateway = TestGateway::start().await;
+    gateway.set_key(json!(["old"]), "x").await;
+    let mut request = request_changes(&gateway, "after=now");
+    for _ in 0..2 {
+        let mut stream = EventStream::open(request).await;
+        assert_eq!(stream.response.chunk().await.unwrap().unwrap(), "id: 1\n\n");
+        request = request_changes(&gateway, "after=now").header("last-event-id", "1");
+    }
+    gateway.set_key(json!(["new"]), "x").await;
+    EventStream::open(request).await.read_event(2).await;
+}
+
+#[tokio::test]
 async fn long_poll_after_now_waits_for_the_next_event() {
     let gateway = TestGateway::start().await;
     gateway.set_key(json!(["old"]), "x").await;
