@@ -14,6 +14,8 @@ mod object;
 mod progress;
 mod restore;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 pub use backup::Backup;
 pub use import::{ImportSource, ImportSummary, import_database};

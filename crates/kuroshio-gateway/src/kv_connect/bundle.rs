@@ -132,6 +132,9 @@ fn decode_value(value: KvValue) -> Result<Value, InvalidRequest> {
 #[cfg(test)]
 mod tests {
     use kuroshio_proto::key;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+    use prost::Message;
 
     use super::*;
 
@@ -178,6 +181,23 @@ mod tests {
             edit_write(&mut write);
             let message = KvWrite::try_from(write).err().expect(expected).message;
             assert!(message.contains(expected), "message {message:?} lacks {expected:?}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn damaged_write_is_refused_or_keeps_every_element(
+            replacements in prop::collection::vec((any::<Index>(), prop_oneof![0..10u8, any::<u8>()]), 1..4),
+        ) {
+            let mut content = build_sum_write().encode_to_vec();
+            replacements.iter().for_each(|(index, byte)| *index.get_mut(&mut content) = *byte);
+            let Ok(write) = AtomicWrite::decode(&content[..]) else { return Ok(()) };
+            let expected_counts = (write.checks.len(), write.mutations.len());
+            if let Ok(KvWrite { bundle, .. }) = KvWrite::try_from(write) {
+                prop_assert_eq!((bundle.checks.len(), bundle.mutations.len()), expected_counts);
+            }
         }
     }
 }

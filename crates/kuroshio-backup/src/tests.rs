@@ -1,0 +1,55 @@
+//! Every flipped bit and every truncation of a backup's files is detected.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use kuroshio_proto::{Entry, FeedEvent};
+use tempfile::TempDir;
+
+use crate::object::ObjectDirectory;
+use crate::{Location, Manifest};
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../kuroshio/tests/fixtures/backup-v1");
+
+/// Removes the file first, because ext4 writes a truncated file to the disk when it is closed.
+fn replace_file(path: &Path, content: &[u8]) {
+    fs::remove_file(path).unwrap();
+    fs::write(path, content).unwrap();
+}
+
+/// Overwrites the file at `path` with each damaged variant of it, and then restores it.
+async fn check_damage_is_detected(path: PathBuf, is_accepted: impl AsyncFn() -> bool) {
+    let content = fs::read(&path).unwrap();
+    assert!(is_accepted().await, "the intact {path:?} is refused");
+    for index in 0..content.len() {
+        replace_file(&path, &content[..index]);
+        assert!(!is_accepted().await, "truncation of {path:?} at byte {index}");
+        for bit in 0..8 {
+            let mut damaged = content.clone();
+            damaged[index] ^= 1 << bit;
+            replace_file(&path, &damaged);
+            assert!(!is_accepted().await, "bit {bit} of byte {index} of {path:?}");
+        }
+    }
+    replace_file(&path, &content);
+}
+
+#[tokio::test]
+async fn every_bit_flip_and_truncation_is_detected() {
+    let root = TempDir::new().unwrap();
+    let location = Location::open(root.path().to_str().unwrap()).unwrap();
+    let copy_file = |name: &str| {
+        let path = root.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::copy(Path::new(FIXTURE_DIRECTORY).join(name), &path).unwrap();
+        path
+    };
+    check_damage_is_detected(copy_file("manifest.json"), async || Manifest::load(&location).await.is_ok())
+        .await;
+    let backup_id = Manifest::load(&location).await.unwrap().unwrap().backup_id;
+    let [snapshot, feed] =
+        ["snapshot", "feed"].map(|name| copy_file(&format!("{backup_id}/{name}-0000000000")));
+    let directory = ObjectDirectory { location, backup_id };
+    check_damage_is_detected(snapshot, async || directory.read_object::<Entry>(0).await.is_ok()).await;
+    check_damage_is_detected(feed, async || directory.read_object::<FeedEvent>(0).await.is_ok()).await;
+}
