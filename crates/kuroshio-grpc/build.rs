@@ -1,4 +1,4 @@
-//! Generates the messages, the client and the server from `kuroshio.proto`, without `protoc`.
+//! Generates the messages, their schemas, the client and the server from `kuroshio.proto`, without `protoc`.
 
 use std::path::PathBuf;
 use std::{env, fs};
@@ -6,13 +6,34 @@ use std::{env, fs};
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let descriptors = protox::compile(["kuroshio/v1/kuroshio.proto"], ["proto"])?;
+    let output_directory = PathBuf::from(env::var("OUT_DIR")?);
+    let mut schemas = String::new();
+    // `RequestBatch` is written by hand.
+    let messages = descriptors.file.iter().flat_map(|file| &file.message_type);
+    for message in messages.filter(|message| message.name() != "RequestBatch") {
+        let (name, mut fields) = (message.name(), String::new());
+        for field in &message.field {
+            let nested = match field.type_name().strip_prefix(".kuroshio.v1.") {
+                Some(type_name) if field.r#type().as_str_name() == "TYPE_MESSAGE" => {
+                    format!("Some(&v1::{type_name}::SCHEMA)")
+                }
+                _ => "None".to_owned(),
+            };
+            fields += &format!("({}, {nested}), ", field.number());
+        }
+        schemas += &format!(
+            "impl HasSchema for v1::{name} {{ const SCHEMA: Schema = Schema {{ name: {name:?}, fields: &[{fields}] }}; }}\n"
+        );
+    }
+    fs::write(output_directory.join("schemas.rs"), schemas)?;
+
     let builder = tonic_prost_build::configure()
         .emit_rerun_if_changed(false)
         .extern_path(".kuroshio.v1.RequestBatch", "crate::RequestBatch");
     builder.clone().build_server(false).bytes(".").compile_fds(descriptors.clone())?;
 
     // The server is generated separately because only requests go through the bounded decoder.
-    let server_directory = PathBuf::from(env::var("OUT_DIR")?).join("server");
+    let server_directory = output_directory.join("server");
     fs::create_dir_all(&server_directory)?;
     builder
         .build_client(false)

@@ -15,21 +15,30 @@ use tonic::Status;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder};
 use tonic_prost::ProstEncoder;
 
+use crate::schema::{HasSchema, convert_decode_error};
 use crate::{MAX_FIELD_COUNT, convert_to_status};
 
 /// Decodes a message that has at most [`MAX_FIELD_COUNT`] top-level fields.
 pub(crate) fn decode_bounded<M: Message + Default>(encoded_message: Bytes) -> Result<M, InvalidRequest> {
-    let describe_error = |error: DecodeError| InvalidRequest::new(error.to_string());
     // Every field takes at least 2 bytes.
     if encoded_message.len() > 2 * MAX_FIELD_COUNT {
-        let field_count = count_fields(&encoded_message).map_err(describe_error)?;
+        let field_count = count_fields(&encoded_message).map_err(convert_decode_error)?;
         if field_count > MAX_FIELD_COUNT {
             return Err(InvalidRequest::new_too_large(format!(
                 "the message has {field_count} fields and list elements, expected at most {MAX_FIELD_COUNT}"
             )));
         }
     }
-    M::decode(encoded_message).map_err(describe_error)
+    M::decode(encoded_message).map_err(convert_decode_error)
+}
+
+/// Like [`decode_bounded`], and refuses unknown fields.
+pub(crate) fn decode_request<M: Message + Default + HasSchema>(
+    encoded_message: Bytes,
+) -> Result<M, InvalidRequest> {
+    let message = decode_bounded(encoded_message.clone())?;
+    M::SCHEMA.validate_fields(&encoded_message)?;
+    Ok(message)
 }
 
 fn count_fields(mut input: &[u8]) -> Result<usize, DecodeError> {
@@ -46,7 +55,9 @@ fn count_fields(mut input: &[u8]) -> Result<usize, DecodeError> {
 #[derive(Default)]
 pub(crate) struct ServerCodec<Reply, Request>(PhantomData<(Reply, Request)>);
 
-impl<Reply: Message + 'static, Request: Message + Default + 'static> Codec for ServerCodec<Reply, Request> {
+impl<Reply: Message + 'static, Request: Message + Default + HasSchema + 'static> Codec
+    for ServerCodec<Reply, Request>
+{
     type Encode = Reply;
     type Decode = Request;
     type Encoder = ProstEncoder<Reply>;
@@ -61,14 +72,14 @@ impl<Reply: Message + 'static, Request: Message + Default + 'static> Codec for S
     }
 }
 
-/// Applies [`decode_bounded`] to each message of a call.
+/// Applies [`decode_request`] to each message of a call.
 pub(crate) struct BoundedDecoder<Request>(PhantomData<Request>);
 
-impl<Request: Message + Default> Decoder for BoundedDecoder<Request> {
+impl<Request: Message + Default + HasSchema> Decoder for BoundedDecoder<Request> {
     type Item = Request;
     type Error = Status;
 
     fn decode(&mut self, input: &mut DecodeBuf<'_>) -> Result<Option<Request>, Status> {
-        decode_bounded(input.copy_to_bytes(input.remaining())).map(Some).map_err(convert_to_status)
+        decode_request(input.copy_to_bytes(input.remaining())).map(Some).map_err(convert_to_status)
     }
 }

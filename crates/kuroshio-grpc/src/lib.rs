@@ -34,6 +34,7 @@ mod error;
 mod feed;
 mod outcome;
 mod read;
+mod schema;
 mod stream;
 mod value;
 

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use kuroshio_proto::{InvalidRequest, Operation, OperationResult, Response, Unknown, UnknownReason};
 
-use crate::decode::decode_bounded;
+use crate::decode::{decode_bounded, decode_request};
 use crate::require_field;
 use crate::v1::{self, stream_reply};
 
@@ -62,11 +62,11 @@ pub fn decode_stream_request(
 
 fn decode_operation(operation: EncodedOperation) -> Result<DatabaseOperation, InvalidRequest> {
     match operation {
-        EncodedOperation::Commit(bytes) => decode_bounded::<v1::CommitRequest>(bytes)?.try_into(),
-        EncodedOperation::Cancel(bytes) => decode_bounded::<v1::OutcomeRequest>(bytes)?.parse_cancellation(),
-        EncodedOperation::Lookup(bytes) => decode_bounded::<v1::OutcomeRequest>(bytes)?.parse_lookup(),
-        EncodedOperation::Read(bytes) => decode_bounded::<v1::ReadRequest>(bytes)?.try_into(),
-        EncodedOperation::Changes(bytes) => decode_bounded::<v1::ChangesRequest>(bytes)?.try_into(),
+        EncodedOperation::Commit(bytes) => decode_request::<v1::CommitRequest>(bytes)?.try_into(),
+        EncodedOperation::Cancel(bytes) => decode_request::<v1::OutcomeRequest>(bytes)?.parse_cancellation(),
+        EncodedOperation::Lookup(bytes) => decode_request::<v1::OutcomeRequest>(bytes)?.parse_lookup(),
+        EncodedOperation::Read(bytes) => decode_request::<v1::ReadRequest>(bytes)?.try_into(),
+        EncodedOperation::Changes(bytes) => decode_request::<v1::ChangesRequest>(bytes)?.try_into(),
     }
 }
 

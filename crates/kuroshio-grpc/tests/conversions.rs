@@ -200,6 +200,25 @@ fn invalid_text_and_unknown_operations_keep_their_tag() {
     }
 }
 
+#[test]
+fn unknown_field_is_refused_at_any_depth() {
+    let wrap_field =
+        |field_number: u8, content: &[u8]| [&[field_number << 3 | 2, content.len() as u8], content].concat();
+    let decode_commit = |commit_suffix: &[u8], check_suffix: &[u8]| {
+        let check = v1::CounterCheck { key: key!["gold"].0, at_least: Some(1), at_most: None };
+        let check = wrap_field(3, &[&check.encode_to_vec(), check_suffix].concat());
+        let commit =
+            [&build_commit(Bundle::default()).encode_to_vec(), &wrap_field(3, &check), commit_suffix]
+                .concat();
+        decode_stream_request(wrap_field(2, &commit).into()).unwrap().1.map_err(|error| error.message)
+    };
+    // Field 15 with the value 1.
+    let unknown_field = [0x78, 1];
+    assert!(decode_commit(&[], &[]).is_ok());
+    assert_eq!(decode_commit(&unknown_field, &[]), Err("CommitRequest has the unknown field 15".into()));
+    assert_eq!(decode_commit(&[], &unknown_field), Err("CounterCheck has the unknown field 15".into()));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 
