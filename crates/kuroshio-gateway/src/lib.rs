@@ -34,6 +34,8 @@ pub trait NodeInspector: Send + Sync {
 pub struct GatewayLimits {
     /// The size of the requests in flight and unsent read results above which requests are refused with `overloaded`.
     pub max_in_flight_bytes: usize,
+    /// The number of open client connections above which a new one is closed at once.
+    pub max_connection_count: usize,
     /// The time after which a request that no shard has answered is `unknown`.
     pub request_timeout: Duration,
     /// The time for which a shutdown waits for requests in flight.
@@ -44,6 +46,7 @@ impl Default for GatewayLimits {
     fn default() -> Self {
         Self {
             max_in_flight_bytes: 256 << 20,
+            max_connection_count: 100_000,
             request_timeout: Duration::from_secs(10),
             shutdown_timeout: Duration::from_secs(3),
         }
@@ -81,8 +84,7 @@ pub async fn serve_clients(
         .merge(kv_connect::build_router(service.clone()))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     let router = http::add_error_fallbacks(router);
-    let server =
-        connection::serve_connections(listener, router, tls, &service.shutdown, limits.shutdown_timeout);
+    let server = connection::serve_connections(listener, router, tls, &service.shutdown, &limits);
     let signal_shutdown = async {
         shutdown.await;
         service.shutdown.cancel();

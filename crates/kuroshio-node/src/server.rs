@@ -22,6 +22,8 @@ use crate::shutdown::listen_for_stop_signal;
 
 /// The threads for jobs. Cold reads wait for the disk, so there are more threads than cores.
 const MAX_JOB_THREAD_COUNT: usize = 64;
+/// The file descriptors that client connections cannot take.
+const RESERVED_FILE_COUNT: u64 = 3072;
 /// Each of the about eight steps of a remote commit waits half of this on average.
 const DEFAULT_EVENT_WINDOW_US: u16 = 500;
 
@@ -105,6 +107,7 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
         admin_routes: build_admin_routes(node.clone()),
         limits: GatewayLimits {
             max_in_flight_bytes: config.get_memory_share(GATEWAY_MEMORY_PERCENT),
+            max_connection_count: compute_max_connection_count(),
             ..Default::default()
         },
     };
@@ -117,6 +120,13 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
     node.get_transport().shut_down().await;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Leaves file descriptors to the log, the store and the peers, because the node stops if it cannot open a file.
+fn compute_max_connection_count() -> usize {
+    let file_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let reserved_count = RESERVED_FILE_COUNT.min(file_count / 4 * 3);
+    GatewayLimits::default().max_connection_count.min((file_count - reserved_count) as usize)
 }
 
 fn spawn_task<F: Future<Output = ()> + Send + 'static>(

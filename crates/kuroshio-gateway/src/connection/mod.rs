@@ -17,11 +17,12 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 pub use self::header_receipt::HeaderReceipt;
+use crate::GatewayLimits;
 
 /// The time that a new connection may take for each of its TLS and HTTP/2 handshakes.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +32,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const TCP_KEEP_ALIVE_TIME: Duration = Duration::from_secs(60);
 /// The pause after a failed accept, which usually means that file descriptors are exhausted.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The shortest time between two warnings about `max_connection_count`.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The time for which a connection without a request stays open after the shutdown has begun. HTTP/1.1 can
 /// announce a close only in a response, so closing at once would fail the requests that are already on their way.
 const IDLE_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -43,7 +46,7 @@ pub async fn serve_connections(
     router: Router,
     tls: Option<Arc<rustls::ServerConfig>>,
     shutdown: &CancellationToken,
-    shutdown_timeout: Duration,
+    &GatewayLimits { max_connection_count, shutdown_timeout, .. }: &GatewayLimits,
 ) {
     let tls_acceptor = tls.map(|config| {
         let mut config = Arc::unwrap_or_clone(config);
@@ -53,6 +56,7 @@ pub async fn serve_connections(
     // This converts the handlers to routes once, instead of once per request.
     let router = router.with_state(());
     let mut connections = JoinSet::new();
+    let mut last_warning_time: Option<Instant> = None;
     let serve_connection = |stream, address: SocketAddr| {
         let connection =
             serve_tcp_stream(stream, tls_acceptor.clone(), router.clone(), shutdown.child_token());
@@ -67,7 +71,15 @@ pub async fn serve_connections(
             () = shutdown.cancelled() => break,
             Some(_) = connections.join_next() => {}
             accepted = listener.accept() => match accepted {
-                Ok((stream, address)) => drop(connections.spawn(serve_connection(stream, address))),
+                Ok((stream, address)) => {
+                    while connections.try_join_next().is_some() {}
+                    if connections.len() < max_connection_count {
+                        connections.spawn(serve_connection(stream, address));
+                    } else if last_warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+                        last_warning_time = Some(Instant::now());
+                        tracing::warn!(max_connection_count, "closing new client connections at the limit");
+                    }
+                }
                 Err(error) => {
                     tracing::warn!(%error, "accepting a client connection failed");
                     sleep(ACCEPT_RETRY_DELAY).await;

@@ -65,9 +65,9 @@ impl Exchange {
         batches: Streaming<RequestBatch>,
     ) -> Result<Self, Unknown> {
         Ok(Self {
+            queue: Arc::new(ReplyQueue::new(service.reserve_bytes(&session, 0)?)),
             session,
             request_batches: Some(batches),
-            queue: Arc::new(ReplyQueue::new(service.reserve_bytes(0)?)),
             refusals: Vec::new(),
             tasks: JoinSet::new(),
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),

@@ -77,7 +77,7 @@ impl GrpcApi {
     ) -> CallResult<T> {
         let (session, message) = split_request(request);
         let size_bytes = message.encoded_len() + CALL_OVERHEAD_BYTES;
-        let _reservation = self.0.reserve_bytes(size_bytes).map_err(convert_to_status)?;
+        let _reservation = self.0.reserve_bytes(&session, size_bytes).map_err(convert_to_status)?;
         handler(session, message).await.map(Response::new).map_err(convert_to_status)
     }
 

@@ -66,6 +66,7 @@ pub async fn get_changes(
     if after.is_none() && request.wait_ms > 0 {
         request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);
     }
+    let reservation = service.reserve_bytes(&session, 0)?;
     let page = service.poll_changes(session, &name, request).await?;
     let mut json_text = Vec::new();
     write_object(&mut json_text, |object| {
@@ -74,7 +75,7 @@ pub async fn get_changes(
         });
         object.add_field("next_after", &page.next_after);
     });
-    reply_within_budget(json_text, service.reserve_bytes(0)?)
+    reply_within_budget(json_text, reservation)
 }
 
 /// Returns `None` for `now`.

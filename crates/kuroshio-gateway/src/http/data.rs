@@ -19,7 +19,7 @@ pub async fn commit_bundle(
     body: Body,
 ) -> HttpResult {
     let route = service.resolve_route(&session, &name, Access::Write).await?;
-    let (CommitRequest { request_id, bundle }, _reservation) = read_json(&service, body).await?;
+    let (CommitRequest { request_id, bundle }, _reservation) = read_json(&service, &session, body).await?;
     let request_id = request_id
         .ok_or_else(|| InvalidRequest::new("the document lacks the required field `request_id`"))?;
     Ok(reply_with_json(&service.commit_bundle(route, request_id, bundle).await?))
@@ -43,7 +43,7 @@ pub async fn cancel_request(
 ) -> HttpResult {
     let route = service.resolve_route(&session, &name, Access::Write).await?;
     let (CancelRequest { request_id }, _reservation) =
-        read_json(&service, body).await.map_err(HttpError::into_unknown)?;
+        read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
     Ok(reply_with_json(&service.fetch_outcome(route, &Operation::Cancel(request_id.parse()?)).await?))
 }
 
@@ -63,7 +63,7 @@ pub async fn read_entries(
     body: Body,
 ) -> HttpResult {
     let route = service.resolve_route(&session, &name, Access::Read).await?;
-    let (request, reservation) = read_json::<ReadRequest>(&service, body).await?;
+    let (request, reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
     let ranges = request.ranges.clone();
     let response = service.read_entries(route, request).await?;
     reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)

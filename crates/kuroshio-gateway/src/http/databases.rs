@@ -114,7 +114,7 @@ pub async fn put_database(
     PathParameters(name): PathParameters<String>,
     body: Body,
 ) -> HttpResult {
-    let (UnnamedDefinition(definition), _reservation) = read_json(&service, body).await?;
+    let (UnnamedDefinition(definition), _reservation) = read_json(&service, &session, body).await?;
     let definition = DatabaseDefinition { name, ..definition };
     let is_created = service.create_databases(&session, vec![definition.clone()]).await? == [true];
     let response = reply_with_object(|object| {
@@ -130,7 +130,7 @@ pub async fn create_databases(
     session: Session,
     body: Body,
 ) -> HttpResult {
-    let (BulkDefinition(definitions), _reservation) = read_json(&service, body).await?;
+    let (BulkDefinition(definitions), _reservation) = read_json(&service, &session, body).await?;
     let created =
         service.create_databases(&session, definitions.into_iter().map(|named| named.0).collect()).await?;
     Ok(reply_with_object(|object| object.add_field("created", &created)))
@@ -164,7 +164,7 @@ pub async fn move_database(
     PathParameters(name): PathParameters<String>,
     body: Body,
 ) -> HttpResult {
-    let (Placement(placement), _reservation) = read_json(&service, body).await?;
+    let (Placement(placement), _reservation) = read_json(&service, &session, body).await?;
     service.move_database(&session, &name, &placement.home_region, placement.survive).await?;
     let response = reply_with_object(|object| {
         object.add_field("name", &name);

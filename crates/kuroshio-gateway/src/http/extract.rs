@@ -51,9 +51,10 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for QueryParameters<T> {
 /// Reads and parses `body`, whatever its content type. The caller holds the reservation until it has answered.
 pub async fn read_json<T: FromJson + Send + 'static>(
     service: &Service,
+    session: &Session,
     body: Body,
 ) -> Result<(T, Reservation), HttpError> {
-    let (content, reservation) = service.read_body(body).await?;
+    let (content, reservation) = service.read_body(session, body).await?;
     if content.len() <= MAX_INLINE_BODY_BYTES {
         return Ok((parse_json(&content)?, reservation));
     }

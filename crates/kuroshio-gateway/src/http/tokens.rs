@@ -59,7 +59,7 @@ fn describe_missing_token(id: &str) -> HttpError {
 
 pub async fn create_token(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
     session.authorize_cluster_admin()?;
-    let (TokenRequest(definition), _reservation) = read_json(&service, body).await?;
+    let (TokenRequest(definition), _reservation) = read_json(&service, &session, body).await?;
     Ok((StatusCode::CREATED, reply_with_token(&service.catalog.create_token(definition).await?))
         .into_response())
 }

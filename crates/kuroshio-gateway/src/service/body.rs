@@ -6,7 +6,7 @@ use axum::body::{Body, HttpBody};
 use http_body_util::BodyExt;
 use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
 
-use super::{Reservation, Service};
+use super::{Reservation, Service, Session};
 
 /// The size of a request body. The largest bundle fits with every byte of its values escaped in JSON.
 pub const MAX_BODY_BYTES: usize = 8 << 20;
@@ -18,8 +18,12 @@ const REQUEST_OVERHEAD_BYTES: usize = 4096;
 impl Service {
     /// Returns all of `body`, and the reservation to hold until the request is answered. Bytes are reserved as
     /// they arrive. An incomplete body is `Unknown`, because a complete copy of the request may be valid.
-    pub async fn read_body(&self, mut body: Body) -> Result<(Vec<u8>, Reservation), RequestError> {
-        let mut reservation = self.reserve_bytes(REQUEST_OVERHEAD_BYTES)?;
+    pub async fn read_body(
+        &self,
+        session: &Session,
+        mut body: Body,
+    ) -> Result<(Vec<u8>, Reservation), RequestError> {
+        let mut reservation = self.reserve_bytes(session, REQUEST_OVERHEAD_BYTES)?;
         let mut content = Vec::new();
         let read_frames = async {
             check_body_size(body.size_hint().lower())?;

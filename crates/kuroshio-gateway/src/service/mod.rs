@@ -58,9 +58,9 @@ impl Service {
         }
     }
 
-    /// Counts `size_bytes` against the node's bound on requests in flight until the result is dropped.
-    pub fn reserve_bytes(&self, size_bytes: usize) -> Result<Reservation, Unknown> {
-        Reservation::new(self.budget.clone(), size_bytes)
+    /// Counts `size_bytes` against the session's share of the bytes in flight until the result is dropped.
+    pub fn reserve_bytes(&self, session: &Session, size_bytes: usize) -> Result<Reservation, Unknown> {
+        Reservation::new(self.budget.clone(), &session.grant, size_bytes)
     }
 
     /// Authorizes `access` to the database `name` and locates it. It waits only if the name is not cached.

@@ -119,6 +119,53 @@ async fn bytes_in_flight_are_bounded_and_released() {
 }
 
 #[tokio::test]
+async fn one_token_leaves_bytes_in_flight_to_the_others() {
+    const BODY_BYTES: usize = 20_000;
+    const REQUEST_COUNT: usize = 60;
+    let limits = GatewayLimits {
+        max_in_flight_bytes: 1_000_000,
+        request_timeout: WAIT_TIMEOUT,
+        ..GatewayLimits::default()
+    };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let send_commit = |token: &str| {
+        let body = r#"{"request_id": "a"}"#.to_owned() + &" ".repeat(BODY_BYTES);
+        let request = gateway.client.post(format!("http://{}{COMMIT_PATH}", gateway.address));
+        tokio::spawn(fetch_json(request.bearer_auth(token).body(body)))
+    };
+    let create_token = async || {
+        let (_, issued) =
+            gateway.post_json("/v1/tokens", json!({"databases": ["game"], "access": "write"})).await;
+        issued["token"].as_str().unwrap().to_owned()
+    };
+    let token = create_token().await;
+    gateway.cluster.set_paused(true);
+    let (mut commits, mut last_commit_count) = (Vec::new(), gateway.count_commits());
+    for token in [token.as_str(); REQUEST_COUNT].into_iter().chain([ADMIN_TOKEN]) {
+        let commit = send_commit(token);
+        let is_decided = async || commit.is_finished() || gateway.count_commits() > last_commit_count;
+        wait_until("the commit is admitted or refused", is_decided).await;
+        last_commit_count = gateway.count_commits();
+        commits.push(commit);
+    }
+    gateway.cluster.set_paused(false);
+    let replies = futures::future::try_join_all(commits).await.unwrap();
+    assert_eq!([replies[0].0, replies[REQUEST_COUNT - 1].0, replies[REQUEST_COUNT].0], [200, 429, 200]);
+    assert_eq!(send_commit(&token).await.unwrap().0, 200);
+}
+
+#[tokio::test]
+async fn connection_above_the_limit_is_closed() {
+    let limits = GatewayLimits { max_connection_count: 1, ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let idle_connection = TcpStream::connect(gateway.address).await.unwrap();
+    let check_health = || gateway.build_request(Method::GET, "/healthz").send();
+    assert!(!check_health().await.unwrap_err().is_timeout());
+    drop(idle_connection);
+    wait_until("a connection is served", async || check_health().await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn unsent_read_results_count_as_bytes_in_flight() {
     let limits = GatewayLimits { max_in_flight_bytes: 50 << 20, ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
