@@ -118,7 +118,7 @@ paths:
                 required: [events, next_after]
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
-                  next_after: {type: integer}
+                  next_after: {$ref: "#/components/schemas/Int64"}
             text/event-stream:
               schema: {type: string, description: "The data of each message is a FeedEvent, or an Error for the type error."}
         default: {$ref: "#/components/responses/Error"}
@@ -153,7 +153,7 @@ paths:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   leader: {type: [string, "null"]}
                   replicas: {type: array, items: {type: string}}
-                  sequence: {type: [integer, "null"]}
+                  sequence: {oneOf: [$ref: "#/components/schemas/Int64", type: "null"]}
                   size_bytes: {type: [integer, "null"]}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -265,6 +265,103 @@ paths:
         "200": {$ref: "#/components/responses/IssuedToken"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster:
+    get:
+      operationId: getTopology
+      summary: Returns the regions, nodes and shards. It requires the admin token.
+      responses:
+        "200": {$ref: "#/components/responses/Topology"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: changeMembership
+      summary: Makes one change to the regions and nodes, and is safe to repeat. It requires the admin token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              maxProperties: 1
+              properties:
+                add_region:
+                  type: object
+                  required: [name, rtt_ms]
+                  properties: {name: {type: string}, rtt_ms: {type: array, items: {type: number}}}
+                add_node:
+                  type: object
+                  additionalProperties: false
+                  required: [name, region, zone, peer_address, client_url, disk, core_count]
+                  properties:
+                    name: {type: string}
+                    region: {type: string}
+                    zone: {type: string}
+                    peer_address: {type: string}
+                    client_url: {type: string}
+                    disk: {type: integer}
+                    core_count: {type: integer, minimum: 1}
+                drain_node: {type: string}
+                resume_node: {type: string}
+                remove_node: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Topology"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cluster/status:
+    get:
+      operationId: getClusterStatus
+      summary: Surveys all nodes. It requires read access to every database.
+      responses:
+        "200": {$ref: "#/components/responses/ClusterStatus"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/node/status:
+    get:
+      operationId: getNodeStatus
+      summary: Returns this node's health and load. It requires read access to every database.
+      responses:
+        "200": {$ref: "#/components/responses/NodeStatus"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/node/force-recovery:
+    post:
+      operationId: forceRecovery
+      summary: Stops this node's wait for absent nodes; see runbook.md for the risk. It requires the admin token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [absent_nodes]
+              properties: {absent_nodes: {type: array, items: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/NodeStatus"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/node/faults:
+    put:
+      operationId: injectFaults
+      summary: Replaces this node's injected faults. It requires the admin token and testing.allow_fault_injection.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                blocked_peers: {type: array, items: {type: string}}
+                fsync_stall_ms: {type: integer, minimum: 0}
+                clock_offset_ms: {type: integer}
+                is_writer_paused: {type: boolean}
+                failed_stage: {enum: [sequencer, writer, null]}
+      responses:
+        "200": {$ref: "#/components/responses/NodeStatus"}
+        default: {$ref: "#/components/responses/Error"}
+
   /healthz:
     get:
       operationId: getLiveness
@@ -337,8 +434,42 @@ components:
             unevaluatedProperties: false
             required: [token]
             properties: {token: {type: string}}
+    Topology:
+      description: The regions, nodes and shards, each by its id.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [regions, nodes, removed_nodes, shards]
+            properties:
+              regions: {type: object, additionalProperties: {type: object, required: [name, rtt_ms]}}
+              nodes: {type: object, additionalProperties: {type: object, required: [spec, is_draining, is_dead]}}
+              removed_nodes: {type: array, items: {type: integer}}
+              shards: {type: object, additionalProperties: {type: object, required: [id, survive, state, members]}}
+    NodeStatus:
+      description: The status of the serving node.
+      content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
+    ClusterStatus:
+      description: The cluster is healthy if problems is empty.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [problems, regions, nodes]
+            properties:
+              problems: {type: array}
+              regions: {type: array, items: {type: object, required: [name, rtt_ms]}}
+              nodes:
+                type: array
+                items:
+                  type: object
+                  required: [name, region, status, error]
+                  properties: {status: {oneOf: [$ref: "#/components/schemas/NodeStatus", type: "null"]}}
 
   schemas:
+    NodeStatus:
+      type: object
+      required: [name, zone, version, problems, warnings, used_cores, memory_bytes, disk, replicas, links, latencies, databases]
     DatabaseName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
     RequestId: {type: string, minLength: 1, maxLength: 128, description: At most 128 bytes; preferably a UUIDv7.}
     Versionstamp: {type: string, pattern: "^[0-9a-f]{20}$"}
@@ -493,7 +624,7 @@ components:
       required: [status, sequence, versionstamp, time_ms, results]
       properties:
         status: {const: committed}
-        sequence: {type: integer}
+        sequence: {$ref: "#/components/schemas/Int64"}
         versionstamp: {$ref: "#/components/schemas/Versionstamp"}
         time_ms: {type: integer}
         results:
@@ -513,7 +644,7 @@ components:
       required: [status, sequence, time_ms, reason, failed_checks]
       properties:
         status: {const: not_committed}
-        sequence: {type: integer}
+        sequence: {$ref: "#/components/schemas/Int64"}
         time_ms: {type: integer}
         reason:
           enum: [check_failed, cancelled, type_mismatch, overflow, out_of_bounds, too_few_entries, quota_exceeded,
@@ -548,7 +679,7 @@ components:
                      route_not_found, method_not_allowed, request_id_conflict, conflict, request_id_expired,
                      feed_trimmed, overloaded, rate_limited, disk_full, unavailable, timeout]
             message: {type: string}
-            oldest_sequence: {type: integer}
+            oldest_sequence: {$ref: "#/components/schemas/Int64"}
 
     ReadRequest:
       type: object
@@ -573,7 +704,7 @@ components:
       additionalProperties: false
       required: [sequence, time_ms, entries, ranges]
       properties:
-        sequence: {type: integer}
+        sequence: {$ref: "#/components/schemas/Int64"}
         time_ms: {type: integer}
         entries: {type: array, items: {$ref: "#/components/schemas/OptionalEntry"}}
         ranges:
@@ -600,7 +731,7 @@ components:
       additionalProperties: false
       required: [sequence, versionstamp, time_ms, changes]
       properties:
-        sequence: {type: integer}
+        sequence: {$ref: "#/components/schemas/Int64"}
         versionstamp: {$ref: "#/components/schemas/Versionstamp"}
         time_ms: {type: integer}
         changes:
@@ -620,12 +751,12 @@ components:
       properties:
         home_region: {type: string}
         survive: {enum: [zone, region]}
-        max_size_bytes: {type: integer, minimum: 1}
+        max_size_bytes: {$ref: "#/components/schemas/Int64", minimum: 1}
         max_commits_per_s: {type: [integer, "null"], minimum: 1}
-        request_retention_ms: {type: integer, minimum: 1}
-        feed_retention_ms: {type: integer, minimum: 1}
-        max_feed_bytes: {type: integer, minimum: 1}
-        initial_sequence: {type: integer, minimum: 0, writeOnly: true}
+        request_retention_ms: {$ref: "#/components/schemas/Int64", minimum: 1}
+        feed_retention_ms: {$ref: "#/components/schemas/Int64", minimum: 1}
+        max_feed_bytes: {$ref: "#/components/schemas/Int64", minimum: 1}
+        initial_sequence: {$ref: "#/components/schemas/Int64", minimum: 0, writeOnly: true}
 
     Definition:
       $ref: "#/components/schemas/Settings"

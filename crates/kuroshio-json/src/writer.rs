@@ -102,7 +102,18 @@ macro_rules! implement_with_serde {
     )*};
 }
 
-implement_with_serde!(bool, u32, u64, str, String);
+implement_with_serde!(bool, u32, str, String);
+
+/// A sequence number or setting beyond 2^53 - 1 is a decimal string.
+impl ToJson for u64 {
+    fn write_json(&self, output: &mut Vec<u8>) {
+        if *self <= MAX_SAFE_INTEGER {
+            write_serialized(self, output);
+        } else {
+            self.to_string().write_json(output);
+        }
+    }
+}
 
 /// A counter beyond 2^53 - 1 is a decimal string.
 impl ToJson for i64 {

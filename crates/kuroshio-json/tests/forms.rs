@@ -235,3 +235,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn sequence_beyond_the_safe_integers_is_a_string() {
+    for (sequence, expected) in [((1 << 53) - 1, "9007199254740991"), (1 << 53, "\"9007199254740992\"")] {
+        let versionstamp = kuroshio_proto::Versionstamp { sequence, term: 1 };
+        let event = kuroshio_proto::FeedEvent { versionstamp, time_ms: 0, changes: Vec::new() };
+        let text = String::from_utf8(kuroshio_json::format_json(&event)).unwrap();
+        assert!(text.starts_with(&format!("{{\"sequence\":{expected},")), "event {text}");
+    }
+}

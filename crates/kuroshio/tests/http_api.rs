@@ -128,8 +128,23 @@ async fn server_agrees_with_the_openapi_file() {
     check_feed(&client).await;
     check_errors(&client).await;
     check_tokens(&client).await;
+    check_cluster(&client).await;
     let operations = client.list_operations().map(|(_, _, operation)| operation["operationId"].to_string());
     assert_eq!(client.succeeded_operations.take(), operations.collect());
+}
+
+async fn check_cluster(client: &ValidatingClient) {
+    for (method, path, body) in [
+        ("GET", "/v1/cluster", Json::Null),
+        ("POST", "/v1/cluster", json!({"resume_node": "us-east-1"})),
+        ("GET", "/v1/cluster/status", Json::Null),
+        ("GET", "/v1/node/status", Json::Null),
+        ("POST", "/v1/node/force-recovery", json!({"absent_nodes": []})),
+        ("PUT", "/v1/node/faults", json!({})),
+    ] {
+        assert_eq!(client.send_with_token("", method, path, body.clone()).await.0, 401);
+        client.expect_reply(method, path, body, 200).await;
+    }
 }
 
 async fn check_databases(client: &ValidatingClient) {
