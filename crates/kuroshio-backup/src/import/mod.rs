@@ -76,9 +76,14 @@ fn decode_value(content: Vec<u8>, encoding: i64) -> Result<Value> {
 }
 
 impl ImportSource {
-    /// Opens a KV Connect URL, which requires `token`, or a SQLite file.
-    pub fn open(text: &str, token: Option<String>) -> Result<Self> {
+    /// Opens a KV Connect URL, which requires `token` and `discards_expiry`, or a SQLite file.
+    pub fn open(text: &str, token: Option<String>, discards_expiry: bool) -> Result<Self> {
         if text.starts_with("http://") || text.starts_with("https://") {
+            ensure!(
+                discards_expiry,
+                "KV Connect does not expose expiry, so keys with expireIn, such as sessions and locks, would never \
+                 expire; import the SQLite file, or pass --discard-expiry"
+            );
             let token = token.context("a KV Connect URL requires --source-token or DENO_KV_ACCESS_TOKEN")?;
             let reader = Reader::Remote(RemoteSource::new(text, token)?);
             return Ok(Self { reader, load_id: xxh3_64(text.as_bytes()) });

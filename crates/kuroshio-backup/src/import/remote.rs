@@ -51,7 +51,6 @@ fn convert_entry(entry: KvEntry) -> Result<Entry> {
 impl RemoteSource {
     pub fn new(url: &str, token: String) -> Result<Self> {
         crate::install_crypto_provider();
-        eprintln!("warning: KV Connect does not expose expiry, so the imported keys will not expire");
         let http = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build()?;
         Ok(Self {
             http,

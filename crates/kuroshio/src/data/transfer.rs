@@ -25,6 +25,9 @@ pub struct ImportArguments {
     /// The access token of the KV Connect URL.
     #[arg(long, value_name = "TOKEN", env = "DENO_KV_ACCESS_TOKEN", hide_env_values = true)]
     source_token: Option<String>,
+    /// Accept that expiring keys become permanent. A KV Connect URL requires it, because it exposes no expiry.
+    #[arg(long)]
+    discard_expiry: bool,
     #[command(flatten)]
     placement: PlacementArguments,
     #[command(flatten)]
@@ -79,8 +82,8 @@ fn parse_time_ms(text: &str) -> Result<u64> {
 }
 
 pub async fn run_import(arguments: ImportArguments) -> Result<()> {
-    let ImportArguments { name, from, source_token, placement, common } = arguments;
-    let source = ImportSource::open(&from, source_token)?;
+    let ImportArguments { name, from, source_token, discard_expiry, placement, common } = arguments;
+    let source = ImportSource::open(&from, source_token, discard_expiry)?;
     let client = common.connect_bulk_client(Some(&placement.home_region)).await?;
     let definition = DatabaseDefinition::new(&name, placement.home_region);
     let definition = DatabaseDefinition { survive: placement.survive, ..definition };

@@ -96,6 +96,8 @@ async fn interrupted_import_from_a_url_resumes_and_repairs_differences() {
     let address = cluster.file.nodes[0].url.trim_start_matches("http://").to_owned();
     tokio::spawn(run_proxy(listener, address, max_reply_bytes, is_limited.clone()));
 
+    assert_failure(&run_command(&cluster, &format!("{import} --source-token any")).await, "--discard-expiry");
+    let import = format!("{import} --discard-expiry");
     assert_failure(&run_command(&cluster, &format!("{import} --source-token wrong")).await, "401");
     let import = format!("{import} --source-token={}", cluster.file.admin_token);
     let mut interrupted = build_command(&cluster, &import).spawn().unwrap();
