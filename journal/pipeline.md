@@ -25,7 +25,11 @@ five of our promises are decided.
 
 A retry must not execute again in a database that was deleted and created again. Raising the horizon above all old ids
 would do that for UUIDv7s, but one id from a clock that runs a day ahead would block the new database for a day, and it
-does nothing for permanent ids. We keep the request records. The price is that those of permanent ids are never freed.
+does nothing for permanent ids. We first kept all request records. A review showed that this was wrong: the new database
+answered `"welcome/42"` with the old `committed` and its values, although the effects were gone and the name could belong to
+another tenant. A restore under the source's name did the same. Now a deletion removes the records of permanent ids, whose
+scope is one database, and keeps those of UUIDv7s only to refuse them. The descriptor's `initial_sequence` marks the
+boundary, so no format changed.
 
 The sequencer pauses between a deletion and its apply. The alternative, ignoring stored rows older than the deletion,
 would add a test to every read for the sake of about 100 ms on one database.

@@ -141,8 +141,8 @@ impl Load {
                 {
                     Ok(())
                 }
-                // A name keeps the records of a deleted database.
-                CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::RequestIdConflict => {
+                // The UUIDv7 is behind the horizon or belongs to a deleted database, so it is never executed.
+                CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::RequestIdExpired => {
                     Ok(())
                 }
                 outcome => require_commit(outcome).map(drop),

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use kuroshio_client::{Client, DatabaseDefinition};
-use kuroshio_proto::transfer::parse_request_key;
+use kuroshio_proto::transfer::{HORIZON_MARGIN_MS, parse_request_key};
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
 
 use crate::backup::validate_succession;
@@ -21,10 +21,7 @@ use crate::{Location, Manifest, ObjectSeries, Point};
 
 const PREFETCHED_OBJECT_COUNT: usize = 8;
 const WINDOW_BYTES: usize = 64 << 20;
-/// The end of a load expires all earlier UUIDv7s. It comes at least this long after the restored point, which
-/// covers clients whose clocks were ahead of the commit time.
-const HORIZON_MARGIN_MS: u64 = 2000;
-/// The longest wait for the cluster's clock to pass that margin.
+/// The longest wait for the cluster's clock to pass [`HORIZON_MARGIN_MS`].
 const MAX_CLOCK_WAIT_MS: u64 = 60_000;
 
 /// The last transaction to restore.

@@ -39,7 +39,7 @@ struct ScannedPage {
     last_key: Option<Key>,
 }
 
-/// Stores every key and permanent request id as of `start` or later. Returns the point of the newest page.
+/// Stores every key and exported request id as of `start` or later. Returns the point of the newest page.
 pub(crate) async fn write_snapshot(
     database: Database,
     directory: ObjectDirectory,

@@ -62,7 +62,7 @@ impl Node {
         let mut warnings = self.credentials.list_warnings(self.clock.read_now().wall_ms);
         if disk.is_full() {
             warnings.push(format!(
-                "the disk has {} MiB free, expected at least {} MiB; its leaders refuse writes that grow a database",
+                "the disk has {} MiB free, expected at least {} MiB; its shards refuse writes that grow a database",
                 disk.free_bytes >> 20,
                 disk.reserve_bytes >> 20
             ));

@@ -50,6 +50,11 @@ impl NodeBudget {
         self.is_disk_full.store(is_disk_full, Relaxed);
     }
 
+    /// Returns whether the node's disk is at its free-space reserve.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full.load(Relaxed)
+    }
+
     /// Returns the memory charged to requests in flight on all pipelines.
     pub fn get_in_flight_bytes(&self) -> usize {
         self.in_flight_bytes.load(Relaxed)
@@ -86,12 +91,13 @@ pub(crate) struct BudgetShare {
     node: Arc<NodeBudget>,
     pub in_flight: Usage,
     pub cache: Usage,
+    pub is_follower_disk_full: bool,
 }
 
 impl BudgetShare {
     pub fn new(node: Arc<NodeBudget>) -> Self {
         node.pipeline_count.fetch_add(1, Relaxed);
-        Self { node, in_flight: Usage::default(), cache: Usage::default() }
+        Self { node, in_flight: Usage::default(), cache: Usage::default(), is_follower_disk_full: false }
     }
 
     /// Returns whether a database may grow to `database_bytes` in flight.
@@ -106,8 +112,9 @@ impl BudgetShare {
             && self.cache.own_bytes > self.node.max_cache_bytes / self.node.pipeline_count.load(Relaxed)
     }
 
+    /// Returns whether the disk of any replica of the shard is at its free-space reserve.
     pub fn is_disk_full(&self) -> bool {
-        self.node.is_disk_full.load(Relaxed)
+        self.is_follower_disk_full || self.node.is_disk_full()
     }
 
     pub fn publish_usage(&mut self) {

@@ -19,7 +19,7 @@ const ELEMENT_OVERHEAD_BYTES: usize = 16;
 pub(crate) enum Selection {
     All,
     Range(KeyRange),
-    /// All, and the pseudo entries of permanent request ids.
+    /// All, and the pseudo entries of exported request ids.
     Export,
 }
 

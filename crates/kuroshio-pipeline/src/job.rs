@@ -18,7 +18,7 @@ use crate::gate::{Query, encode_result};
 use crate::maintenance::{MaintenanceScan, ScheduleScan};
 use crate::read::{CapturedRead, ReadOutput};
 use crate::recent_ids::SliceLoad;
-use crate::requests::RequestIndex;
+use crate::requests::{RequestIndex, hide_deleted_record};
 
 /// The input of a piece of work, and after [`Task::execute_task`] its result.
 pub(crate) enum Task {
@@ -53,6 +53,7 @@ pub(crate) enum Task {
     Lookup {
         query: Query,
         id: RequestId,
+        initial_sequence: u64,
         reply: Bytes,
     },
     ReadChunk {
@@ -80,8 +81,9 @@ impl Task {
             Self::ReadFeed { read, reply, .. } => {
                 *reply = encode_result(&Ok(Response::Changes(read.read_page(view)?)))
             }
-            Self::Lookup { id, reply, .. } => {
-                if let Some(record) = find_records(view, std::slice::from_ref(id))?.pop().flatten() {
+            Self::Lookup { id, initial_sequence, reply, .. } => {
+                let record = find_records(view, std::slice::from_ref(id))?.pop().flatten();
+                if let Some(record) = hide_deleted_record(id, record, *initial_sequence)? {
                     *reply = record.reply;
                 }
             }

@@ -104,6 +104,11 @@ impl Pipeline {
         self.context.quorum_time_ms = self.context.quorum_time_ms.max(time_ms);
     }
 
+    /// While `is_full` holds, bundles that can grow a tenant database are refused.
+    pub fn set_follower_disk_full(&mut self, is_full: bool) {
+        self.context.budget.is_follower_disk_full = is_full;
+    }
+
     /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.
     pub fn advance(&mut self, now: Now) -> Result<(), StorageError> {
         self.context.now = now;
@@ -154,7 +159,7 @@ impl Pipeline {
             }
             task => {
                 let (database, context) = self.wake_database(result.database);
-                database.handle_job_result(task, context);
+                database.handle_job_result(task, context)?;
             }
         }
         Ok(())

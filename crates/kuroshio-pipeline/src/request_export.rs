@@ -1,16 +1,23 @@
-//! Reads the permanent request ids of a database as pseudo entries, for a backup.
+//! Reads the request ids that a restore must record as pseudo entries, for a backup: the permanent ones, and the
+//! UUIDv7s of clients whose clocks are ahead.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use kuroshio_proto::transfer::{REQUEST_KEY_RANGE, build_request_entry, parse_request_key};
+use kuroshio_proto::transfer::{
+    HORIZON_MARGIN_MS, REQUEST_KEY_RANGE, build_request_entry, parse_request_key,
+};
 use kuroshio_proto::{
-    Entry, KeyRange, Outcome, RangeResult, RangeToken, ReadRequest, ReadResponse, Versionstamp,
+    Entry, Key, KeyRange, Outcome, RangeResult, RangeToken, ReadRequest, ReadResponse, RequestId,
+    Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError};
 
-use crate::format::descriptor::Descriptor;
+use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{Section, StoreView};
-use crate::format::request_record::decode_permanent_outcome;
+use crate::format::request_record::{
+    BUCKET_MS, decode_outcome, decode_permanent_outcome, get_bucket_ms, scan_timed_records,
+};
 
 /// Answers `request` from the applied state. Returns `None` if it is an ordinary read.
 pub(crate) fn read_request_ids(
@@ -22,20 +29,70 @@ pub(crate) fn read_request_ids(
     if read.range.end != REQUEST_KEY_RANGE.end || read.reverse || read.count_only {
         return Ok(None);
     }
-    let (mut entries, mut remainder) = (Vec::new(), None);
-    view.scan_section(Section::PermanentRequests, first_id, None, Direction::Forward, |id_text, record| {
-        let outcome = decode_permanent_outcome(record)?;
-        let (key, value) = build_request_entry(id_text, matches!(outcome, Outcome::Committed(_)));
-        if entries.len() == read.limit as usize {
-            remainder = Some(KeyRange { start: key, end: REQUEST_KEY_RANGE.end });
-            return Ok(ControlFlow::Break(()));
-        }
-        let versionstamp = Versionstamp { sequence: outcome.get_sequence(), term: 0 };
-        entries.push(Entry { key, value, versionstamp, expires_at_ms: None });
-        Ok(ControlFlow::Continue(()))
-    })?;
     let header = Descriptor::load_from(view)?.header;
+    let mut page = Page { first_id, limit: read.limit as usize, entries: BTreeMap::new() };
+    view.scan_section(Section::PermanentRequests, first_id, None, Direction::Forward, |id_text, record| {
+        page.insert_entry(id_text, &decode_permanent_outcome(record)?);
+        Ok(if page.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    })?;
+    page.insert_timed_ids(view, &header)?;
+
+    let next_entry = if page.is_full() { page.entries.pop_last() } else { None };
+    let remainder = next_entry.map(|(start, _)| KeyRange { start, end: REQUEST_KEY_RANGE.end });
+    let entries: Vec<Entry> = page.entries.into_values().collect();
     let token = RangeToken { range: read.range.clone(), digest: [0; 16] };
     let ranges = vec![RangeResult { count: entries.len() as u32, entries, remainder, token }];
     Ok(Some(ReadResponse { sequence: header.sequence, time_ms: header.time_ms, entries: Vec::new(), ranges }))
+}
+
+/// The first `limit + 1` ids from `first_id`, in the order of their text.
+struct Page<'a> {
+    first_id: &'a [u8],
+    limit: usize,
+    entries: BTreeMap<Key, Entry>,
+}
+
+impl Page<'_> {
+    fn is_full(&self) -> bool {
+        self.entries.len() > self.limit
+    }
+
+    fn insert_entry(&mut self, id_text: &[u8], outcome: &Outcome) {
+        let (key, value) = build_request_entry(id_text, matches!(outcome, Outcome::Committed(_)));
+        let versionstamp = Versionstamp { sequence: outcome.get_sequence(), term: 0 };
+        self.entries.insert(key.clone(), Entry { key, value, versionstamp, expires_at_ms: None });
+        if self.entries.len() > self.limit + 1 {
+            self.entries.pop_last();
+        }
+    }
+
+    /// The text of UUIDv7s sorts by time, so the scan ends at the first bucket that follows a full page.
+    fn insert_timed_ids(&mut self, view: StoreView<'_>, header: &Header) -> Result<(), ReadError> {
+        let first_id = str::from_utf8(self.first_id).ok().and_then(|text| text.parse::<RequestId>().ok());
+        let start_ms =
+            first_id.and_then(|id| id.get_time_ms()).unwrap_or(0).max(header.time_ms + HORIZON_MARGIN_MS);
+        let start_ms = start_ms - start_ms % BUCKET_MS;
+        if start_ms >= header.id_time_limit_ms {
+            return Ok(());
+        }
+        let mut result = Ok(());
+        scan_timed_records(view, start_ms..header.id_time_limit_ms, |uuid, _, reply| {
+            let Ok(id) = uuid.try_into().map(RequestId::Timed) else { return ControlFlow::Continue(()) };
+            let bucket_text = RequestId::from_time(get_bucket_ms(&id).unwrap_or(0), &[0; 10]).to_string();
+            let last_text = self.entries.keys().next_back().and_then(|key| parse_request_key(key));
+            if self.is_full() && last_text < Some(bucket_text.as_bytes()) {
+                return ControlFlow::Break(());
+            }
+            let id_text = id.to_string();
+            result = decode_outcome(reply).map(|outcome| {
+                if id_text.as_bytes() >= self.first_id
+                    && outcome.get_sequence() > header.settings.initial_sequence
+                {
+                    self.insert_entry(id_text.as_bytes(), &outcome);
+                }
+            });
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(result?)
+    }
 }

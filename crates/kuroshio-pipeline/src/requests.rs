@@ -11,11 +11,12 @@ use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use kuroshio_proto::{BundleHash, RequestId, UnknownReason};
+use kuroshio_storage::StorageError;
 use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::evaluator::Work;
-use crate::format::request_record::{BUCKET_MS, RequestRecord};
+use crate::format::request_record::{BUCKET_MS, RequestRecord, decode_outcome};
 use crate::gate::{Gate, Waiter, encode_unknown};
 use crate::id_hash::localize_hash;
 
@@ -74,6 +75,23 @@ fn select_reply(request_id: &RequestId, record: &RequestRecord, bundle_hash: Opt
         ),
         _ => record.reply.clone(),
     }
+}
+
+/// Returns `record` unless its outcome is at or below `initial_sequence`. That outcome belongs to a deleted database:
+/// its effects are gone, and its values may be another tenant's. A permanent id is then new, and a UUIDv7 is refused.
+pub(crate) fn hide_deleted_record(
+    request_id: &RequestId,
+    record: Option<RequestRecord>,
+    initial_sequence: u64,
+) -> Result<Option<RequestRecord>, StorageError> {
+    let Some(record) = record else { return Ok(None) };
+    if initial_sequence == 0 || decode_outcome(&record.reply)?.get_sequence() > initial_sequence {
+        return Ok(Some(record));
+    }
+    Ok(request_id.get_time_ms().map(|_| {
+        let message = format!("request_id {request_id} was used in a deleted database of this name");
+        RequestRecord { bundle_hash: None, reply: encode_unknown(UnknownReason::RequestIdExpired, message) }
+    }))
 }
 
 fn hash_id(hasher: &RandomState, request_id: &RequestId) -> u64 {

@@ -278,12 +278,14 @@ impl Sequencer {
                     // The loaded data may hold the effects of any earlier UUIDv7, without its record.
                     self.header.horizon_ms = self.header.horizon_ms.max(time_ms);
                 }
-                self.header.settings = settings;
+                let initial_sequence = self.header.settings.initial_sequence;
+                self.header.settings = DatabaseSettings { initial_sequence, ..settings };
                 FinalEffect::None
             }
             Some(settings) => {
                 self.header.sequence = self.header.sequence.max(settings.initial_sequence);
-                self.header.settings = settings;
+                self.header.settings =
+                    DatabaseSettings { initial_sequence: self.header.sequence, ..settings };
                 FinalEffect::Creation
             }
             None if was_active => {

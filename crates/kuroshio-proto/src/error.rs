@@ -32,7 +32,7 @@ pub enum UnknownReason {
     Overloaded,
     /// The database's rate quota refused this copy.
     RateLimited,
-    /// The leader's disk has reached its free-space reserve.
+    /// A replica's disk has reached its free-space reserve.
     DiskFull,
     /// No leader or gateway could be reached.
     Unavailable,

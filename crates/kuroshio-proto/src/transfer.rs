@@ -4,8 +4,9 @@
 //! and the reads whose first key, is the load key of that id. A bundle with any other load key is never
 //! executed, which fences an earlier load.
 //!
-//! **Permanent request ids** are exported as pseudo entries. The key is the byte 0xFF, which begins no tuple,
-//! and then the id. The value is the counter 1 if the request committed and 0 if it did not.
+//! **Request ids** are exported as pseudo entries if they are permanent, or lie [`HORIZON_MARGIN_MS`] or more ahead
+//! of the commit time. The key is the byte 0xFF, which begins no tuple, and then the id. The value is the counter 1
+//! if the request committed and 0 if it did not.
 
 use bytes::Bytes;
 
@@ -15,9 +16,12 @@ use crate::{Bundle, Check, Key, KeyRange, ReadRequest, Value};
 const LOAD_KEY_PREFIX: &[u8] = b"\x02$load\x00\x02";
 const REQUEST_KEY_TAG: u8 = 0xff;
 
-/// As the `prefix` of a feed request, it selects all changes and the pseudo entry of each permanent request id.
+/// The end of a load expires all earlier UUIDv7s. A restore ends at least this long after the restored point, which
+/// covers the UUIDv7s that are not exported.
+pub const HORIZON_MARGIN_MS: u64 = 2000;
+/// As the `prefix` of a feed request, it selects all changes and the pseudo entry of each exported request id.
 pub const EXPORT_FEED_PREFIX: Key = Key(Bytes::from_static(b"\x02$export\x00"));
-/// A read of only this range, or of its remainder, returns the pseudo entries of the permanent request ids. Its
+/// A read of only this range, or of its remainder, returns the pseudo entries of the exported request ids. Its
 /// `sequence` is that of the applied state, which can trail the committed state.
 pub const REQUEST_KEY_RANGE: KeyRange = KeyRange {
     start: Key(Bytes::from_static(&[REQUEST_KEY_TAG])),
@@ -33,7 +37,7 @@ fn parse_load_key(key: &[u8]) -> Option<u64> {
     str::from_utf8(key.strip_prefix(LOAD_KEY_PREFIX)?.strip_suffix(&[0])?).ok()?.parse().ok()
 }
 
-/// Returns the key and the value of the pseudo entry of the permanent request id `id_text`.
+/// Returns the key and the value of the pseudo entry of the request id `id_text`.
 pub fn build_request_entry(id_text: &[u8], is_committed: bool) -> (Key, Value) {
     (REQUEST_KEY_RANGE.start.append_bytes(id_text), Value::Int(is_committed.into()))
 }

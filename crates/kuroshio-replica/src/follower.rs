@@ -130,6 +130,7 @@ impl Replica {
             round: heartbeat.round,
             can_lead: self.can_campaign() && !self.is_storage_stalled(),
             needs_snapshot: self.store.is_installing,
+            is_disk_full: self.budget.is_disk_full(),
         };
         self.outbox.send_message(leader, self.raft.term, &Body::HeartbeatReply(reply));
     }

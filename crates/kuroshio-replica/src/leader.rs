@@ -223,6 +223,9 @@ impl Replica {
         leadership.report_applied_entries(self.store.applied.index, self.raft.store());
         let Some(pipeline) = &mut leadership.pipeline else { return Ok(()) };
         let (term, now, time_us) = (leadership.term, self.clock.now, self.clock.time_us);
+        let mut full_peers = leadership.peers.values().filter(|peer| peer.is_disk_full);
+        pipeline
+            .set_follower_disk_full(full_peers.any(|peer| peer.is_reachable(time_us, &self.config.timing)));
         pipeline.advance(now)?;
         while let Some(barrier) = pipeline.poll_read_barrier() {
             if self.membership.voters.len() == 1 {

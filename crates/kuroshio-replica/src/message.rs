@@ -99,6 +99,8 @@ pub(crate) struct HeartbeatReply {
     pub can_lead: bool,
     /// Whether the sender's store holds an incomplete snapshot.
     pub needs_snapshot: bool,
+    /// Whether the sender's disk is at its free-space reserve.
+    pub is_disk_full: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -32,6 +32,7 @@ pub(crate) struct Peer {
     pub wall_clock: Option<Now>,
     pub answered_round: u64,
     pub can_lead: bool,
+    pub is_disk_full: bool,
     /// Whether the peer's node has reported it lost or unable to recover.
     pub is_unavailable: bool,
     is_disconnected: bool,
@@ -56,6 +57,7 @@ impl Peer {
             wall_clock: None,
             answered_round: 0,
             can_lead: false,
+            is_disk_full: false,
             is_unavailable: false,
             is_disconnected: false,
             needs_snapshot: false,
@@ -181,6 +183,7 @@ impl Replica {
             && (peer.answered_round + 1..=leadership.round).contains(&reply.round)
         {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
+            peer.is_disk_full = reply.is_disk_full;
             peer.needs_snapshot = reply.needs_snapshot && reply.round > peer.installed_round;
         }
     }

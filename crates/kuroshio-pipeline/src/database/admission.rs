@@ -22,7 +22,7 @@ use crate::gate::{
 };
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
-use crate::requests::{Request, RequestIndex};
+use crate::requests::{Request, RequestIndex, hide_deleted_record};
 use crate::sequencer::{Input, Refusal};
 
 /// The bundles that may wait for the fetches of earlier batches. Cold reads are slow, so the memory limit alone
@@ -160,10 +160,12 @@ impl Database {
         indexes: Vec<RequestIndex>,
         records: Vec<Option<RequestRecord>>,
         context: &mut Context,
-    ) {
+    ) -> Result<(), StorageError> {
+        // The database may have been deleted and created again during the lookup.
+        let initial_sequence = self.committed.header.settings.initial_sequence;
         let mut new_indexes = Vec::new();
         for (index, record) in indexes.into_iter().zip(records) {
-            match record {
+            match hide_deleted_record(&self.requests[index].id, record, initial_sequence)? {
                 Some(record) => {
                     context.metrics.duplicate_count += 1;
                     self.remove_request(index, context).publish_record(record, &mut context.gate);
@@ -173,6 +175,7 @@ impl Database {
         }
         new_indexes.sort_by_key(|&index| context.gate.get_arrival_number(&self.requests[index].waiters[0].0));
         new_indexes.into_iter().for_each(|index| self.sequencer.push_input(Input::Request(index)));
+        Ok(())
     }
 
     pub(super) fn refuse_request(&mut self, index: RequestIndex, refusal: Refusal, context: &mut Context) {
@@ -190,7 +193,7 @@ impl Database {
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
             Refusal::DiskFull => encode_unknown(
                 UnknownReason::DiskFull,
-                "the leader's disk is at its free-space reserve; only removals are accepted".to_owned(),
+                "a replica's disk is at its free-space reserve; only removals are accepted".to_owned(),
             ),
             Refusal::RateLimited { max_commits_per_s } => encode_unknown(
                 UnknownReason::RateLimited,

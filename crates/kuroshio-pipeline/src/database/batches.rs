@@ -4,10 +4,12 @@
 //! waiting for earlier ones to be durable. Resolving ends a batch early if its output is large, if a bundle
 //! needs a further fetch or if the database has used its turn; the remainder becomes the next batch.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
 use kuroshio_proto::{Outcome, RejectionReason, RequestId, Response, Versionstamp};
 use kuroshio_storage::StorageError;
 
@@ -275,27 +277,31 @@ impl Database {
         let time_ms = evaluation.outcome.get_time_ms();
         floors.time_ms = Some(time_ms);
         contents.size_bytes = contents.size_bytes.strict_add_signed(evaluation.size_change_bytes);
-        let mut permanent_request = None;
+        let mut exported_request = None;
         match bundle.request {
             Some(index) => {
                 let is_committed = matches!(evaluation.outcome, Outcome::Committed(_));
                 context.metrics.rejected_bundle_count += u64::from(!is_committed);
                 let outcome_bytes = builder.append_outcome(index, evaluation.outcome);
                 match &self.requests[index].id {
-                    RequestId::Timed(_) => {
+                    id @ RequestId::Timed(_) => {
+                        if id.get_time_ms() >= Some(time_ms + HORIZON_MARGIN_MS) {
+                            exported_request = Some((Cow::Owned(id.to_string()), is_committed));
+                        }
                         contents.oldest_request_time_ms =
                             select_earliest(contents.oldest_request_time_ms, Some(time_ms));
                     }
                     RequestId::Permanent(text) => {
                         contents.size_bytes += (REQUEST_OVERHEAD_BYTES + text.len() + outcome_bytes) as u64;
-                        permanent_request = Some((&**text, is_committed));
+                        exported_request = Some((Cow::Borrowed(&**text), is_committed));
                     }
                 }
             }
             None => context.metrics.expired_key_count += evaluation.writes.len() as u64,
         }
 
-        builder.feed.begin_event(evaluation.writes.len(), permanent_request);
+        let exported_request = exported_request.as_ref().map(|(text, is_committed)| (&**text, *is_committed));
+        builder.feed.begin_event(evaluation.writes.len(), exported_request);
         for (key, row) in evaluation.writes {
             builder.feed.append_change(&key, row.as_ref());
             let deadline_ms = row.as_ref().and_then(|row| row.expires_at_ms);

@@ -148,12 +148,12 @@ impl Database {
             || self.committed.header.is_moving()
     }
 
-    pub fn handle_job_result(&mut self, task: Task, context: &mut Context) {
+    pub fn handle_job_result(&mut self, task: Task, context: &mut Context) -> Result<(), StorageError> {
         match self.waiting_jobs.pop_front() {
             Some(job) => context.start_job(job),
             None => self.running_job_count -= 1,
         }
-        self.complete_task(task, false, context);
+        self.complete_task(task, false, context)
     }
 
     /// Advances the CLOCK hand by one row. Returns `false` once the hand has passed the whole database.
@@ -203,10 +203,7 @@ impl Database {
             let view =
                 StoreView { snapshot: &**context.get_snapshot(), key_space, mode: ReadMode::CachedOnly };
             match task.execute_task(view) {
-                Ok(()) => {
-                    self.complete_task(task, true, context);
-                    return Ok(());
-                }
+                Ok(()) => return self.complete_task(task, true, context),
                 Err(ReadError::NotCached) => {}
                 Err(ReadError::Storage(error)) => return Err(error),
             }
@@ -221,7 +218,12 @@ impl Database {
         Ok(())
     }
 
-    fn complete_task(&mut self, task: Task, is_inline: bool, context: &mut Context) {
+    fn complete_task(
+        &mut self,
+        task: Task,
+        is_inline: bool,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
         match task {
             Task::LoadDescriptor(descriptor) => {
                 self.load_state = LoadState::Loaded;
@@ -233,7 +235,7 @@ impl Database {
             }
             Task::LoadSlice(load) => self.recent_ids.complete_slice(load),
             Task::FindRequests { indexes, records, .. } => {
-                self.complete_id_lookups(indexes, records, context)
+                self.complete_id_lookups(indexes, records, context)?
             }
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
             Task::EvaluateChains { batch_number, group } => self.complete_chains(batch_number, group),
@@ -251,6 +253,7 @@ impl Database {
             }
             Task::ScanSchedule(_) => unreachable!("the pipeline completes the schedule scan"),
         }
+        Ok(())
     }
 
     /// Starts the dedupe filter and the sequencer on a store whose state has `header`.

@@ -130,7 +130,7 @@ impl Database {
             MoveStep::WriteChunk(chunk) => match validate_chunk(chunk) {
                 Err(error) => Some(encode_invalid_request(format!("chunk is malformed: {error}"))),
                 Ok(()) if matches!(chunk.start, MoveCursor::Snapshot(_)) && context.budget.is_disk_full() => {
-                    let message = "the disk of the target's leader is at its free-space reserve";
+                    let message = "the disk of a replica of the target is at its free-space reserve";
                     Some(encode_unknown(UnknownReason::DiskFull, message.to_owned()))
                 }
                 Ok(()) => None,

@@ -179,7 +179,8 @@ impl Database {
             encode_unknown(UnknownReason::NotSeen, format!("request_id {id} has no record"))
         };
         context.metrics.id_lookup_count += 1;
-        self.dispatch_task(Task::Lookup { query, id, reply }, Some(1), context)
+        let initial_sequence = header.settings.initial_sequence;
+        self.dispatch_task(Task::Lookup { query, id, initial_sequence, reply }, Some(1), context)
     }
 }
 

@@ -14,7 +14,7 @@ pub(crate) enum DatabaseState {
     #[default]
     Absent,
     Active,
-    /// Only the descriptor and the request records remain.
+    /// Only the descriptor and the records of UUIDv7s remain.
     Deleted,
 }
 
@@ -28,6 +28,7 @@ pub(crate) struct Header {
     pub residence: Residence,
     pub state: DatabaseState,
     pub revision: u64,
+    /// Its `initial_sequence` is the number at the latest creation. Outcomes up to it are a deleted database's.
     pub settings: DatabaseSettings,
     pub sequence: u64,
     /// The commit time of `sequence`. It changes only together with `sequence`.

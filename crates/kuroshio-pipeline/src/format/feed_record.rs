@@ -2,7 +2,7 @@
 //!
 //! Layout: the first versionstamp and the commit time, then per bundle the number of changes, then per
 //! change the key and the encoded row (empty for a removal). The applier derives the row writes from this
-//! record, so a Raft entry holds each value once. A bundle with a permanent request id begins with one more
+//! record, so a Raft entry holds each value once. A bundle with an exported request id begins with one more
 //! change, whose key is empty and whose row is the id and whether it committed.
 
 use kuroshio_proto::{Key, Versionstamp, codec};
@@ -25,7 +25,7 @@ impl FeedRecordBuilder {
         codec::encode_into(&(first_versionstamp, time_ms), &mut self.record);
     }
 
-    /// `request` is a permanent request id, with whether its bundle committed.
+    /// `request` is an exported request id, with whether its bundle committed.
     pub fn begin_event(&mut self, change_count: usize, request: Option<(&str, bool)>) {
         codec::encode_into(&(change_count + usize::from(request.is_some())), &mut self.record);
         if let Some(request) = request {
@@ -53,7 +53,7 @@ impl FeedRecordBuilder {
 /// Decodes a feed record event by event.
 pub(crate) struct FeedRecordReader<'a> {
     pub time_ms: u64,
-    /// The permanent request id of the event that was read last, with whether its bundle committed.
+    /// The exported request id of the event that was read last, with whether its bundle committed.
     pub request: Option<(&'a [u8], bool)>,
     next_versionstamp: Versionstamp,
     reader: Reader<'a>,

@@ -35,9 +35,10 @@ pub(crate) enum Section {
 }
 
 impl Section {
-    /// The sections that the deletion of a database empties. Request records remain, so that a late retry is
-    /// not executed in a database that is created again.
-    pub const CLEARED_BY_DELETION: [Self; 3] = [Self::Rows, Self::Feed, Self::Deadlines];
+    /// The sections that the deletion of a database empties. The records of UUIDv7s remain until they are
+    /// trimmed, so that a late retry is not executed in a database that is created again.
+    pub const CLEARED_BY_DELETION: [Self; 4] =
+        [Self::Rows, Self::Feed, Self::PermanentRequests, Self::Deadlines];
     /// The sections that a move copies, in key order.
     pub const COPIED_BY_MOVE: [Self; 5] =
         [Self::Rows, Self::Feed, Self::TimedRequests, Self::PermanentRequests, Self::Deadlines];

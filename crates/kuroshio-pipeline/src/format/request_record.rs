@@ -78,6 +78,11 @@ pub(crate) fn scan_timed_records(
 /// Returns the outcome in the stored record of a permanent id.
 pub(crate) fn decode_permanent_outcome(record: &[u8]) -> Result<Outcome, StorageError> {
     let (_, reply): (Option<BundleHash>, &[u8]) = Reader(record).read_value()?;
+    decode_outcome(reply)
+}
+
+/// Returns the outcome in the `reply` of a record.
+pub(crate) fn decode_outcome(reply: &[u8]) -> Result<Outcome, StorageError> {
     match Reader(reply).read_value::<OperationResult>()? {
         Ok(Response::Outcome(outcome)) => Ok(outcome),
         _ => Err(StorageError::Corruption("a request record holds no outcome".to_owned())),

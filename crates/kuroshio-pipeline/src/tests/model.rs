@@ -36,6 +36,9 @@ struct Model {
     events: BTreeMap<u64, FeedEvent>,
     /// The hash, the outcome, and the earliest time at which the record may be trimmed.
     records: BTreeMap<RequestId, (Option<BundleHash>, Outcome, u64)>,
+    /// The records that each deletion removed or hid, with the step of the deletion.
+    deleted_records: Vec<(u64, RequestId, Option<BundleHash>, Outcome)>,
+    creation_steps: Vec<u64>,
     permanent_record_bytes: u64,
     expired_ids: BTreeSet<RequestId>,
     /// The last step at which the database was not active.
@@ -408,6 +411,9 @@ impl Model {
             self.states.insert(sequence, self.state.clone());
             self.permanent_record_bytes = 0;
             self.inactive_step = step;
+            self.creation_steps.extend(new.is_active().then_some(step));
+            let records = std::mem::take(&mut self.records).into_iter();
+            self.deleted_records.extend(records.map(|(id, (hash, outcome, _))| (step, id, hash, outcome)));
         }
         assert_eq!((new.sequence, new.time_ms), (sequence, self.state.time_ms));
         assert_eq!(descriptor.contents.size_bytes, self.state.get_size_bytes() + self.permanent_record_bytes);
@@ -438,8 +444,39 @@ impl Model {
             .get_time_ms()
             .map_or(u64::MAX, |time_ms| time_ms.max(self.state.time_ms) + settings.request_retention_ms);
         let previous = self.records.insert(id.clone(), (hash, expected, trim_time_ms));
-        assert!(previous.is_none(), "{id} was sequenced twice");
+        assert!(previous.is_none() && !self.is_deleted_uuid(id), "{id} was sequenced twice");
         changes
+    }
+
+    fn is_deleted_uuid(&self, id: &RequestId) -> bool {
+        id.get_time_ms().is_some() && self.deleted_records.iter().any(|record| record.1 == *id)
+    }
+
+    /// Returns whether `result` is from a record of a database whose name was not created again before the request.
+    fn matches_deleted_record(
+        &self,
+        pending: &Pending,
+        id: &RequestId,
+        hash: Option<BundleHash>,
+        result: &OperationResult,
+    ) -> bool {
+        self.deleted_records.iter().filter(|record| record.1 == *id).any(
+            |(step, _, recorded_hash, outcome)| {
+                let is_conflict = recorded_hash.zip(hash).is_some_and(|(recorded, sent)| recorded != sent);
+                let is_match = match result {
+                    Ok(Response::Outcome(actual)) => !is_conflict && actual == outcome,
+                    Err(RequestError::Unknown(unknown)) => {
+                        is_conflict && unknown.reason == UnknownReason::RequestIdConflict
+                    }
+                    _ => false,
+                };
+                is_match
+                    && !self
+                        .creation_steps
+                        .iter()
+                        .any(|creation_step| (*step + 1..pending.step).contains(creation_step))
+            },
+        )
     }
 
     fn remove_overdue_key(&mut self, key: Key) -> Change {
@@ -455,6 +492,9 @@ impl Model {
             Operation::Cancel(id) | Operation::Lookup(id) => (Some(id), None),
             _ => (None, None),
         };
+        if id.is_some_and(|id| self.matches_deleted_record(pending, id, hash, result)) {
+            return false;
+        }
         let record = id.and_then(|id| self.records.get(id));
         let is_conflict =
             matches!((record, hash), (Some((Some(recorded), ..)), Some(sent)) if *recorded != sent);
@@ -498,6 +538,7 @@ impl Model {
                     assert!(record.is_none_or(|record| record.1.get_sequence() > pending.sequence));
                     true
                 }
+                (UnknownReason::RequestIdExpired, _) if self.is_deleted_uuid(id.unwrap()) => false,
                 (UnknownReason::RequestIdExpired, _) if header.is_behind_horizon(id.unwrap()) => {
                     // Epoch changes move the clock back, so the horizon bounds the time of the trimming.
                     let latest_time_ms =

@@ -343,11 +343,13 @@ fn feed_is_trimmed_to_its_size_limit() {
 }
 
 #[test]
-fn recreated_database_is_empty_continues_the_numbers_and_executes_no_old_request() {
+fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome() {
     let mut host = start_default_host();
-    let commits =
-        [host.generate_id(), "quest-17".parse().unwrap()].map(|id| build_commit(id, vec![build_add()]));
-    let outcomes = commits.clone().map(|commit| host.execute_operation(commit));
+    let (timed_id, permanent_id): (_, RequestId) = (host.generate_id(), "quest-17".parse().unwrap());
+    let build_addition = |id: &RequestId| build_commit(id.clone(), vec![build_add()]);
+    for id in [&timed_id, &permanent_id] {
+        host.execute_operation(build_addition(id)).unwrap();
+    }
     host.execute_operation(Operation::Delete { revision: 2 }).unwrap();
     assert_eq!(
         (host.replica.list_records(Table::Data), host.replica.list_records(Table::Feed)),
@@ -363,8 +365,19 @@ fn recreated_database_is_empty_continues_the_numbers_and_executes_no_old_request
         configure(3),
         Ok(Response::Database(DatabaseStatus { sequence: 3, size_bytes: 0, revision: 3, move_count: 0 }))
     );
-    assert_eq!(commits.map(|commit| host.execute_operation(commit)), outcomes);
-    assert_eq!(host.execute_mutations(vec![build_add()]), Ok(vec![MutationResult::Value(Value::Int(1))]));
+    configure(4).unwrap();
+    for (operation, expected_reason) in [
+        (build_addition(&timed_id), UnknownReason::RequestIdExpired),
+        (Operation::Cancel(timed_id.clone()), UnknownReason::RequestIdExpired),
+        (Operation::Lookup(timed_id), UnknownReason::RequestIdExpired),
+        (Operation::Lookup(permanent_id.clone()), UnknownReason::NotSeen),
+    ] {
+        assert_eq!(get_unknown_reason(&host.execute_operation(operation)), Some(expected_reason));
+    }
+    let outcome = host.execute_operation(build_addition(&permanent_id));
+    assert!(matches!(&outcome, Ok(Response::Outcome(outcome)) if outcome.get_sequence() == 4), "{outcome:?}");
+    assert_eq!(host.execute_operation(build_addition(&permanent_id)), outcome);
+    assert_eq!(host.execute_mutations(vec![build_add()]), Ok(vec![MutationResult::Value(Value::Int(2))]));
 }
 
 #[test]

@@ -48,6 +48,7 @@ pub struct Node {
     file_system: MemoryFileSystem,
     pub store: Arc<MemoryStore>,
     process: Option<Process>,
+    pub budget: Arc<NodeBudget>,
     pub fsync_us: u64,
     pub job_durations_us: BTreeMap<JobKind, u64>,
     pub paused_until_us: u64,
@@ -128,6 +129,7 @@ impl Cluster {
             fsync_us: 8 * MS,
             job_durations_us: BTreeMap::new(),
             paused_until_us: 0,
+            budget: NodeBudget::new(256 << 20),
             clock_offset_ms: 0,
         };
         let mut cluster = Self {
@@ -180,8 +182,7 @@ impl Cluster {
         config.timing = Timing::for_round_trip(Duration::from_micros(self.round_trip_us));
         (self.adjust_config)(&mut config);
         let process = node.process.as_mut().unwrap();
-        let (store, reader, budget) =
-            (node.store.clone(), process.log.get_reader(), NodeBudget::new(256 << 20));
+        let (store, reader, budget) = (node.store.clone(), process.log.get_reader(), node.budget.clone());
         process.replica =
             Some(Replica::open(config, &self.founders, &[], recovered, store, reader, budget, now).unwrap());
         process.deadline_us = self.time_us;

@@ -1,4 +1,4 @@
-//! A backlog of requests on the leader.
+//! A backlog of requests on the leader, and a full disk on a follower.
 
 use kuroshio_proto::{
     Consistency, DatabaseId, ReplyAddress, RequestError, Route, ShardRequest, UnknownReason,
@@ -49,4 +49,26 @@ fn backlog_is_served_in_steps_and_shed_only_after_the_delay_limit() {
     assert_eq!(count_refusals(MS), 0);
     let refusal_count = count_refusals(10 * MS);
     assert!((10_000..18_000).contains(&refusal_count), "refusal_count is {refusal_count}");
+}
+
+#[test]
+fn growth_is_refused_while_a_reachable_follower_has_a_full_disk() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.commit_once();
+    let leader = cluster.find_leader().unwrap();
+    let follower = (leader + 1) % 3;
+    let try_commit = |cluster: &mut Cluster| {
+        cluster.run_for(2 * SECOND);
+        let token = cluster.send_commit(leader);
+        match decode_result(&cluster.wait_for_reply(token)).unwrap() {
+            Err(RequestError::Unknown(cause)) => Err(cause.reason),
+            result => Ok(result.unwrap()),
+        }
+    };
+    for is_full in [true, false, true] {
+        cluster.nodes[follower].budget.set_disk_full(is_full);
+        assert_eq!(try_commit(&mut cluster).err(), is_full.then_some(UnknownReason::DiskFull));
+    }
+    cluster.power_off(follower);
+    assert_eq!(try_commit(&mut cluster).err(), None);
 }

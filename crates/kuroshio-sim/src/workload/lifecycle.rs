@@ -1,7 +1,8 @@
 //! Deletes and creates one database again and again, under load and at a small size quota.
 //!
 //! The history checker models neither deletion nor quotas. This workload checks that sequence numbers continue, that
-//! no key outlives a deletion, and that the outcome of a request never changes.
+//! no key outlives a deletion, that no outcome outlives a creation, and that the outcome of a request
+//! changes only if its id is permanent and a deletion lies in between.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -34,6 +35,8 @@ struct Lifecycle {
     /// The highest sequence number in any answer, and that of the last acknowledged deletion.
     last_sequence: Cell<u64>,
     deletion_sequence: Cell<u64>,
+    /// `deletion_sequence` at the last acknowledged creation.
+    creation_sequence: Cell<u64>,
     outcomes: RefCell<BTreeMap<RequestId, Outcome>>,
 }
 
@@ -48,6 +51,7 @@ impl LifecycleWorkload {
             handle,
             last_sequence: Cell::new(0),
             deletion_sequence: Cell::new(0),
+            creation_sequence: Cell::new(0),
             outcomes: RefCell::default(),
         };
         Self { task: simulation.spawn_task(None, lifecycle.run_cycles(is_stopped.clone())), is_stopped }
@@ -84,6 +88,8 @@ impl Lifecycle {
         self.last_sequence.update(|sequence| sequence.max(status.sequence));
         if matches!(operation, Operation::Delete { .. }) {
             self.deletion_sequence.set(status.sequence);
+        } else {
+            self.creation_sequence.set(self.deletion_sequence.get());
         }
     }
 
@@ -95,6 +101,7 @@ impl Lifecycle {
     async fn send_operation(&self) {
         let operation = self.generator.borrow_mut().generate_operation(self.handle.get_wall_ms());
         let (min_sequence, deletion_sequence) = (self.last_sequence.get(), self.deletion_sequence.get());
+        let creation_sequence = self.creation_sequence.get();
         let result = self.client.clone().attempt_operation(operation.clone(), ATTEMPT_TIMEOUT).await;
         match (&operation, &result) {
             (Operation::Read(request), Ok(Response::Read(read)))
@@ -109,20 +116,28 @@ impl Lifecycle {
                 );
             }
             (Operation::Commit { request_id, .. } | Operation::Cancel(request_id), _) => {
-                self.check_outcome(request_id, &result)
+                self.check_outcome(request_id, &result, creation_sequence)
             }
             _ => {}
         }
         self.generator.borrow_mut().observe_result(&result);
     }
 
-    fn check_outcome(&self, request_id: &RequestId, result: &OperationResult) {
+    fn check_outcome(&self, request_id: &RequestId, result: &OperationResult, creation_sequence: u64) {
         let Ok(Response::Outcome(outcome)) = result else { return };
         self.last_sequence.update(|sequence| sequence.max(outcome.get_sequence()));
-        let previous = self.outcomes.borrow_mut().insert(request_id.clone(), outcome.clone());
-
         assert!(
-            previous.as_ref().is_none_or(|previous| previous == outcome),
+            outcome.get_sequence() > creation_sequence,
+            "lifecycle: request {request_id} returned {outcome:?} after the creation at {creation_sequence}"
+        );
+        // Bursts do not overlap, so `deletion_sequence` covers every deletion that a creation has followed.
+        let is_deleted = |outcome: &Outcome| outcome.get_sequence() < self.deletion_sequence.get();
+        let previous = self.outcomes.borrow_mut().insert(request_id.clone(), outcome.clone());
+        assert!(
+            previous.as_ref().is_none_or(|previous| {
+                previous == outcome
+                    || (request_id.get_time_ms().is_none() && is_deleted(previous) != is_deleted(outcome))
+            }),
             "lifecycle: request {request_id} returned {previous:?}, and then {outcome:?}"
         );
     }

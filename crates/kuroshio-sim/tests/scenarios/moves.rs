@@ -242,7 +242,11 @@ fn deletion_and_recreation_at_every_step_reach_the_target() {
         assert!(new_outcome.versionstamp.sequence > old_outcome.versionstamp.sequence + 1);
         assert!(scenario.simulation.wait_for_task(task));
 
-        assert_eq!(expect_commit(call_shard(&mut scenario, target, old_commit)), old_outcome);
+        let retry = call_shard(&mut scenario, target, old_commit);
+        assert!(
+            matches!(&retry, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::RequestIdExpired),
+            "{retry:?}"
+        );
         let keys = vec![key!["gold"], key!["item", 19]];
         let read =
             call_shard(&mut scenario, target, Operation::Read(ReadRequest { keys, ..Default::default() }));

@@ -88,11 +88,14 @@ async fn retry_of_a_restored_request_is_never_executed_again() {
     let deposit = BundleBuilder::new().check_absent(key!["lock"]).add_to_counter(key!["gold"], 1);
     let parse_id = |text: &str| text.parse::<RequestId>().unwrap();
     let mut committed_ids = Vec::new();
+    let fast_clock_ms = generate_request_id().get_time_ms().unwrap() + 86_400_000;
     // The first round reaches the snapshot, with more than one page of ids, and the second reaches the feed.
     for (round, id_count) in [("snapshot", 10_050), ("feed", 3)] {
         let ids =
             (0..id_count).map(|index| parse_id(&format!("{round}/{index}"))).chain([generate_request_id()]);
-        let ids: Vec<_> = ids.collect();
+        let fast_clock_ids =
+            (0..id_count).map(|index| RequestId::from_time(fast_clock_ms + index % 500, &rand::random()));
+        let ids: Vec<_> = ids.chain(fast_clock_ids).collect();
         let commits = ids.iter().map(|id| database.commit_with_id(id.clone(), deposit.clone()));
         let outcomes = futures::future::join_all(commits).await;
         assert!(outcomes.iter().all(|outcome| matches!(outcome, CommitOutcome::Committed(_))));
@@ -106,9 +109,9 @@ async fn retry_of_a_restored_request_is_never_executed_again() {
     let restored = open_database(&cluster, "copy").await;
     let retries = committed_ids.iter().map(|id| restored.commit_with_id(id.clone(), deposit.clone()));
     for (id, outcome) in committed_ids.iter().zip(futures::future::join_all(retries).await) {
-        let expected = match id {
-            RequestId::Timed(_) => UnknownReason::RequestIdExpired,
-            RequestId::Permanent(_) => UnknownReason::RequestIdConflict,
+        let expected = match id.get_time_ms() {
+            Some(time_ms) if time_ms < fast_clock_ms => UnknownReason::RequestIdExpired,
+            _ => UnknownReason::RequestIdConflict,
         };
         assert!(
             matches!(&outcome, CommitOutcome::Unknown { cause, .. } if cause.reason == expected),
@@ -131,6 +134,35 @@ async fn retry_of_a_restored_request_is_never_executed_again() {
     }
     let gold = restored.get_entry(key!["gold"]).await.unwrap().unwrap().value;
     assert_eq!(gold, Value::Int(committed_ids.len() as i64 + 2));
+}
+
+#[tokio::test]
+async fn restore_under_the_same_name_returns_no_outcome_whose_effects_are_gone() {
+    let cluster = start_cluster().await;
+    let (database, location) =
+        (cluster.create_database("game", REGION).await, build_path(&cluster, "backup"));
+    let deposit = |id: &RequestId| {
+        database.commit_with_id(id.clone(), BundleBuilder::new().add_to_counter(key!["gold"], 1))
+    };
+    let get_reason = |outcome| match outcome {
+        CommitOutcome::Committed(_) => None,
+        CommitOutcome::Unknown { cause, .. } => Some(cause.reason),
+        outcome => panic!("unexpected outcome {outcome:?}"),
+    };
+    let [restored_id, lost_id] = ["restored", "lost"].map(|text| text.parse::<RequestId>().unwrap());
+    assert_eq!(get_reason(deposit(&restored_id).await), None);
+    run_json_command(&cluster, &format!("backup game --to {location}")).await;
+    let lost_uuid = generate_request_id();
+    for id in [&lost_id, &lost_uuid] {
+        assert_eq!(get_reason(deposit(id).await), None);
+    }
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    run_json_command(&cluster, &format!("restore game --from {location}")).await;
+
+    assert_eq!(get_reason(deposit(&restored_id).await), Some(UnknownReason::RequestIdConflict));
+    assert_eq!(get_reason(deposit(&lost_uuid).await), Some(UnknownReason::RequestIdExpired));
+    assert_eq!(get_reason(deposit(&lost_id).await), None);
+    assert_eq!(database.get_entry(key!["gold"]).await.unwrap().unwrap().value, Value::Int(2));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

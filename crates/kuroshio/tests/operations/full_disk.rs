@@ -100,7 +100,7 @@ async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
             outcome => assert_committed(outcome),
         }
     }
-    deployment.wait_for_problem("its leaders refuse writes that grow a database").await;
+    deployment.wait_for_problem("its shards refuse writes that grow a database").await;
     assert_committed(archive.commit(BundleBuilder::new().delete_key(key!["blob", 1, 0])).await);
     assert_eq!(read_counter(&game).await, Value::Int(1));
 
