@@ -359,16 +359,24 @@ impl Dispatcher {
     /// sent a call.
     fn release_call(&mut self, now_ms: u64, database: &str, needs_token: bool) -> bool {
         let Some(throttle) = self.throttles.get_mut(database) else { return false };
-        while let Some(&tag) = throttle.tags.front() {
+        let total_timeout_ms = convert_to_ms(self.config.total_timeout);
+        let max_wait_ms = convert_to_ms(self.config.attempt_timeout).min(total_timeout_ms / 2);
+        while let Some(oldest_tag) = throttle.tags.front() {
+            let is_head_overdue = self
+                .calls
+                .get(oldest_tag)
+                .is_some_and(|call| call.deadline_ms + max_wait_ms < now_ms + total_timeout_ms);
+            let index = if is_head_overdue { throttle.tags.len() - 1 } else { 0 };
+            let tag = throttle.tags[index];
             if let Some(&Call { state: CallState::Throttled(first_index), .. }) = self.calls.get(&tag) {
                 if needs_token && !self.retry_budget.take_token(now_ms) {
                     return false;
                 }
-                throttle.tags.pop_front();
+                throttle.tags.remove(index);
                 self.assign_call(now_ms, tag, first_index);
                 return true;
             }
-            throttle.tags.pop_front();
+            throttle.tags.remove(index);
         }
         self.throttles.remove(database);
         false
@@ -499,5 +507,27 @@ fn get_refusal(reply: &StreamReply) -> Option<Unknown> {
             Some(cause)
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn throttle_releases_the_newest_call_once_the_oldest_is_overdue() {
+        for (now_ms, expected_tag) in [(1000, 1), (3000, 3)] {
+            let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
+            dispatcher.handle_connected(0, 0, 0);
+            let refusal = Unknown::new(UnknownReason::Overloaded, "refused");
+            dispatcher.throttles.insert("game".into(), Throttle::new(refusal));
+            for tag in 1..=3 {
+                dispatcher
+                    .start_call(tag, tag, "game".into(), Bytes::new(), 0, oneshot::channel().0)
+                    .unwrap();
+            }
+            assert!(dispatcher.release_call(now_ms, "game", false));
+            assert_eq!(dispatcher.gateways[0].queue, [expected_tag]);
+        }
     }
 }

@@ -5,6 +5,9 @@
 //! one call and a fraction of another, and a refusal releases none, so the calls in flight converge to the number
 //! that the cluster accepts. The fraction grows with the time since the last refusal. A timer restarts the flow
 //! if there are no answers, within the retry budget.
+//!
+//! Calls leave the queue in order until its head has waited too long, and then newest first. In a lasting overload
+//! the oldest call would otherwise always reach its deadline in flight, and no call would complete.
 
 use std::collections::VecDeque;
 
@@ -17,6 +20,8 @@ const CALL_CREDIT: u32 = 32;
 /// The calls that one run of the timers releases without a recent answer, and with one.
 const RESTART_CALL_COUNT: usize = 256;
 const PROBE_CALL_COUNT: usize = 2;
+/// The time after a refusal from which the timer releases calls although answers do too.
+const PROBE_DELAY_MS: u64 = 20;
 
 pub(crate) struct Throttle {
     /// The tags of the waiting calls, oldest first. Calls that have ended are skipped.
@@ -59,8 +64,9 @@ impl Throttle {
     /// Returns the number of calls that a run of the timers may release.
     pub(crate) fn count_timer_releases(&self, now_ms: u64) -> usize {
         match self.last_answer_ms {
-            _ if now_ms < self.resume_ms => 0,
+            _ if now_ms < self.resume_ms.min(self.last_refusal_ms + PROBE_DELAY_MS) => 0,
             Some(answer_ms) if now_ms < answer_ms + DOUBLING_MS => PROBE_CALL_COUNT,
+            _ if now_ms < self.resume_ms => 0,
             _ => RESTART_CALL_COUNT,
         }
     }

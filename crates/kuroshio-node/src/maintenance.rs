@@ -8,6 +8,8 @@ use crate::shard_task::ShardInput;
 use crate::status::DiskReport;
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval while a link has an allowance. It must be well below the time in which that link sends its backlog.
+const FAST_LINK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval within `FAST_POLL_MARGIN_BYTES` of the reserve, which a fast writer could use up in a longer one.
 const FAST_DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -20,13 +22,16 @@ const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
 impl Node {
     pub(crate) async fn monitor_links(&self) {
         loop {
-            tokio::time::sleep(LINK_POLL_INTERVAL).await;
             let links = self.get_transport().list_links();
+            let has_bottleneck = links.iter().any(|(_, link)| link.allowance_bytes.is_some());
             self.update_router(|router, _| {
                 for (peer, link) in links {
                     router.set_link_status(peer, link.rtt.as_micros() as u64, link.is_congested);
+                    router.set_link_allowance(peer, link.allowance_bytes);
                 }
             });
+            tokio::time::sleep(if has_bottleneck { FAST_LINK_POLL_INTERVAL } else { LINK_POLL_INTERVAL })
+                .await;
         }
     }
 

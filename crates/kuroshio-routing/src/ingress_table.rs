@@ -16,6 +16,8 @@ pub(crate) struct PeerState {
     pub is_suspect: bool,
     /// Whether the link's send queue is over its bound.
     pub is_congested: bool,
+    /// The bytes of requests that a link with a bottleneck takes until the host's next report.
+    pub allowance_bytes: Option<usize>,
     /// The round-trip time that the transport measures, or 0.
     pub measured_rtt_us: u64,
     /// The earliest time of the next `Ping`.

@@ -18,6 +18,8 @@ use crate::token_map::TokenMap;
 
 /// The time beyond the round trip after which a relayed request is sent again, and a peer counts as silent.
 const RELAY_MARGIN_US: u64 = 100_000;
+/// The additional retransmission timeout on a link with a bottleneck, for the send queues in both directions.
+const BOTTLENECK_MARGIN_US: u64 = 200_000;
 /// The first retransmission timeout of a direct request. Only a broken connection or a full queue loses one.
 const DIRECT_RESEND_US: u64 = 1_000_000;
 /// The bound on the exponential growth of a retransmission timeout, as a power of two.
@@ -42,6 +44,8 @@ const LARGE_RESULT_US: u64 = 3_000_000;
 const MAX_HOP_COUNT: u8 = 8;
 /// The memory of a pending request beyond its operation.
 const PENDING_OVERHEAD_BYTES: usize = 256;
+/// Databases are hashed to a fixed number of counters of pending bytes, so that a request costs no map entry.
+const SHARE_INDEX_BITS: u32 = 12;
 
 /// The settings of a [`Router`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +58,8 @@ pub struct RouterConfig {
     /// as many links, whose emptier packets cost more CPU; turn it on where CPU is plentiful
     /// (`journal/routing.md`).
     pub prefers_leader: bool,
-    /// The memory of pending requests above which new ones are refused.
+    /// The memory of pending requests above which new ones are refused. A database may hold twice the memory that
+    /// is still free, so an overloaded one leaves a third to the others.
     #[serde(skip)]
     pub max_pending_bytes: usize,
 }
@@ -132,6 +137,8 @@ pub struct Router<C> {
     pending: TokenMap<Pending<C>>,
     /// The sum of `get_memory_bytes` over `pending`.
     pending_bytes: usize,
+    /// The same sum for the databases that map to each index.
+    share_bytes: Box<[usize]>,
     /// The gateways' addresses of the pending requests, which identify retransmissions.
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
     timers: TimerQueue,
@@ -143,6 +150,10 @@ pub struct Router<C> {
 
 fn get_memory_bytes(request: &ShardRequest) -> usize {
     request.operation.len() + PENDING_OVERHEAD_BYTES
+}
+
+fn get_share_index(request: &ShardRequest) -> usize {
+    (request.route.database.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARE_INDEX_BITS)) as usize
 }
 
 fn encode_unknown(reason: UnknownReason, message: String) -> Bytes {
@@ -159,6 +170,7 @@ impl<C> Router<C> {
             next_token: seed >> 1,
             pending: TokenMap::default(),
             pending_bytes: 0,
+            share_bytes: vec![0; 1 << SHARE_INDEX_BITS].into(),
             relayed_addresses: HashSet::default(),
             timers: TimerQueue::default(),
             shards: LeaderTable::default(),
@@ -209,6 +221,12 @@ impl<C> Router<C> {
     pub fn set_link_status(&mut self, peer: NodeId, rtt_us: u64, is_congested: bool) {
         let state = self.ingresses.get_peer(peer);
         (state.measured_rtt_us, state.is_congested) = (rtt_us, is_congested);
+    }
+
+    /// Sets the bytes of requests that the link to `peer` takes until the next call. Further new requests are
+    /// refused. `None` is no limit.
+    pub fn set_link_allowance(&mut self, peer: NodeId, allowance_bytes: Option<usize>) {
+        self.ingresses.get_peer(peer).allowance_bytes = allowance_bytes;
     }
 
     /// Accepts a request of a local `caller`, which gets exactly one [`RouterOutput::Result`].
@@ -342,11 +360,15 @@ impl<C> Router<C> {
         let target = self.choose_target(request.route.shard, request.allows_follower, 0);
         let gateway = if let Origin::Gateway(address) = origin { Some(address.node) } else { None };
         let ingress = if let Target::Ingress(peer) = target { Some(peer) } else { None };
-        let congested_peer =
-            gateway.into_iter().chain(ingress).find(|&peer| self.ingresses.get_peer(peer).is_congested);
+        let congested_peer = gateway.into_iter().chain(ingress).find(|&peer| {
+            let state = self.ingresses.get_peer(peer);
+            state.is_congested || (ingress == Some(peer) && state.allowance_bytes == Some(0))
+        });
+        let share_bytes = self.share_bytes[get_share_index(&request)];
         let refusal = match congested_peer {
-            _ if self.pending_bytes >= self.config.max_pending_bytes => Some(format!(
-                "node {} holds {} bytes of pending requests, expected less than {}",
+            _ if self.pending_bytes + share_bytes / 2 >= self.config.max_pending_bytes => Some(format!(
+                "node {} holds {} bytes of pending requests, and the database's {share_bytes} are its whole \
+                 share of max_pending_bytes {}",
                 self.node, self.pending_bytes, self.config.max_pending_bytes
             )),
             Some(peer) => Some(format!("the link from node {} to node {peer} is congested", self.node)),
@@ -359,6 +381,7 @@ impl<C> Router<C> {
         let token = self.next_token;
         self.next_token += 1;
         self.pending_bytes += get_memory_bytes(&request);
+        self.share_bytes[get_share_index(&request)] += get_memory_bytes(&request);
         let deadline_us = now_us + timeout_us;
         let (send_count, resend_at_us, check_at_us) = (0, 0, u64::MAX);
         let pending = Pending {
@@ -419,7 +442,12 @@ impl<C> Router<C> {
                 let timeout_ms =
                     u32::try_from(pending.deadline_us.saturating_sub(now_us) / 1000).unwrap_or(u32::MAX);
                 let relay = Relay { timeout_ms, hop_count: pending.hop_count + 1 };
-                (peer, Some(relay), RELAY_MARGIN_US, wait_us.min(LONG_POLL_CHECK_US))
+                let mut hold_us = wait_us.min(LONG_POLL_CHECK_US);
+                if let Some(allowance_bytes) = &mut self.ingresses.get_peer(peer).allowance_bytes {
+                    *allowance_bytes = allowance_bytes.saturating_sub(request.operation.len());
+                    hold_us += BOTTLENECK_MARGIN_US;
+                }
+                (peer, Some(relay), RELAY_MARGIN_US, hold_us)
             }
         };
         self.outputs.push(if peer == self.node {
@@ -636,8 +664,10 @@ impl<C> Router<C> {
             return;
         };
         self.pending_bytes -= get_memory_bytes(&pending.request);
+        self.share_bytes[get_share_index(&pending.request)] -= get_memory_bytes(&pending.request);
         pending.request.follow_forwarding(forwarding);
         self.pending_bytes += get_memory_bytes(&pending.request);
+        self.share_bytes[get_share_index(&pending.request)] += get_memory_bytes(&pending.request);
         pending.send_count = 0;
         pending.hop_count = pending.hop_count.saturating_add(1).min(MAX_HOP_COUNT);
         if pending.hop_count < MAX_HOP_COUNT {
@@ -650,6 +680,7 @@ impl<C> Router<C> {
     fn remove_request(&mut self, token: u64) -> Option<Pending<C>> {
         let pending = self.pending.remove(&token)?;
         self.pending_bytes -= get_memory_bytes(&pending.request);
+        self.share_bytes[get_share_index(&pending.request)] -= get_memory_bytes(&pending.request);
         Some(pending)
     }
 

@@ -257,6 +257,35 @@ fn requests_over_the_memory_bound_or_for_a_congested_link_are_refused() {
 }
 
 #[test]
+fn overloaded_database_leaves_memory_for_another() {
+    let mut network = Network::new(RouterConfig { max_pending_bytes: 30_000, ..build_config() });
+    (0..200).for_each(|caller| network.submit_request(GATEWAY, caller, false));
+    let router = network.get_router(GATEWAY);
+    let refused_count = router.get_metrics().refused_count;
+    assert!((100..200).contains(&refused_count), "refused_count is {refused_count}");
+    let route = Route { shard: SHARD, database: DatabaseId(DatabaseId::FIRST_TENANT.0 + 1) };
+    let request =
+        ShardRequest { route, allows_follower: false, wait_ms: 0, operation: codec::encode(&200u64) };
+    router.submit_request(Now::default(), 200, request, TIMEOUT_US);
+    assert_eq!(router.get_metrics().refused_count, refused_count);
+    network.run_for_ms(200);
+    network.submit_request(GATEWAY, 201, false);
+    assert_eq!(network.get_router(GATEWAY).get_metrics().refused_count, refused_count);
+}
+
+#[test]
+fn link_with_a_bottleneck_refuses_only_beyond_its_allowance() {
+    let mut network = Network::new(build_config());
+    network.get_router(GATEWAY).set_link_allowance(MEMBERS[0], Some(2 * codec::encode(&1u64).len()));
+    (1..=3).for_each(|caller| network.submit_request(GATEWAY, caller, false));
+    network.get_router(GATEWAY).set_link_allowance(MEMBERS[0], None);
+    network.submit_request(GATEWAY, 4, false);
+    network.run_for_ms(200);
+    assert_eq!(network.executed, [1u64, 2, 4].map(|caller| codec::encode(&caller)));
+    assert_eq!(network.get_unknown_reason(3), UnknownReason::Overloaded);
+}
+
+#[test]
 fn congested_link_gets_no_retransmission_until_it_recovers() {
     let mut network = Network::new(build_config());
     network.submit_request(GATEWAY, 1, false);

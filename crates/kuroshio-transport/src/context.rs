@@ -86,6 +86,7 @@ impl Context {
         if was_last && channel == Channel::Primary {
             state.status.is_connected = false;
             state.status.is_congested = false;
+            state.status.allowance_bytes = None;
         }
         resume_channel(self, peer, &mut state, channel);
         drop(state);

@@ -35,6 +35,8 @@ pub struct LinkStatus {
     pub loss_fraction: f64,
     /// Whether messages are waiting for bandwidth between regions. The caller should refuse new requests.
     pub is_congested: bool,
+    /// The bytes of new requests that the send queue can take now. `None` unless the link has a bottleneck.
+    pub allowance_bytes: Option<usize>,
     /// The number of copies that currently follow each message. Zero in a region.
     pub copy_count: usize,
     /// The memory of the messages in the send queues.

@@ -7,6 +7,10 @@
 //! sufficient, because a transient stall would then reduce the window. After 6 rounds, the window is at
 //! least halved. After 9 rounds, this link's queue cannot be the cause, and the RTT becomes the new base.
 //! An uncongested round grows the window by 5%, or doubles it after 10 such rounds.
+//!
+//! Heavy loss together with a queue is an overflow, which neither a stall nor an outage causes. One such round
+//! reduces the window, and until 8 s after the last reduction the window grows only while it is in use.
+//! Delay alone then keeps 90% of the highest delivery rate since, because it may be the reverse direction's queue.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -28,12 +32,16 @@ const MIN_ROUND_DURATION: Duration = Duration::from_millis(25);
 const CONGESTED_ROUNDS_PER_REDUCTION: u32 = 3;
 const CONGESTED_ROUNDS_PER_BASE_RTT_RESET: u32 = 9;
 const UNCONGESTED_ROUNDS_BEFORE_DOUBLING: u32 = 10;
+const RETAINED_PEAK_FRACTION: f64 = 0.9;
+pub(super) const OVERFLOW_LIFETIME: Duration = Duration::from_secs(8);
 
 /// The delivery rate at the latest window reduction.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) struct Bottleneck {
     pub bytes_per_s: f64,
     pub measured_at: Instant,
+    /// Whether a queue overflowed at this reduction, or at an earlier one of the same overload.
+    pub has_overflowed: bool,
 }
 
 #[derive(Clone)]
@@ -59,6 +67,8 @@ pub(super) struct DelayController {
     uncongested_round_count: u32,
     /// The highest delivery rate of the congested rounds since the last reduction.
     max_bytes_per_s: f64,
+    /// The highest delivery rate since the last round with heavy loss.
+    peak_bytes_per_s: f64,
     bottleneck: Option<Bottleneck>,
 }
 
@@ -71,6 +81,7 @@ impl DelayController {
             congested_round_count: 0,
             uncongested_round_count: 0,
             max_bytes_per_s: 0.0,
+            peak_bytes_per_s: 0.0,
             bottleneck: None,
         }
     }
@@ -97,31 +108,51 @@ impl DelayController {
         let max_delay = if is_window_used { MAX_QUEUE_DELAY } else { MAX_APPLICATION_LIMITED_DELAY };
         let has_queue = total_bytes > MIN_SIGNIFICANT_BYTES && round.min_rtt > self.base_rtt + max_delay;
         let has_heavy_loss = round.lost_bytes > MIN_SIGNIFICANT_BYTES.max(total_bytes / 10);
+        let has_recent_overflow = self.bottleneck.is_some_and(|bottleneck| {
+            bottleneck.has_overflowed && now < bottleneck.measured_at + OVERFLOW_LIFETIME
+        });
+        let bytes_per_s = round.acknowledged_bytes as f64 / (now - round.started_at).as_secs_f64();
+        self.peak_bytes_per_s = if has_heavy_loss { 0.0 } else { self.peak_bytes_per_s.max(bytes_per_s) };
         if !has_queue && !has_heavy_loss {
             self.congested_round_count = 0;
             self.uncongested_round_count = self.uncongested_round_count.saturating_add(1);
             self.max_bytes_per_s = 0.0;
-            if self.window_bytes < INITIAL_WINDOW_BYTES || is_window_used {
-                let divisor =
-                    if self.uncongested_round_count > UNCONGESTED_ROUNDS_BEFORE_DOUBLING { 1 } else { 20 };
+            let can_grow = match has_recent_overflow {
+                true => total_bytes > self.window_bytes * 3 / 4,
+                false => self.window_bytes < INITIAL_WINDOW_BYTES || is_window_used,
+            };
+            if can_grow {
+                let can_double =
+                    self.uncongested_round_count > UNCONGESTED_ROUNDS_BEFORE_DOUBLING && !has_recent_overflow;
+                let divisor = if can_double { 1 } else { 20 };
                 self.window_bytes = (self.window_bytes + self.window_bytes / divisor).min(MAX_WINDOW_BYTES);
             }
             return;
         }
         self.uncongested_round_count = 0;
         self.congested_round_count += 1;
-        let bytes_per_s = round.acknowledged_bytes as f64 / (now - round.started_at).as_secs_f64();
+        let is_overflow = has_queue && has_heavy_loss;
         self.max_bytes_per_s = self.max_bytes_per_s.max(bytes_per_s);
         if self.congested_round_count.is_multiple_of(CONGESTED_ROUNDS_PER_BASE_RTT_RESET) {
             self.base_rtt = round.min_rtt;
         }
-        if self.congested_round_count.is_multiple_of(CONGESTED_ROUNDS_PER_REDUCTION) {
-            let bytes_per_s = std::mem::take(&mut self.max_bytes_per_s);
+        let is_first_overflow = is_overflow && !has_recent_overflow;
+        if is_first_overflow || self.congested_round_count.is_multiple_of(CONGESTED_ROUNDS_PER_REDUCTION) {
+            let min_bytes_per_s =
+                if has_recent_overflow { RETAINED_PEAK_FRACTION * self.peak_bytes_per_s } else { 0.0 };
+            let bytes_per_s = std::mem::take(&mut self.max_bytes_per_s).max(min_bytes_per_s);
             let window_bytes = (bytes_per_s * self.base_rtt.as_secs_f64()) as u64;
             let is_repeated = self.congested_round_count == 2 * CONGESTED_ROUNDS_PER_REDUCTION;
+            if is_repeated {
+                self.peak_bytes_per_s = 0.0;
+            }
             let max_window_bytes = if is_repeated { self.window_bytes / 2 } else { self.window_bytes };
             self.window_bytes = window_bytes.min(max_window_bytes).max(MIN_WINDOW_BYTES);
-            self.bottleneck = Some(Bottleneck { bytes_per_s, measured_at: now });
+            let has_overflowed = is_overflow || has_recent_overflow;
+            self.bottleneck = Some(Bottleneck { bytes_per_s, measured_at: now, has_overflowed });
+            if is_first_overflow {
+                self.congested_round_count = 0;
+            }
         }
     }
 }
@@ -225,6 +256,17 @@ mod tests {
             acknowledge_packets(&mut controller, &mut now, 2000, 100, 0);
             assert!(controller.window() >= INITIAL_WINDOW_BYTES);
         }
+    }
+
+    #[test]
+    fn an_overflow_reduces_the_window_at_once_and_stops_unused_growth() {
+        let (mut controller, mut now) = start_controller();
+        acknowledge_packets(&mut controller, &mut now, 410, 200, 50);
+        assert!((99_000..=101_000).contains(&controller.window()), "window is {}", controller.window());
+        acknowledge_packets(&mut controller, &mut now, 7000, 100, 0);
+        assert!(controller.window() < 150_000, "window is {}", controller.window());
+        acknowledge_packets(&mut controller, &mut now, 3000, 100, 0);
+        assert!(controller.window() >= INITIAL_WINDOW_BYTES);
     }
 
     #[test]

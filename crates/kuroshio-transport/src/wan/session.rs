@@ -240,6 +240,7 @@ impl Session {
         if is_selected {
             state.status.is_connected &= !is_unresponsive;
             state.status.is_congested = self.limiter.is_congested(now);
+            state.status.allowance_bytes = self.limiter.get_allowance_bytes();
             state.status.copy_count = self.sender.copy_count;
         }
         let is_idle_for = |timeout| connection.side().is_client() && now >= self.last_message_at + timeout;
@@ -257,7 +258,9 @@ impl Session {
         let interval = now - std::mem::replace(&mut self.statistics_updated_at, now);
         let message_bytes_per_s = std::mem::take(&mut self.message_bytes) as f64 / interval.as_secs_f64();
         let bottleneck = DelayController::get_bottleneck(connection.congestion_state());
-        self.limiter.record_rates(now, message_bytes_per_s, bottleneck);
+        let window_bytes_per_s =
+            connection.congestion_state().window() as f64 / connection.rtt().as_secs_f64().max(0.001);
+        self.limiter.record_rates(now, message_bytes_per_s, window_bytes_per_s, bottleneck);
 
         let statistics = connection.stats();
         let totals = Totals {
