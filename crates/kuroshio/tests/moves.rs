@@ -99,7 +99,7 @@ async fn repeated_moves_with_killed_leaders_lose_and_double_nothing() {
 }
 
 #[tokio::test]
-async fn move_and_recreation_keep_numbers_records_and_deadlines() {
+async fn move_keeps_records_and_deadlines_and_recreation_keeps_only_numbers() {
     let cluster = TestCluster::start(&["--regions=2", "--nodes-per-region=1", "--rtt-ms=20"]).await;
     let send = async |method, path: &str, body: Json| {
         let body = Some(body).filter(|body| !body.is_null());
@@ -137,7 +137,7 @@ async fn move_and_recreation_keep_numbers_records_and_deadlines() {
     assert_eq!(send("POST", "game/move", json!({"home_region": "us-east"})).await.0, 404);
     assert_eq!(send("PUT", "game", json!({"home_region": "us-east"})).await.0, 201);
     assert_eq!(send("GET", "game", Json::Null).await.1["leader"], "us-east-1");
-    assert_eq!(send("POST", "game/commit", bundle).await, outcome);
     assert_eq!(send("POST", "game/read", json!({"keys": [["lock"]]})).await.1["entries"], json!([null]));
-    assert_eq!(send("POST", "game/commit", json!({"request_id": "quest-2"})).await.1["sequence"], 4);
+    // The id is new to this database.
+    assert_eq!(send("POST", "game/commit", bundle).await.1["sequence"], 4);
 }
