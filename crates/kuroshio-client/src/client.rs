@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kuroshio_grpc::MAX_REQUEST_MESSAGE_BYTES;
-use kuroshio_grpc::v1::{StreamRequest, stream_request};
+use kuroshio_grpc::v1::{Consistency, StreamRequest, stream_request};
 use kuroshio_proto::{InvalidRequest, OperationResult, RequestError, Unknown};
 use prost::Message;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::connection::{Connection, GatewayStub, SharedState, build_stub, run_timers};
+use crate::throttle::ThrottleKey;
 use crate::transaction::ValueCache;
 use crate::{ClientConfig, ClientMetrics, Database};
 
@@ -100,6 +101,10 @@ impl Client {
     ) -> Result<impl Future<Output = OperationResult> + use<>, RequestError> {
         let wait_ms =
             if let stream_request::Operation::Changes(request) = &operation { request.wait_ms } else { 0 };
+        let is_eventual_read = matches!(
+            &operation,
+            stream_request::Operation::Read(request) if request.consistency() == Consistency::Eventual
+        );
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
         let request = StreamRequest { tag, operation: Some(operation) }.encode_to_vec();
         let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
@@ -113,7 +118,7 @@ impl Client {
         let was_idle = shared.dispatcher.lock().start_call(
             now_ms,
             tag,
-            database.clone(),
+            ThrottleKey { database: database.clone(), is_eventual_read },
             request.into(),
             wait_ms,
             sender,

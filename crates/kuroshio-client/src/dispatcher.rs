@@ -10,7 +10,6 @@
 //! entry counts only if its call still exists and still names that bucket.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -24,7 +23,7 @@ use tokio::sync::oneshot;
 
 use crate::ClientConfig;
 use crate::retry::{RetryBudget, draw_backoff};
-use crate::throttle::Throttle;
+use crate::throttle::{Throttle, ThrottleKey};
 
 /// A batch holds one request of any size, or several within this size.
 const MAX_BATCH_BYTES: usize = 256 * 1024;
@@ -67,7 +66,7 @@ enum CallState {
 }
 
 struct Call {
-    database: Arc<str>,
+    throttle_key: ThrottleKey,
     request: Bytes,
     sender: CallSender,
     state: CallState,
@@ -119,7 +118,7 @@ pub(crate) struct Dispatcher {
     next_gateway: usize,
     timers: BTreeMap<u64, Vec<u64>>,
     retry_budget: RetryBudget,
-    throttles: HashMap<Arc<str>, Throttle>,
+    throttles: HashMap<ThrottleKey, Throttle>,
     metrics: ClientMetrics,
 }
 
@@ -167,7 +166,7 @@ impl Dispatcher {
         &mut self,
         now_ms: u64,
         tag: u64,
-        database: Arc<str>,
+        throttle_key: ThrottleKey,
         request: Bytes,
         wait_ms: u32,
         sender: CallSender,
@@ -179,7 +178,7 @@ impl Dispatcher {
         }
         let was_idle = self.timers.is_empty();
         let mut call = Call {
-            database,
+            throttle_key,
             request,
             sender,
             state: CallState::Unassigned,
@@ -191,7 +190,7 @@ impl Dispatcher {
             last_refusal: None,
         };
         self.metrics.call_count += 1;
-        if let Some(throttle) = self.throttles.get_mut(&call.database) {
+        if let Some(throttle) = self.throttles.get_mut(&call.throttle_key) {
             throttle_call(throttle, &mut self.timers, now_ms, tag, &mut call, self.next_gateway);
             self.calls.insert(tag, call);
             return Ok(was_idle);
@@ -325,11 +324,11 @@ impl Dispatcher {
             } else if let Some(call) = self.calls.remove(&reply.tag) {
                 let release_count = self
                     .throttles
-                    .get_mut(&call.database)
+                    .get_mut(&call.throttle_key)
                     .map_or(0, |throttle| throttle.record_answer(now_ms));
                 self.retry_budget.record_answer(call.attempt_count > 1 || release_count > 0);
                 for _ in 0..release_count {
-                    self.release_call(now_ms, &call.database, false);
+                    self.release_call(now_ms, &call.throttle_key, false);
                 }
                 completions.push((call.sender, reply));
             }
@@ -343,8 +342,10 @@ impl Dispatcher {
         // In any other state, a later attempt is already under way.
         let is_latest_attempt = call.state == CallState::Sent(index);
         if is_latest_attempt && refusal.reason == UnknownReason::Overloaded {
-            let throttle =
-                self.throttles.entry(call.database.clone()).or_insert_with(|| Throttle::new(refusal.clone()));
+            let throttle = self
+                .throttles
+                .entry(call.throttle_key.clone())
+                .or_insert_with(|| Throttle::new(refusal.clone()));
             throttle.record_refusal(now_ms, convert_to_ms(draw_backoff(call.backoff_count)));
             call.backoff_count += 1;
             throttle_call(throttle, &mut self.timers, now_ms, tag, call, index + 1);
@@ -355,10 +356,10 @@ impl Dispatcher {
         call.last_refusal = Some(Box::new(refusal));
     }
 
-    /// Sends the next call in the throttle of `database`, or ends the throttle if it has none. Returns whether it
+    /// Sends the next call in the throttle of `key`, or ends the throttle if it has none. Returns whether it
     /// sent a call.
-    fn release_call(&mut self, now_ms: u64, database: &str, needs_token: bool) -> bool {
-        let Some(throttle) = self.throttles.get_mut(database) else { return false };
+    fn release_call(&mut self, now_ms: u64, key: &ThrottleKey, needs_token: bool) -> bool {
+        let Some(throttle) = self.throttles.get_mut(key) else { return false };
         let total_timeout_ms = convert_to_ms(self.config.total_timeout);
         let max_wait_ms = convert_to_ms(self.config.attempt_timeout).min(total_timeout_ms / 2);
         while let Some(oldest_tag) = throttle.tags.front() {
@@ -378,25 +379,21 @@ impl Dispatcher {
             }
             throttle.tags.remove(index);
         }
-        self.throttles.remove(database);
+        self.throttles.remove(key);
         false
     }
 
     /// Lets the databases whose refusals have stopped take turns in spending the retry budget.
     fn resume_throttles(&mut self, now_ms: u64) {
-        let counts = self
-            .throttles
-            .iter()
-            .map(|(database, throttle)| (database, throttle.count_timer_releases(now_ms)));
-        let mut releases: Vec<_> = counts
-            .filter(|(_, count)| *count > 0)
-            .map(|(database, count)| (database.clone(), count))
-            .collect();
+        let counts =
+            self.throttles.iter().map(|(key, throttle)| (key, throttle.count_timer_releases(now_ms)));
+        let mut releases: Vec<_> =
+            counts.filter(|(_, count)| *count > 0).map(|(key, count)| (key.clone(), count)).collect();
         releases.shuffle(&mut rand::rng());
         while !releases.is_empty() {
-            releases.retain_mut(|(database, count)| {
+            releases.retain_mut(|(key, count)| {
                 *count -= 1;
-                self.release_call(now_ms, database, true) && *count > 0
+                self.release_call(now_ms, key, true) && *count > 0
             });
         }
     }
@@ -444,7 +441,7 @@ impl Dispatcher {
         let Some(call) = self.calls.get_mut(&tag).filter(|call| call.timer_ms == timer_ms) else { return };
         if now_ms >= call.deadline_ms || call.sender.is_closed() {
             let call = self.calls.remove(&tag).expect("found above");
-            let cause = match (call.last_refusal, self.throttles.get(&call.database)) {
+            let cause = match (call.last_refusal, self.throttles.get(&call.throttle_key)) {
                 (Some(refusal), _) => *refusal,
                 (None, Some(throttle)) => throttle.first_refusal.clone(),
                 (None, None) => self.describe_timeout(call.attempt_count),

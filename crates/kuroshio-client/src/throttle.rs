@@ -10,6 +10,7 @@
 //! the oldest call would otherwise always reach its deadline in flight, and no call would complete.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use kuroshio_proto::Unknown;
 
@@ -22,6 +23,14 @@ const RESTART_CALL_COUNT: usize = 256;
 const PROBE_CALL_COUNT: usize = 2;
 /// The time after a refusal from which the timer releases calls although answers do too.
 const PROBE_DELAY_MS: u64 = 20;
+
+/// The calls that share a throttle.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct ThrottleKey {
+    pub(crate) database: Arc<str>,
+    /// An eventual read needs no quorum, so it must not wait behind calls that do.
+    pub(crate) is_eventual_read: bool,
+}
 
 pub(crate) struct Throttle {
     /// The tags of the waiting calls, oldest first. Calls that have ended are skipped.

@@ -228,6 +228,16 @@ async fn overloaded_database_queues_its_calls_and_delays_no_other() {
     assert_eq!(other_call.await.unwrap(), CommitOutcome::Committed(build_commit(1)));
     assert_eq!(client.get_metrics().attempt_count, 20_002);
 
+    // An eventual read of the same database does not wait for the commits either.
+    let request = ReadRequest {
+        keys: vec![key!["gold"]],
+        consistency: Consistency::Eventual,
+        ..ReadRequest::default()
+    };
+    let (database, expected_operation) = (client.get_database("game"), Operation::Read(request.clone()));
+    let _read_call = tokio::spawn(async move { database.read(request).await });
+    assert_eq!(cluster.receive_attempt().await.operation, expected_operation);
+
     cluster.answer_attempts(|attempt| attempt.send_commit(2));
     first_attempt.send_commit(2);
     for outcome in join_all(calls.into_iter().chain([first_call])).await {
