@@ -32,10 +32,11 @@ struct Lifecycle {
     handle: ClusterHandle,
     random: RefCell<Random>,
     generator: RefCell<Generator>,
-    /// The highest sequence number in any answer, and that of the last acknowledged deletion.
+    /// The highest sequence number in any answer.
     last_sequence: Cell<u64>,
-    deletion_sequence: Cell<u64>,
-    /// `deletion_sequence` at the last acknowledged creation.
+    /// The sequence numbers of the acknowledged deletions, in order.
+    deletion_sequences: RefCell<Vec<u64>>,
+    /// The last of `deletion_sequences` at the last acknowledged creation.
     creation_sequence: Cell<u64>,
     outcomes: RefCell<BTreeMap<RequestId, Outcome>>,
 }
@@ -50,7 +51,7 @@ impl LifecycleWorkload {
             random: RefCell::new(random),
             handle,
             last_sequence: Cell::new(0),
-            deletion_sequence: Cell::new(0),
+            deletion_sequences: RefCell::default(),
             creation_sequence: Cell::new(0),
             outcomes: RefCell::default(),
         };
@@ -87,10 +88,14 @@ impl Lifecycle {
         assert!(status.sequence >= min_sequence, "lifecycle: {status:?} precedes sequence {min_sequence}");
         self.last_sequence.update(|sequence| sequence.max(status.sequence));
         if matches!(operation, Operation::Delete { .. }) {
-            self.deletion_sequence.set(status.sequence);
+            self.deletion_sequences.borrow_mut().push(status.sequence);
         } else {
-            self.creation_sequence.set(self.deletion_sequence.get());
+            self.creation_sequence.set(self.get_deletion_sequence());
         }
+    }
+
+    fn get_deletion_sequence(&self) -> u64 {
+        self.deletion_sequences.borrow().last().copied().unwrap_or(0)
     }
 
     async fn send_burst(&self) {
@@ -100,7 +105,7 @@ impl Lifecycle {
 
     async fn send_operation(&self) {
         let operation = self.generator.borrow_mut().generate_operation(self.handle.get_wall_ms());
-        let (min_sequence, deletion_sequence) = (self.last_sequence.get(), self.deletion_sequence.get());
+        let (min_sequence, deletion_sequence) = (self.last_sequence.get(), self.get_deletion_sequence());
         let creation_sequence = self.creation_sequence.get();
         let result = self.client.clone().attempt_operation(operation.clone(), ATTEMPT_TIMEOUT).await;
         match (&operation, &result) {
@@ -130,13 +135,16 @@ impl Lifecycle {
             outcome.get_sequence() > creation_sequence,
             "lifecycle: request {request_id} returned {outcome:?} after the creation at {creation_sequence}"
         );
-        // Bursts do not overlap, so `deletion_sequence` covers every deletion that a creation has followed.
-        let is_deleted = |outcome: &Outcome| outcome.get_sequence() < self.deletion_sequence.get();
+        // Bursts do not overlap, so `deletion_sequences` has every deletion that a creation has followed.
+        let count_earlier_deletions = |outcome: &Outcome| {
+            self.deletion_sequences.borrow().partition_point(|sequence| *sequence < outcome.get_sequence())
+        };
         let previous = self.outcomes.borrow_mut().insert(request_id.clone(), outcome.clone());
         assert!(
             previous.as_ref().is_none_or(|previous| {
                 previous == outcome
-                    || (request_id.get_time_ms().is_none() && is_deleted(previous) != is_deleted(outcome))
+                    || (request_id.get_time_ms().is_none()
+                        && count_earlier_deletions(previous) != count_earlier_deletions(outcome))
             }),
             "lifecycle: request {request_id} returned {previous:?}, and then {outcome:?}"
         );
