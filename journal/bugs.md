@@ -106,3 +106,18 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
 - **Cause:** a description consulted the catalog only if the shard reported another revision, and a move changes none. A
   node whose copy lacked the move showed the old home and no `moving_to`, which reads as an abort.
 - **Fix:** the shard's status includes the number of moves begun, and a difference causes a strong read of the catalog.
+
+## An event stream from `now` skipped events after a reconnection
+
+- **Found by:** review. With npm's `eventsource` and a killed gateway, events 1 and 2 were committed and only 2 arrived.
+- **Cause:** until its first event, a stream stated its position only in a comment. An `EventSource` that reconnected had no
+  `Last-Event-ID`, and `after=now` then meant a later position.
+- **Fix:** such a stream begins with an `id` without data. Test:
+  `stream_after_now_that_reconnects_before_its_first_event_misses_none`.
+
+## An eventual read waited for a quorum in the Rust SDK
+
+- **Found by:** the tests with 40,000 speculated bundles, which hung on a loaded machine (`verify.md`).
+- **Cause:** after one `overloaded` refusal, all calls of the database shared one queue. While the shard could not commit,
+  retries spent the whole budget, so an eventual read stayed queued until `total_timeout`.
+- **Fix:** eventual reads have a throttle of their own. Test: `overloaded_database_queues_its_calls_and_delays_no_other`.

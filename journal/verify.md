@@ -60,9 +60,39 @@ CPU and newer code, so it does not show that the cluster recovers under such sta
   issues no fsync that could time out. In production the writer runs inline and cannot stall alone. The fault now ends
   the epoch and stops the disk; a separate test covers the stall timeout.
 - **The test with 40,000 speculated bundles sent them in one burst.** Once the leader shed requests that wait 100 ms, it
-  hung in 2 of 5 runs on a loaded machine. The likely cause is that the SDK holds back a refused database's calls until
-  answers arrive, and the test stalls all answers. It now sends steps of 2,500 through a client without a retry budget, with the same assertions.
+  hung in 2 of 5 runs on a loaded machine. It now sends steps of 2,500 through a client without a retry budget, with
+  the same assertions. The cause was only guessed at the time, and the change hid a bug of the SDK (see below).
 
-## Not done
+## Independent review
 
-No run used separate machines, a real power loss or a destroyed VM; `--no-faults` is the mode for that.
+A reviewer who wrote none of the code read every change to a fault test, the checker or the simulator that followed a failure.
+
+| Change | Verdict |
+|---|---|
+| `ab50926`: 40,000 bundles in steps | **As strict for the server, but it hid a bug of the SDK.** The assertions are the same, with 2,500 more bundles. The old test hung in 4 of 4 runs at load 80. The server was healthy and no stage had failed yet: the test's eventual read waited in the SDK's throttle behind commits that could not be answered (`bugs.md`). With that fixed, the old test passed 8 of 8 runs at a lower load, once through the path that had hung. The steps stay, because a burst that is shed needs further attempts to reach 40,000 |
+| `78f573c`: retries identify a reused id's bundle | As strict. It only adds recorded calls, which are checked like any other |
+| `c419980`: bounded matching | As strict. An event with as many candidates as there are events always has a free one, and the key prefilter can only remove candidates |
+| `c1e2b55`: the injected writer failure ends the epoch | As strict, because a new test covers the stall timeout |
+| `f603dd3`: outcomes across a deletion | Follows a change of the promise. A permanent id may change its outcome only across a deletion, and a new assertion forbids old outcomes |
+| `12667e2`, `78f573c`, `54d1b52`: the simulator's fault model | No check changed, but fewer schedules are tested: no membership in which half of the voters are damaged, and no rollback of a former sole voter. Both lose a majority. `docs/guarantees.md` did not say so, and now does |
+| `12667e2`: no small batches without speculation | Accepted. The load exceeded that configuration's capacity |
+| `6ebdea6`: no small log bound in seeds with controllers | **The workload was weakened, and the limit behind it is real.** With the 32 KiB bound restored, 2 of 1,000 such seeds never finished a catch-up under load. That happens if a shard writes more than `max_log_bytes` (8 GiB in production) during one snapshot. No answer was wrong. Not fixed: it needs backpressure on commits |
+
+One more of those 1,000 seeds failed, because the simulator corrupted two disks of three: it does not charge latent damage to a
+shard that is founded later. The shard stopped, as it must.
+
+Every test that `docs/guarantees.md` names exists, and each known failure of other systems has one. Log frames, replica,
+router and transport messages, keys, records, JSON, gRPC and V8 values had tests with random or exhaustive damage. Backup
+files and KV Connect writes had examples only, and now have such tests. Reading the output gate, dedupe and the restart
+rule found nothing. Reading the HTTP feed found a gap, which a stock `EventSource` then showed (`bugs.md`).
+
+## Runs of the review
+
+`kuroshio verify` calls only gRPC, so a separate script with its own serial model recorded HTTP/JSON clients on 2 regions of
+3 nodes. They sent conditional transfers, retries through random gateways, lookups, cancellations, reused ids and reads, and
+three subscribers resumed with `Last-Event-ID`. It reported a planted stale read. It is not in the repository.
+
+| Commit | Run | Result |
+|---|---|---|
+| `759addd` | HTTP for 120 s: 14 kills, 5 kills of all nodes, 11 pauses, 2 completed moves | 32,844 ids, 11,268 reads, 98,538 stream events, 36 terms. No violation |
+| `759addd` | `verify --no-faults --duration-s 350 --rate 8000` on 9 VMs in 3 regions 80 to 150 ms apart, with 1% loss and client TLS. Power loss of a node, of a region (twice) and of all nodes; partitions of a node and of a region, and one one-way; a node destroyed and replaced with an empty disk | 2,755,360 answered calls, 122 term changes. No violation |
