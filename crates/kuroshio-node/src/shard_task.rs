@@ -28,6 +28,8 @@ const MAX_HELD_REQUEST_COUNT: usize = 512;
 const DEFAULT_MAX_REQUEST_INTERVAL_US: u16 = 1500;
 /// Routing this many replies costs more than waking another thread.
 const MIN_OFFLOADED_REPLY_COUNT: usize = 64;
+/// The replies that are routed under one hold of the router's lock, for which all other shards wait.
+const MAX_ROUTED_REPLY_COUNT: usize = 512;
 const REPORT_INTERVAL_US: u64 = 20_000;
 
 pub(crate) type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now) + Send>;
@@ -113,11 +115,14 @@ pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica
 }
 
 fn route_replies(node: &Node, replies: Vec<(ReplyAddress, ShardReply)>) {
-    node.update_router(|router, now| {
-        for (address, reply) in replies {
-            router.handle_replica_reply(now, address, reply);
-        }
-    });
+    let mut replies = replies.into_iter();
+    while replies.len() > 0 {
+        node.update_router(|router, now| {
+            for (address, reply) in replies.by_ref().take(MAX_ROUTED_REPLY_COUNT) {
+                router.handle_replica_reply(now, address, reply);
+            }
+        });
+    }
 }
 
 impl ShardTask {

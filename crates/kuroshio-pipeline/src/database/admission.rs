@@ -28,6 +28,8 @@ use crate::sequencer::{Input, Refusal};
 /// The bundles that may wait for the fetches of earlier batches. Cold reads are slow, so the memory limit alone
 /// would admit a backlog of many seconds.
 const MAX_QUEUED_BUNDLE_COUNT: usize = 40_960;
+/// The waiting jobs at which reads are refused, for the same reason. A cold read is one job.
+const MAX_WAITING_JOB_COUNT: usize = 4096;
 
 impl Database {
     pub fn handle_request(&mut self, waiter: Waiter, operation: Operation, context: &mut Context) {
@@ -44,6 +46,11 @@ impl Database {
                 return self.admit_work(waiter, request_id, None, Work::Cancellation, cost_bytes, context);
             }
             Operation::Lookup(request_id) => QueryKind::Lookup(request_id),
+            Operation::Read(_) if self.waiting_jobs.len() >= MAX_WAITING_JOB_COUNT => {
+                let message =
+                    format!("the database has {MAX_WAITING_JOB_COUNT} jobs that wait for the store");
+                return refuse_as_overloaded(waiter, message, context);
+            }
             Operation::Read(request) => QueryKind::Read { request: Arc::new(request), start_time_ms: None },
             Operation::Changes(request) => {
                 let deadline_us = context.now.monotonic_us + u64::from(request.wait_ms) * 1000;
