@@ -507,12 +507,13 @@ impl<C> Router<C> {
         } else if let Target::Ingress(peer) = target
             && let state = self.ingresses.get_peer(peer)
             && !state.is_suspect
-            && state.last_message_us + RELAY_MARGIN_US <= now_us
+            && let margin_us = RELAY_MARGIN_US + state.allowance_bytes.map_or(0, |_| 2 * BOTTLENECK_MARGIN_US)
+            && state.last_message_us + margin_us <= now_us
         {
             self.suspect_ingress(now_us, peer);
         } else if let Target::Ingress(peer) | Target::Replica(peer) = target
             && let state = self.ingresses.get_peer(peer)
-            && state.is_congested
+            && (state.is_congested || state.allowance_bytes == Some(0))
             && !state.is_suspect
         {
             // The request is probably still queued. Copies would keep the link congested after the cause ends.
