@@ -29,3 +29,9 @@ percentiles, the wait for the previous batch, and costs 30 µs per add at this r
 The first arcade runs had a median of 110 to 330 ms. We blamed the compilers. The cause was the load generator: it
 used one thread per 65,000 transactions/s, and arcade costs it 21 to 38 µs each. Its p99 send delay, which it
 prints, was 60 to 920 ms. It now starts a thread per 25,000.
+
+## The full minute on an idle machine
+
+`arcade.toml` at `--rate 50000` without loss, with 60,000 databases, 10 s of warm-up and 60 s, once: 49,964/s completed, with
+**p50 18.6 ms**, p99 128 ms, 397 µs of server CPU, no violation, **no unknown outcome** and no election. The hypervisor withheld
+114 vCPU-seconds during the run.
