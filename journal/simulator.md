@@ -39,6 +39,9 @@ Most failed seeds of the first runs were faults of the simulator, which had let 
    those two cases, but a sole voter needs no witness, so no rule can detect all. Such rollbacks left the random
    schedule, and a scenario keeps the detected cases.
 
+6. **Latent damage also destroys a shard that is founded later.** Seed 19391 flipped a bit on one node, a controller
+   then founded a shard there, and a second founder's bit was flipped. A new shard now inherits all unrepaired damage.
+
 One configuration could not serve its load (no speculation, one bundle per batch, a 300 ms round trip: 3 commits/s), and
 missed the liveness timeout. The configuration was changed, not the timeout.
 

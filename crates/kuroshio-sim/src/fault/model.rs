@@ -28,6 +28,15 @@ impl FaultModel {
         self.damaged_replicas.insert((shard, node), start_count);
     }
 
+    /// Extends the unrepaired damage of every node to the newly founded `shard`. If it is latent, it destroys that
+    /// replica too.
+    pub fn extend_damage(&mut self, shard: ShardId) {
+        for ((_, node), start_count) in self.damaged_replicas.clone() {
+            let latest_start_count = self.damaged_replicas.entry((shard, node)).or_default();
+            *latest_start_count = start_count.max(*latest_start_count);
+        }
+    }
+
     pub fn record_repair(&mut self, shard: ShardId, process: ProcessId) {
         let key = (shard, process.node);
         if self.damaged_replicas.get(&key).is_some_and(|&start_count| start_count < process.start_count) {

@@ -380,7 +380,9 @@ impl Process {
         }
         self.load_topology(environment);
         let record = self.topology.shards.get(&shard);
-        record.inspect(|record| environment.auditor.record_shard(record));
+        if record.is_some_and(|record| environment.auditor.record_shard(record)) {
+            environment.fault_model.extend_damage(shard);
+        }
         let founders = record.map(|record| record.founders.clone()).unwrap_or_default();
         let mut peers: Vec<_> = record.iter().flat_map(|record| record.iter_nodes()).collect();
         peers.extend(sender.filter(|sender| !peers.contains(sender)));
