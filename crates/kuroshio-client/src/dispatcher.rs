@@ -517,13 +517,12 @@ mod tests {
             let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
             dispatcher.handle_connected(0, 0, 0);
             let refusal = Unknown::new(UnknownReason::Overloaded, "refused");
-            dispatcher.throttles.insert("game".into(), Throttle::new(refusal));
+            let key = ThrottleKey { database: "game".into(), is_eventual_read: false };
+            dispatcher.throttles.insert(key.clone(), Throttle::new(refusal));
             for tag in 1..=3 {
-                dispatcher
-                    .start_call(tag, tag, "game".into(), Bytes::new(), 0, oneshot::channel().0)
-                    .unwrap();
+                dispatcher.start_call(tag, tag, key.clone(), Bytes::new(), 0, oneshot::channel().0).unwrap();
             }
-            assert!(dispatcher.release_call(now_ms, "game", false));
+            assert!(dispatcher.release_call(now_ms, &key, false));
             assert_eq!(dispatcher.gateways[0].queue, [expected_tag]);
         }
     }
