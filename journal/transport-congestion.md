@@ -33,6 +33,8 @@ A run at `nice -n -20` behaved as designed. The 130 Mbit/s link carried everythi
 load, only the first and last rows improved. **A thread that is starved for hundreds of milliseconds is still taken for
 congestion.**
 
+[throughput-overload.md](throughput-overload.md) has a capped link under the whole system, and the changes that it caused.
+
 ## Copy suspension
 
 A fixed 30 s suspension would make every false detection cost 30 s of retries. The limit is instead the number of copies

@@ -10,7 +10,8 @@
 //!
 //! Heavy loss together with a queue is an overflow, which neither a stall nor an outage causes. One such round
 //! reduces the window, and until 8 s after the last reduction the window grows only while it is in use.
-//! Delay alone then keeps 90% of the highest delivery rate since, because it may be the reverse direction's queue.
+//! Delay may then be the reverse direction's queue, so its threshold is 60 ms, and a reduction for delay alone keeps
+//! 90% of the highest delivery rate since.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -105,12 +106,16 @@ impl DelayController {
     fn finish_round(&mut self, now: Instant, round: &Round) {
         let total_bytes = round.acknowledged_bytes + round.lost_bytes;
         let is_window_used = total_bytes > self.window_bytes / 3;
-        let max_delay = if is_window_used { MAX_QUEUE_DELAY } else { MAX_APPLICATION_LIMITED_DELAY };
-        let has_queue = total_bytes > MIN_SIGNIFICANT_BYTES && round.min_rtt > self.base_rtt + max_delay;
-        let has_heavy_loss = round.lost_bytes > MIN_SIGNIFICANT_BYTES.max(total_bytes / 10);
         let has_recent_overflow = self.bottleneck.is_some_and(|bottleneck| {
             bottleneck.has_overflowed && now < bottleneck.measured_at + OVERFLOW_LIFETIME
         });
+        let max_delay = if is_window_used && !has_recent_overflow {
+            MAX_QUEUE_DELAY
+        } else {
+            MAX_APPLICATION_LIMITED_DELAY
+        };
+        let has_queue = total_bytes > MIN_SIGNIFICANT_BYTES && round.min_rtt > self.base_rtt + max_delay;
+        let has_heavy_loss = round.lost_bytes > MIN_SIGNIFICANT_BYTES.max(total_bytes / 10);
         let bytes_per_s = round.acknowledged_bytes as f64 / (now - round.started_at).as_secs_f64();
         self.peak_bytes_per_s = if has_heavy_loss { 0.0 } else { self.peak_bytes_per_s.max(bytes_per_s) };
         if !has_queue && !has_heavy_loss {
@@ -144,9 +149,13 @@ impl DelayController {
             let window_bytes = (bytes_per_s * self.base_rtt.as_secs_f64()) as u64;
             let is_repeated = self.congested_round_count == 2 * CONGESTED_ROUNDS_PER_REDUCTION;
             if is_repeated {
-                self.peak_bytes_per_s = 0.0;
+                self.peak_bytes_per_s *= RETAINED_PEAK_FRACTION;
             }
-            let max_window_bytes = if is_repeated { self.window_bytes / 2 } else { self.window_bytes };
+            let max_window_bytes = if is_repeated && (has_heavy_loss || !has_recent_overflow) {
+                self.window_bytes / 2
+            } else {
+                self.window_bytes
+            };
             self.window_bytes = window_bytes.min(max_window_bytes).max(MIN_WINDOW_BYTES);
             let has_overflowed = is_overflow || has_recent_overflow;
             self.bottleneck = Some(Bottleneck { bytes_per_s, measured_at: now, has_overflowed });
