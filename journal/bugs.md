@@ -121,3 +121,12 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
 - **Cause:** after one `overloaded` refusal, all calls of the database shared one queue. While the shard could not commit,
   retries spent the whole budget, so an eventual read stayed queued until `total_timeout`.
 - **Fix:** eventual reads have a throttle of their own. Test: `overloaded_database_queues_its_calls_and_delays_no_other`.
+
+## A deposed leader answered a duplicate with the outcome from a deleted database
+
+- **Found by:** the simulator's lifecycle check, in 6 of 100,000 seeds, once a deletion dropped request records.
+- **Cause (inferred from the code and one trace):** a duplicate was answered from its durable record with no proof of
+  leadership. That was right while records never changed. After a newer leader had deleted and recreated the database, the
+  old one could report `committed` for a string id that the new database had never executed.
+- **Fix:** the reply to every copy but the first waits for a read barrier. The first is covered by its own commit. Test:
+  `duplicate_is_not_answered_before_the_leadership_is_confirmed`.

@@ -83,6 +83,12 @@ impl Gate {
         self.held_queries.push_back((self.polled_barrier + 1, database, query));
     }
 
+    /// Sends `reply`, which a newer leader could have contradicted, once the leadership is confirmed.
+    pub fn hold_reply(&mut self, database: DatabaseId, waiter: Waiter, reply: Bytes) {
+        let kind = QueryKind::Decided(reply);
+        self.hold_query(database, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
+    }
+
     pub fn poll_barrier(&mut self) -> Option<u64> {
         let barrier = self.held_queries.back()?.0;
         (barrier > std::mem::replace(&mut self.polled_barrier, barrier)).then_some(barrier)

@@ -10,7 +10,7 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use kuroshio_proto::{BundleHash, RequestId, UnknownReason};
+use kuroshio_proto::{BundleHash, DatabaseId, RequestId, UnknownReason};
 use kuroshio_storage::StorageError;
 use slab::Slab;
 use smallvec::SmallVec;
@@ -46,9 +46,15 @@ pub(crate) struct Request {
 
 impl Request {
     /// Adds another copy, whose hash is `None` if it matches any bundle.
-    pub fn join_waiter(&mut self, waiter: Waiter, bundle_hash: Option<BundleHash>, gate: &mut Gate) {
+    pub fn join_waiter(
+        &mut self,
+        database: DatabaseId,
+        waiter: Waiter,
+        bundle_hash: Option<BundleHash>,
+        gate: &mut Gate,
+    ) {
         if let Some(record) = &self.record {
-            gate.send_reply(waiter, select_reply(&self.id, record, bundle_hash));
+            gate.hold_reply(database, waiter, select_reply(&self.id, record, bundle_hash));
         } else if self.waiters.len() < MAX_WAITER_COUNT {
             self.waiters.push((waiter, bundle_hash));
         } else {
@@ -58,10 +64,19 @@ impl Request {
         }
     }
 
-    /// Answers the present and future waiters from the durable `record`.
-    pub fn publish_record(&mut self, record: RequestRecord, gate: &mut Gate) {
+    /// Publishes the `record` of a batch that has just committed. That commit confirms the leadership for the
+    /// first copy, which arrived before the batch was proposed.
+    pub fn publish_commit(&mut self, database: DatabaseId, record: RequestRecord, gate: &mut Gate) {
+        let (waiter, bundle_hash) = self.waiters.remove(0);
+        gate.send_reply(waiter, select_reply(&self.id, &record, bundle_hash));
+        self.publish_record(database, record, gate);
+    }
+
+    /// Answers the present and future waiters from the durable `record`. They wait for a read barrier, because a
+    /// newer leader may have deleted the database, and the record with it.
+    pub fn publish_record(&mut self, database: DatabaseId, record: RequestRecord, gate: &mut Gate) {
         for (waiter, bundle_hash) in self.waiters.drain(..) {
-            gate.send_reply(waiter, select_reply(&self.id, &record, bundle_hash));
+            gate.hold_reply(database, waiter, select_reply(&self.id, &record, bundle_hash));
         }
         self.record = Some(record);
     }

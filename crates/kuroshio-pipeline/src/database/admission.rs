@@ -98,7 +98,7 @@ impl Database {
     ) {
         if let Some(request) = self.requests.find_request(&id) {
             context.metrics.duplicate_count += 1;
-            return request.join_waiter(waiter, bundle_hash, &mut context.gate);
+            return request.join_waiter(self.id, waiter, bundle_hash, &mut context.gate);
         }
         let max_bundle_count = context.config.max_database_bundle_count;
         if self.requests.get_request_count() >= max_bundle_count {
@@ -175,7 +175,7 @@ impl Database {
             match hide_deleted_record(&self.requests[index].id, record, initial_sequence)? {
                 Some(record) => {
                     context.metrics.duplicate_count += 1;
-                    self.remove_request(index, context).publish_record(record, &mut context.gate);
+                    self.remove_request(index, context).publish_record(self.id, record, &mut context.gate);
                 }
                 None => new_indexes.push(index),
             }
@@ -190,10 +190,7 @@ impl Database {
             Refusal::DatabaseNotFound => {
                 // A newer leader may have created the database.
                 for (waiter, _) in self.remove_request(index, context).waiters {
-                    let kind = QueryKind::Decided(encode_database_not_found());
-                    context
-                        .gate
-                        .hold_query(self.id, Query { waiter, kind, cost_bytes: 0, is_confirmed: false });
+                    context.gate.hold_reply(self.id, waiter, encode_database_not_found());
                 }
                 return;
             }

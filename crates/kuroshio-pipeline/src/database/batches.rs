@@ -413,7 +413,7 @@ impl Database {
         context.metrics.speculated_bundle_count -= batch.bundle_count;
         context.metrics.durable_bundle_count += batch.bundle_count;
         for (index, record) in std::mem::take(&mut batch.records) {
-            self.requests[index].publish_record(record, &mut context.gate);
+            self.requests[index].publish_commit(self.id, record, &mut context.gate);
         }
         for output in std::mem::take(&mut batch.outputs) {
             match output {

@@ -168,7 +168,7 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         if let Some(request) = self.requests.find_request(&id) {
-            request.join_waiter(query.waiter, None, &mut context.gate);
+            request.join_waiter(self.id, query.waiter, None, &mut context.gate);
             self.release_memory(query.cost_bytes, context);
             return Ok(());
         }

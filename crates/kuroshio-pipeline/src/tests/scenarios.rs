@@ -343,6 +343,18 @@ fn feed_is_trimmed_to_its_size_limit() {
 }
 
 #[test]
+fn duplicate_is_not_answered_before_the_leadership_is_confirmed() {
+    let mut host = start_default_host();
+    let addition = build_commit("quest-17".parse().unwrap(), vec![build_add()]);
+    let original = host.execute_operation(addition.clone());
+    let token = host.send_request(DATABASE, addition);
+    host.run_evaluation();
+    assert_eq!(host.replies.get(&token), None);
+    host.run_until_idle();
+    assert_eq!(host.replies.get(&token), Some(&original));
+}
+
+#[test]
 fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome() {
     let mut host = start_default_host();
     let (timed_id, permanent_id): (_, RequestId) = (host.generate_id(), "quest-17".parse().unwrap());
