@@ -13,6 +13,7 @@ mod client;
 mod ingress_table;
 mod leader_table;
 mod message;
+mod retry_budget;
 mod router;
 mod timer_queue;
 mod token_map;

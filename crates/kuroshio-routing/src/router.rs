@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
 use crate::message::{GroupView, Header, Relay, decode_message, encode_reply, encode_request};
+use crate::retry_budget::RetryBudget;
 use crate::timer_queue::TimerQueue;
 use crate::token_map::TokenMap;
 
@@ -142,6 +143,7 @@ pub struct Router<C> {
     /// The gateways' addresses of the pending requests, which identify retransmissions.
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
     timers: TimerQueue,
+    retry_budget: RetryBudget,
     shards: LeaderTable,
     ingresses: IngressTable,
     outputs: Vec<RouterOutput<C>>,
@@ -173,6 +175,7 @@ impl<C> Router<C> {
             share_bytes: vec![0; 1 << SHARE_INDEX_BITS].into(),
             relayed_addresses: HashSet::default(),
             timers: TimerQueue::default(),
+            retry_budget: RetryBudget::default(),
             shards: LeaderTable::default(),
             ingresses: IngressTable::default(),
             outputs: Vec::new(),
@@ -395,6 +398,7 @@ impl<C> Router<C> {
             check_at_us,
         };
         self.pending.insert(token, pending);
+        self.retry_budget.record_request();
         self.transmit_request(now_us, token, target);
     }
 
@@ -513,10 +517,12 @@ impl<C> Router<C> {
             self.suspect_ingress(now_us, peer);
         } else if let Target::Ingress(peer) | Target::Replica(peer) = target
             && let state = self.ingresses.get_peer(peer)
-            && (state.is_congested || state.allowance_bytes == Some(0))
             && !state.is_suspect
+            && (state.is_congested
+                || state.allowance_bytes == Some(0)
+                || !self.retry_budget.try_acquire_retry(now_us))
         {
-            // The request is probably still queued. Copies would keep the link congested after the cause ends.
+            // The request is probably still queued. Copies would sustain the overload after its cause ends.
             pending.resend_at_us = now_us + RELAY_MARGIN_US;
             self.schedule_check(now_us, token);
         } else if let Some(neighbor) = self.choose_detour(token) {
