@@ -12,6 +12,8 @@ use reqwest::{Certificate, ClientBuilder};
 use tokio::time::Instant;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A TLS connection and its first response take up to six round trips, to a node in any region.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const METRIC_NAME: &str = "process_cpu_seconds_total";
 
 /// The nodes to sample.
@@ -46,14 +48,17 @@ fn parse_cpu_seconds(metrics: &str) -> Option<f64> {
 }
 
 impl MetricsEndpoints {
-    /// Returns the CPU seconds between `start` and `end` of each node that reported any.
+    /// Returns the CPU seconds between `start` and `end` of each node that reported any. If a node neither
+    /// answered nor refused the connection, the sum would be too low, so the result is empty.
     pub async fn measure_cpu(self, start: Instant, end: Instant) -> Result<BTreeMap<String, f64>> {
         let authorities = Certificate::from_pem_bundle(self.authority_pem.unwrap_or_default().as_bytes())?;
-        let builder = reqwest::Client::builder().no_proxy().timeout(SAMPLE_INTERVAL);
+        let builder = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT);
         let client = authorities.into_iter().fold(builder, ClientBuilder::add_root_certificate).build()?;
         let measurements = self.nodes.iter().map(async |(name, url)| {
             let url = format!("{}/metrics", url.trim_end_matches('/'));
             let mut counter = CpuCounter::default();
+            // The connection is opened during the warm-up, so that the first sample is not late.
+            let _ = async { client.get(&url).send().await?.text().await }.await;
             let mut sample_time = start;
             loop {
                 tokio::time::sleep_until(sample_time).await;
@@ -66,12 +71,13 @@ impl MetricsEndpoints {
                     Err(_) => {}
                 }
                 if sample_time == end {
-                    return (name.clone(), counter.total_s);
+                    return counter.previous_s.map(|_| (name.clone(), counter.total_s));
                 }
                 sample_time = end.min(Instant::now().max(sample_time + SAMPLE_INTERVAL));
             }
         });
-        Ok(join_all(measurements).await.into_iter().filter(|&(_, cpu_s)| cpu_s > 0.0).collect())
+        let measurements: Option<Vec<_>> = join_all(measurements).await.into_iter().collect();
+        Ok(measurements.into_iter().flatten().filter(|&(_, cpu_s)| cpu_s > 0.0).collect())
     }
 }
 
