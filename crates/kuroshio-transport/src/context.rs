@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -15,7 +16,7 @@ use tokio::task::JoinSet;
 use crate::MessageHandler;
 use crate::connector::resume_channel;
 use crate::error::{ConnectionError, validate_field};
-use crate::peer::{Channel, ConnectionSignal, Peer};
+use crate::peer::{Channel, ConnectionSignal, Peer, PeerState};
 use crate::tls::TlsConfigs;
 use crate::wan::ConnectRequest;
 
@@ -30,6 +31,8 @@ pub(crate) struct Context {
     pub addresses: RwLock<HashMap<NodeId, String>>,
     /// The nodes that this one has had a reason to contact, or that have contacted it.
     pub peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
+    /// The memory of the send queues of all peers.
+    pub queued_bytes: Arc<AtomicUsize>,
     pub blocked_peers: RwLock<BTreeSet<NodeId>>,
     pub revoked_peers: RwLock<BTreeSet<NodeId>>,
     pub wan_connect_requests: mpsc::Sender<ConnectRequest>,
@@ -59,9 +62,8 @@ impl Context {
         }
         let is_same_region = node.get_region() == self.node.get_region();
         let create_peer = || {
-            let peer = Peer { node, is_same_region, state: Mutex::default() };
-            peer.state.lock().address = self.addresses.read().get(&node).cloned();
-            Arc::new(peer)
+            let state = PeerState::new(self.addresses.read().get(&node).cloned(), &self.queued_bytes);
+            Arc::new(Peer { node, is_same_region, state: Mutex::new(state) })
         };
         self.peers.write().entry(node).or_insert_with(create_peer).clone()
     }

@@ -6,7 +6,7 @@
 //! the selected one, the last in the list, takes messages from the queues.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -109,7 +109,6 @@ pub(crate) struct ChannelState {
     pub retry_delay: Duration,
 }
 
-#[derive(Default)]
 pub(crate) struct PeerState {
     pub address: Option<String>,
     pub is_warm: bool,
@@ -169,6 +168,19 @@ impl Peer {
 }
 
 impl PeerState {
+    /// Creates the state of an unconnected peer, whose queues count toward `node_queued_bytes`.
+    pub fn new(address: Option<String>, node_queued_bytes: &Arc<AtomicUsize>) -> Self {
+        Self {
+            address,
+            is_warm: false,
+            is_removed: false,
+            is_disconnect_reported: false,
+            status: LinkStatus::default(),
+            queues: std::array::from_fn(|_| MessageQueue::new(node_queued_bytes.clone())),
+            channels: Default::default(),
+        }
+    }
+
     pub fn get_queue(&mut self, kind: QueueKind) -> &mut MessageQueue {
         &mut self.queues[kind as usize]
     }

@@ -1,6 +1,8 @@
 //! The bounded queue of messages that wait for a connection.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,18 +12,39 @@ use crate::MAX_MESSAGE_BYTES;
 /// A queue at or above this size refuses messages, so it holds at most this plus one message.
 const QUEUE_LIMIT_BYTES: usize = 32 << 20;
 
+/// While all queues of a node together hold this much, each is limited to `REDUCED_QUEUE_LIMIT_BYTES`. The memory
+/// then grows slowly with the number of peers, and a peer that keeps up still gets its messages.
+const NODE_LIMIT_BYTES: usize = 128 << 20;
+const REDUCED_QUEUE_LIMIT_BYTES: usize = 1 << 20;
+
 /// The memory accounted for a message in addition to its length, which also bounds empty messages.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 
 /// A FIFO queue of messages with their enqueue times.
-#[derive(Default)]
 pub(crate) struct MessageQueue {
     messages: VecDeque<(Instant, Bytes)>,
     size_bytes: usize,
+    /// The sum of `size_bytes` over the node's queues.
+    node_size_bytes: Arc<AtomicUsize>,
     dropped_count: u64,
 }
 
+impl Drop for MessageQueue {
+    fn drop(&mut self) {
+        self.node_size_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+    }
+}
+
 impl MessageQueue {
+    pub fn new(node_size_bytes: Arc<AtomicUsize>) -> Self {
+        Self { messages: VecDeque::new(), size_bytes: 0, node_size_bytes, dropped_count: 0 }
+    }
+
+    fn get_limit_bytes(&self) -> usize {
+        let is_node_full = self.node_size_bytes.load(Ordering::Relaxed) >= NODE_LIMIT_BYTES;
+        if is_node_full { REDUCED_QUEUE_LIMIT_BYTES } else { QUEUE_LIMIT_BYTES }
+    }
+
     /// Appends `message`, or drops it if it is too large or the queue is full.
     pub fn push_message(&mut self, now: Instant, message: Bytes) {
         if message.len() > MAX_MESSAGE_BYTES {
@@ -30,10 +53,11 @@ impl MessageQueue {
                 message.len()
             );
             self.dropped_count += 1;
-        } else if self.size_bytes >= QUEUE_LIMIT_BYTES {
+        } else if self.size_bytes >= self.get_limit_bytes() {
             self.dropped_count += 1;
         } else {
             self.size_bytes += message.len() + MESSAGE_OVERHEAD_BYTES;
+            self.node_size_bytes.fetch_add(message.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
             self.messages.push_back((now, message));
         }
     }
@@ -41,6 +65,7 @@ impl MessageQueue {
     fn pop_message(&mut self) -> Option<Bytes> {
         let (_, message) = self.messages.pop_front()?;
         self.size_bytes -= message.len() + MESSAGE_OVERHEAD_BYTES;
+        self.node_size_bytes.fetch_sub(message.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
         Some(message)
     }
 
@@ -75,10 +100,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn bounds_the_sum_over_many_peers() {
+        let node_size_bytes = Arc::<AtomicUsize>::default();
+        let message = Bytes::from(vec![0; REDUCED_QUEUE_LIMIT_BYTES]);
+        let mut queues: Vec<_> = (0..50).map(|_| MessageQueue::new(node_size_bytes.clone())).collect();
+        for queue in &mut queues {
+            (0..40).for_each(|_| queue.push_message(Instant::now(), message.clone()));
+        }
+        let message_counts: Vec<_> = queues.iter().map(|queue| queue.messages.len()).collect();
+        assert_eq!(message_counts, [[32; 4].as_slice(), &[1; 46]].concat());
+
+        queues[0].pop_batch(usize::MAX, &mut Vec::new());
+        drop(queues);
+        assert_eq!(node_size_bytes.load(Ordering::Relaxed), 0);
+    }
+
+    #[test]
     fn bounds_empty_messages_and_expires_only_old_ones() {
         let start = Instant::now();
         let capacity = QUEUE_LIMIT_BYTES / MESSAGE_OVERHEAD_BYTES;
-        let mut queue = MessageQueue::default();
+        let mut queue = MessageQueue::new(Arc::default());
         (1..capacity).for_each(|_| queue.push_message(start, Bytes::new()));
         queue.push_message(start + Duration::from_secs(2), "last accepted".into());
         queue.push_message(start + Duration::from_secs(2), "refused".into());

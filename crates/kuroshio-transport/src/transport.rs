@@ -88,6 +88,7 @@ impl Transport {
             tls: RwLock::new(tls),
             addresses: RwLock::default(),
             peers: RwLock::default(),
+            queued_bytes: Arc::default(),
             blocked_peers: RwLock::default(),
             revoked_peers: RwLock::default(),
             wan_connect_requests,
