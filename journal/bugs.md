@@ -130,3 +130,11 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
   old one could report `committed` for a string id that the new database had never executed.
 - **Fix:** the reply to every copy but the first waits for a read barrier. The first is covered by its own commit. Test:
   `duplicate_is_not_answered_before_the_leadership_is_confirmed`.
+
+## A leader that had applied nothing could not finish a follower's snapshot
+
+- **Found by:** the simulator, as a liveness failure in 1 of 100,000 seeds.
+- **Cause:** the source of a snapshot lost its disk during the transfer. The third replica had restarted before its first
+  flush, so it led with a complete log and an empty store. It could commit only with the follower, which accepts no entry
+  until an install completes, and it sent no snapshot at index 0.
+- **Fix:** a snapshot may be empty. Test: `leader_that_has_applied_nothing_completes_an_interrupted_install`.

@@ -197,8 +197,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         Body::VoteRequest { last, .. } => term > 0 && is_position_valid(*last),
         Body::VoteReply { .. } | Body::Heartbeat(_) | Body::TimeoutNow => term > 0,
         Body::SnapshotChunk(SnapshotChunk { applied, items, .. }) => {
-            applied.position.index > 0
-                && is_position_valid(applied.position)
+            is_position_valid(applied.position)
                 && applied.membership.is_valid()
                 && iter_chunk_items(items).all(|item| item.is_some())
         }

@@ -128,7 +128,8 @@ impl Replica {
         let (config, term, time_us) = (&self.config, leadership.term, self.clock.time_us);
         let base_index = self.raft.store().get_base().index;
         // The view reflects exactly `store.applied` only while no job writes to the store.
-        let can_take_view = self.store.write_started_us.is_none() && self.store.applied.index > 0;
+        // It may be empty: a follower with an interrupted install accepts no entry until it has completed one.
+        let can_take_view = self.store.write_started_us.is_none();
         for (&id, peer) in &mut leadership.peers {
             let progress = self.raft.mut_prs().get_mut(id).expect("every peer has a progress");
             let is_silent = time_us - peer.contact_us >= ABANDON_TIMEOUT_US;

@@ -176,6 +176,28 @@ fn one_snapshot_suffices_under_load_and_loss() {
 }
 
 #[test]
+fn leader_that_has_applied_nothing_completes_an_interrupted_install() {
+    let mut cluster = Cluster::start(3, shorten_log);
+    cluster.nodes[1].job_durations_us.insert(JobKind::Flush, 3_600_000 * MS);
+    let unflushed_store = cluster.copy_disk(1).store;
+    cluster.isolate_node(2);
+    cluster.commit_many(200);
+    cluster.nodes[2].job_durations_us.insert(JobKind::Snapshot, 100 * MS);
+    cluster.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.get_status(2).is_installing_snapshot);
+    cluster.erase_disk(0);
+    cluster.power_off(1);
+    cluster.restore_disk(1, DiskImage { store: unflushed_store, ..cluster.copy_disk(1) });
+    cluster.nodes[1].job_durations_us.clear();
+    cluster.start_node(0);
+    cluster.start_node(1);
+    assert_eq!(cluster.get_status(1).applied_index, 0);
+    cluster.wait_until_ready(&[0, 1, 2]);
+    cluster.commit_many(1);
+    cluster.assert_convergence(&[0, 1, 2]);
+}
+
+#[test]
 fn snapshot_survives_a_crash_of_either_side_at_any_time() {
     for (crashed_node, delay_ms) in
         [0, 2].into_iter().flat_map(|node| (0..200).step_by(7).map(move |delay| (node, delay)))
