@@ -112,7 +112,8 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
 - **Found by:** review. With npm's `eventsource` and a killed gateway, events 1 and 2 were committed and only 2 arrived.
 - **Cause:** until its first event, a stream stated its position only in a comment. An `EventSource` that reconnected had no
   `Last-Event-ID`, and `after=now` then meant a later position.
-- **Fix:** such a stream begins with an `id` without data. Test:
+- **Fix:** such a stream begins with a `position` message. The first fix sent an `id` without data, which the standard
+  permits and that library ignores; only a repetition of the reproduction showed it. Test:
   `stream_after_now_that_reconnects_before_its_first_event_misses_none`.
 
 ## An eventual read waited for a quorum in the Rust SDK

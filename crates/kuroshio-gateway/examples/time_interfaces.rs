@@ -204,7 +204,7 @@ impl Database {
             tokio::spawn(async move {
                 while let Ok(Some(chunk)) = stream.chunk().await {
                     String::from_utf8_lossy(&chunk)
-                        .matches("\ndata: ")
+                        .matches("\ndata: {")
                         .try_for_each(|_| sender.send(()))
                         .ok();
                 }

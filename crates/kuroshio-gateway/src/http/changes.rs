@@ -1,8 +1,8 @@
 //! The change feed, as pages and as server-sent events.
 //!
 //! A stream has one message per event, whose `id` is its sequence number, so that a client resumes with
-//! `Last-Event-ID` on any node. If the URL does not state the start position, the stream begins with it as an `id`
-//! without data: a client that reconnected before its first event would otherwise start at a later `now`.
+//! `Last-Event-ID` on any node. If the URL does not state the start position, the stream begins with a `position`
+//! message: a client that reconnected before its first event would otherwise start at a later `now`.
 //! A final error is the last message, with the type `error`.
 
 use std::convert::Infallible;
@@ -57,7 +57,8 @@ pub async fn get_changes(
         let first_chunk = if is_position_in_url || !first_page.events.is_empty() {
             format_page(&first_page)
         } else {
-            format!("id: {}\n\n", first_page.next_after).into()
+            // Some clients ignore the `id` of a message without data.
+            format!("event: position\nid: {0}\ndata: {0}\n\n", first_page.next_after).into()
         };
         return Ok((headers, stream_events(first_chunk, subscription)).into_response());
     }

@@ -21,12 +21,14 @@ impl EventStream {
         Self { response, text: String::new() }
     }
 
-    /// Returns the first line and the data of the next message, or `None` at the end of the stream.
+    /// Returns the first line and the data of the next event or error, or `None` at the end of the stream.
     async fn read_message(&mut self) -> Option<(String, Json)> {
         loop {
             while let Some(length) = self.text.find("\n\n") {
                 let message: String = self.text.drain(..length + 2).collect();
-                if let Some((first_line, data)) = message.split_once("\ndata: ") {
+                if let Some((first_line, data)) = message.split_once("\ndata: ")
+                    && !first_line.starts_with("event: position")
+                {
                     return Some((first_line.into(), serde_json::from_str(data).unwrap()));
                 }
             }
@@ -116,7 +118,7 @@ async fn stream_after_now_that_reconnects_before_its_first_event_misses_none() {
     let mut request = request_changes(&gateway, "after=now");
     for _ in 0..2 {
         let mut stream = EventStream::open(request).await;
-        assert_eq!(stream.response.chunk().await.unwrap().unwrap(), "id: 1\n\n");
+        assert_eq!(stream.response.chunk().await.unwrap().unwrap(), "event: position\nid: 1\ndata: 1\n\n");
         request = request_changes(&gateway, "after=now").header("last-event-id", "1");
     }
     gateway.set_key(json!(["new"]), "x").await;
