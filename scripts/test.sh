@@ -8,5 +8,5 @@ scripts/install-browser.sh
 scripts/lint.sh
 # A test of the `kuroshio` package starts a whole cluster, so few run at a time.
 cargo test --workspace --locked --no-fail-fast -- --test-threads "$((($(nproc) + 3) / 4))"
-scripts/test-typescript.sh
+KUROSHIO_PROGRAM=$(realpath "${CARGO_TARGET_DIR:-target}/debug/kuroshio") scripts/test-typescript.sh
 scripts/check-planted-bugs.sh --dry-run
