@@ -1,0 +1,73 @@
+# Scale on separate machines
+
+## Problem
+
+Until now the 27 nodes shared one machine. [The manual](../docs/scale.md) has the method and the current figures. All
+figures here are single runs, and none had a violation.
+
+## Collapse at 375,000/s, and the retry budget
+
+`arcade.toml` on 27 VMs with 8 vCPUs held 250,000/s and collapsed above it. The tunnels of the two busiest regions were saturated.
+But the completed rate fell below what they had carried before, so something multiplied the load. Each gateway had
+retransmitted 1.2 to 4.5 million requests in the first run below, more than it had received. A gateway repeats a relayed request
+100 ms after the round trip, so once queues add 100 ms, every request is sent up to five times.
+
+| Variant | Offered per s | Completed per s | Of those, the counter |
+|---|---|---|---|
+| 4 event loops | 500,000 | 389,000 | 465 |
+| 4 event loops | 375,000 | 303,000 | 1,828 |
+| 2 event loops, window 2 ms, request interval 3 ms | 500,000 | 427,000 | 24,683 |
+| 1 event loop, 6-vCPU VMs | 250,000 | 219,000 | 0 |
+| **4 event loops, retry budget** | 500,000 | 499,900 | 60,440 |
+
+The budget allows a router one timeout-driven retransmission per 50 requests, plus 200 per second and a burst of 1,000.
+Failover does not use it: a suspect ingress, a lost connection and a new leader still resend everything.
+
+The last row also has the changes for capped links. The budget alone was measured on 27 1-vCPU nodes, with a rate
+that rises from 27,000/s to 162,000/s in six steps of 8 s:
+
+| Version | Completed per s at 108,000 offered | At 135,000 | At 162,000 | Unknown outcomes |
+|---|---|---|---|---|
+| Before both, two runs | 104,000; 101,000 | 86,000; 91,000 | 78,000; 102,000 | 15,730; 1,882 |
+| Changes for capped links only | 105,000 | 79,000 | 63,000 | 99,202 |
+| And the budget | 107,000 | 127,000 | 56,000 | 0 |
+| The same on a later commit | 99,000 | 71,000 | 128,000 | 35,628 |
+
+These runs vary too much to show a gain of the budget by itself, and it does not remove the collapse: in one run the rate ended at
+28,000/s, for a reason that we did not find. The evidence for the budget is the retransmission counts and the arcade run.
+
+`routing.prefers_leader` and more shards were not tried. The first triples the links and so the packets, which were the
+bottleneck; the busiest shard thread was half idle. Doubling the nodes to 54 did not shorten the tail, because the leader of a popular
+database has one tunnel however many nodes there are.
+
+## Out of memory
+
+The benchmark's final scan reads up to 512 databases per worker, in pages of 4 MiB. With 9 workers, the median resident memory of
+48 small nodes rose from 1,393 to 2,503 MiB within two minutes, and five were killed. Every node had dropped 1,000 to 12,500
+messages from full send queues. Those were bounded per peer, at 32 MiB: harmless with the 2 neighbors of every earlier
+test, and 1.5 GiB with 47. We did not take a heap profile, so other buffers may share the blame.
+
+Now each queue is limited to 1 MiB while all together hold 128 MiB. A scan overload after a restart peaked at 1,556 MiB, but we
+have no run of the old version under that load, and a node later reached 2,500 MiB during repairs. Dropping a result wastes its read. The complete fix, not built, is to reserve a
+result's memory before the read runs.
+
+## Elections under bulk traffic
+
+The first load, with 288 MiB in flight from 9 workers, failed after a minute: one shard had passed 40 terms with "no quorum
+answers the leader". With about 72 MiB in flight, 35 GB loaded in about 12 minutes. To get that window without a code change we added 12
+tenants of one key, since the benchmark divides its window among the tenants. The 48 nodes logged 1,147 leaderships in 23 minutes.
+
+Each election restarts the shard's snapshots. After the five kills, 13 replicas had still not caught up 8 minutes later, with a restart of all nodes in between; most finished within 6 minutes once the scans had ended. Not built: an
+election timeout that grows with the recent elections, and a snapshot that continues under a new leader.
+
+## A repair run that lost its quorum
+
+The first repair run killed a node and, 30 s later, another zone. A node receives one snapshot at a time, so the first repair was
+not finished, and three shards lost two replicas. They stayed unavailable, as specified. We repeated the two faults on separate clusters.
+
+## A wrong CPU figure
+
+The benchmark reported 106 µs per transaction against the baseline's 179, a gain of 41%.
+The processes' counters said 163. The sampler's timeout of 1 s was shorter than a TLS handshake and response at a round trip of
+200 ms, and it silently omitted 9 of the 27 nodes. The baseline has no TLS, so it was counted in full. The timeout is now 5 s,
+and a node that cannot be sampled makes the figure `null`. The next run reported 163 µs, as did the counters.
