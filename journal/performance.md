@@ -13,7 +13,7 @@ from a script that works with both versions. The plot's data is in `performance-
 - **A tenth of the databases** for all but the headline, because creating and verifying 60,000 takes 27 s per run. This favours the
   baseline more than the current version: its p99 was 60 ms with 60,000 databases and 48 to 52 ms with 6,000 at 3% loss, against
   26 to 28 ms for both.
-- **Steal time is printed per scenario.** An idle VM is not a quiet one: the host withheld 7 to 569 vCPU-seconds per series. It
+- **Steal time is printed per scenario.** An idle VM is not a quiet one: the host withheld 7 to 569 vCPU-seconds per series. In the 9-region series it
   withheld more from the baseline in every pair, so only undisturbed runs should be compared.
 
 ## The run with 13 elections
@@ -21,8 +21,26 @@ from a script that works with both versions. The plot's data is in `performance-
 The first headline run of `22cc11f` had 13 elections and a commit p99 of RTT + 998 ms in all tenant classes, with 36 s of steal time.
 No answer was wrong or unknown. The baseline had no election in headline runs with 45 and 84 s, so steal time alone does not explain it.
 
-The load generator's p99 send delay was only 10 ms and the read p99 80 ms, so the machine as a whole did not stop. About 5% of the
+The load generator's p99 send delay was only 10 ms and the read p99 80 ms, so the machine as a whole did not stop. About 6% of the
 commits waited for 0.3 to 1.4 s. That fits a stall of the one disk for over 1 s, after which a leader resigns, although its
 followers share the disk. **This is a hypothesis:** the script deletes the logs, and nothing recorded the disk's latency.
 
 The baseline had one election without a fault, while it was overloaded at 250,000/s.
+On one region it had seven, overloaded by the hot counter with 74 s of steal time.
+
+## A lower median
+
+The scenario `reduced` at `dc9bc21`, alternating, as p50/p99/p99.9 in ms above the RTT:
+
+| Settings | Run 1 (66 to 86 s of steal time) | Run 2 | Run 3 | CPU in runs 2 and 3, µs |
+|---|---|---|---|---|
+| Default | 61.5/188/243 | 18.1/28.8/34 | 17.7/28.5/36 | 179, 183 |
+| 3 overlapped syncs, event window 250 µs, request interval 1 ms | 37.6/98/144 | 16.6/28.5/36 | 16.9/28.8/38 | 200, 203 |
+
+The variant takes 0.8 to 1.5 ms off the median for 11% more CPU, and raises the read p99 from 13 to 15–16 ms. It does not reach
+15 ms, so the defaults stay.
+
+## Unknown outcomes
+
+No run had a violation. Unknown outcomes occurred only above capacity, with a request timeout of 4 s: 0.46 to 0.59 million of
+2.7 million purchases offered at 300,000/s (warm-up included), and 1.2 to 3.7 million in each of the baseline's runs on one database.
