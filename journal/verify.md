@@ -73,18 +73,20 @@ A reviewer who wrote none of the code read every change to a fault test, the che
 | `78f573c`: retries identify a reused id's bundle | As strict. It only adds recorded calls, which are checked like any other |
 | `c419980`: bounded matching | As strict. An event with as many candidates as there are events always has a free one, and the key prefilter can only remove candidates |
 | `c1e2b55`: the injected writer failure ends the epoch | As strict, because a new test covers the stall timeout |
-| `f603dd3`: outcomes across a deletion | Follows a change of the promise. A permanent id may change its outcome only across a deletion, and a new assertion forbids old outcomes |
+| `f603dd3`, `5544bc7`: tests of a recreated database | They follow a deliberate change of behavior, and assert the new one as exactly: a string id executes once more, a UUIDv7 is refused, and no old outcome returns. Promise 4 thus ends at a deletion for string ids |
+| `a7f2250`: several deletions between two outcomes | As strict. The first version wrongly refused two outcomes that were both older than the last deletion. Two outcomes without a deletion between them still fail |
+| `8fa5d44`: a new shard inherits latent damage | Accepted. No check changed, and it only withholds faults that would damage a majority |
 | `12667e2`, `78f573c`, `54d1b52`: the simulator's fault model | No check changed, but fewer schedules are tested: no membership in which half of the voters are damaged, and no rollback of a former sole voter. Both lose a majority. `docs/guarantees.md` did not say so, and now does |
 | `12667e2`: no small batches without speculation | Accepted. The load exceeded that configuration's capacity |
 | `6ebdea6`: no small log bound in seeds with controllers | **The workload was weakened, and the limit behind it is real.** With the 32 KiB bound restored, 2 of 1,000 such seeds never finished a catch-up under load. That happens if a shard writes more than `max_log_bytes` (8 GiB in production) during one snapshot. No answer was wrong. Not fixed: it needs backpressure on commits |
 
-One more of those 1,000 seeds failed, because the simulator corrupted two disks of three: it does not charge latent damage to a
-shard that is founded later. The shard stopped, as it must.
+One more of those 1,000 seeds failed, because the simulator corrupted two disks of three: it did not charge latent damage to a
+shard that is founded later (`8fa5d44`). The shard stopped, as it must.
 
 Every test that `docs/guarantees.md` names exists, and each known failure of other systems has one. Log frames, replica,
 router and transport messages, keys, records, JSON, gRPC and V8 values had tests with random or exhaustive damage. Backup
 files and KV Connect writes had examples only, and now have such tests. Reading the output gate, dedupe and the restart
-rule found nothing. Reading the HTTP feed found a gap, which a stock `EventSource` then showed (`bugs.md`).
+rule found nothing, and **missed** the duplicate that a deposed leader answered, which the simulator then found. Reading the HTTP feed found a gap, which a stock `EventSource` then showed (`bugs.md`).
 
 ## Runs of the review
 
@@ -96,3 +98,9 @@ three subscribers resumed with `Last-Event-ID`. It reported a planted stale read
 |---|---|---|
 | `759addd` | HTTP for 120 s: 14 kills, 5 kills of all nodes, 11 pauses, 2 completed moves | 32,844 ids, 11,268 reads, 98,538 stream events, 36 terms. No violation |
 | `759addd` | `verify --no-faults --duration-s 350 --rate 8000` on 9 VMs in 3 regions 80 to 150 ms apart, with 1% loss and client TLS. Power loss of a node, of a region (twice) and of all nodes; partitions of a node and of a region, and one one-way; a node destroyed and replaced with an empty disk | 2,755,360 answered calls, 122 term changes. No violation |
+| `28b839f` | `verify` with all faults for 480 s at 10,000/s, `nice -n -15` | 107 faults, 4,789,795 answered calls, 891 term changes. No violation |
+| `28b839f` | HTTP for 180 s: 19 kills, 12 kills of all nodes, 15 pauses, 4 completed moves | 51,200 ids, 16,692 reads, 153,612 stream events. No violation |
+
+`docs/guarantees.md` has the latest runs. The binaries from `28b839f` on were release builds without link-time optimization.
+The run on separate machines precedes the router's retry budget, the node-wide bound on send queues and empty snapshots;
+only the runs on one machine include them. KV Connect clients are checked only by their own tests.
