@@ -44,3 +44,20 @@ The variant takes 0.8 to 1.5 ms off the median for 11% more CPU, and raises the 
 
 No run had a violation. Unknown outcomes occurred only above capacity, with a request timeout of 4 s: 0.46 to 0.59 million of
 2.7 million purchases offered at 300,000/s (warm-up included), and 1.2 to 3.7 million in each of the baseline's runs on one database.
+
+## The headline after the last fixes
+
+The router, the congestion controller and dedupe changed after `22cc11f`. These runs of `b1515dd` are from another 32-core VM, idle
+but with a lower CPU weight on its host. The last four alternate with `759addd`, built without link-time optimization. None had a
+violation.
+
+| Commit | Measured, s | Commit p50 / p99 / p99.9, ms | Load generator's p99 send delay, ms | Steal, vCPU s |
+|---|---|---|---|---|
+| `b1515dd` | 20 | 57.7 / 405 / 671 | 188 | Not recorded |
+| `b1515dd` | 10 | 27.8 / 73 / 95 | 25 | 20 |
+| `759addd` | 10 | 20.8 / 42 / 58 | 9 | 2 |
+| `b1515dd` | 10 | 18.6 / 31 / 41 | 4 | 1 |
+| `759addd` | 10 | 20.2 / 36 / 46 | 6 | 3 |
+
+The one undisturbed run shows no regression, and one run cannot exclude one. The servers need 19 of the 32 vCPUs, so the tail grows
+quickly when the host withholds any.
