@@ -1,0 +1,79 @@
+//! Discovers the leader of a shard, and redirects requests when it changes.
+
+use kuroshio_proto::{NodeId, Now, ShardId};
+
+use super::{QUERY_INTERVAL_US, Router, Target};
+use crate::message::{GroupView, Header};
+
+impl<C> Router<C> {
+    /// Sets the nodes with a replica of `shard`. The first is presumed to lead until a replica says otherwise.
+    pub fn set_shard_members(&mut self, shard: ShardId, members: &[NodeId]) {
+        let state = self.shards.entry(shard).or_default();
+        if state.members.is_empty() && state.leader.is_none() {
+            state.leader = members.first().copied();
+        }
+        (state.members, state.configured_members) = (members.to_vec(), members.to_vec());
+    }
+
+    /// Records the view of this node's replica of `shard`. The host calls it when it opens the replica, and
+    /// whenever the view changes.
+    pub fn set_local_group(
+        &mut self,
+        now: Now,
+        shard: ShardId,
+        term: u64,
+        leader: Option<NodeId>,
+        members: Vec<NodeId>,
+    ) {
+        let view = GroupView { term, leader, members };
+        self.shards.entry(shard).or_default().local_view = Some(view.clone());
+        self.handle_group(now.monotonic_us, self.node, shard, &view);
+    }
+
+    /// Records that this node no longer has a replica of `shard`.
+    pub fn remove_local_group(&mut self, shard: ShardId) {
+        self.shards.entry(shard).or_default().local_view = None;
+    }
+
+    /// Asks the members of `shard` who leads, unless a query is recent.
+    pub(super) fn query_group(&mut self, now_us: u64, shard: ShardId) {
+        let state = self.shards.entry(shard).or_default();
+        if now_us < state.next_query_us {
+            return;
+        }
+        let min_rtt_us = state.members.iter().map(|&member| self.ingresses.get_rtt_us(member)).min();
+        state.next_query_us = now_us + QUERY_INTERVAL_US + min_rtt_us.unwrap_or(0);
+        let (members, local_view) = (state.list_query_targets(), state.local_view.clone());
+        for member in members {
+            if member != self.node {
+                self.send_header(member, &Header::QueryGroup(shard));
+            }
+        }
+        if let Some(view) = local_view {
+            self.handle_group(now_us, self.node, shard, &view);
+        }
+    }
+
+    pub(super) fn handle_group(&mut self, now_us: u64, sender: NodeId, shard: ShardId, view: &GroupView) {
+        let state = self.shards.entry(shard).or_default();
+        if state.merge_view(sender, view) {
+            self.redirect_requests(now_us, shard);
+        }
+    }
+
+    /// Sends the direct requests of `shard` to its new leader, in arrival order.
+    pub(super) fn redirect_requests(&mut self, now_us: u64, shard: ShardId) {
+        let state = self.shards.entry(shard).or_default();
+        let new_target = state.leader.map_or(Target::Parked, Target::Replica);
+        let tokens = self.find_tokens(|pending| {
+            let is_direct = !matches!(pending.target, Target::Ingress(_));
+            pending.request.route.shard == shard && is_direct && pending.target != new_target
+        });
+        for token in tokens {
+            // A resend can learn of yet another leader, which redirects the remaining requests itself.
+            if self.pending[&token].target != new_target {
+                self.resend_request(now_us, token);
+            }
+        }
+    }
+}

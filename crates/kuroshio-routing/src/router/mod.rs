@@ -1,0 +1,255 @@
+//! The state machine that tracks each request from its arrival to its result.
+
+mod admission;
+mod leaders;
+mod replies;
+mod timeouts;
+mod transmission;
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use kuroshio_proto::{
+    NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardRequest, Unknown, UnknownReason,
+    codec,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::ingress_table::IngressTable;
+use crate::leader_table::LeaderTable;
+use crate::message::{Header, decode_message};
+use crate::retry_budget::RetryBudget;
+use crate::timer_queue::TimerQueue;
+use crate::token_map::TokenMap;
+
+/// The time beyond the round trip after which a relayed request is sent again, and a peer counts as silent.
+const RELAY_MARGIN_US: u64 = 100_000;
+/// The additional retransmission timeout on a link with a bottleneck, for the send queues in both directions.
+const BOTTLENECK_MARGIN_US: u64 = 200_000;
+/// The interval at which a request that waits by design, such as a feed poll, checks its path.
+const LONG_POLL_CHECK_US: u64 = 2_000_000;
+/// The interval between queries about one shard, beyond the round trip to its members.
+const QUERY_INTERVAL_US: u64 = 10_000;
+/// The time that `ResultFollows` adds before the next retransmission.
+const LARGE_RESULT_US: u64 = 3_000_000;
+/// The bound on relays, which ends a loop between routers with stale views.
+const MAX_HOP_COUNT: u8 = 8;
+/// Databases are hashed to a fixed number of counters of pending bytes, so that a request costs no map entry.
+const SHARE_INDEX_BITS: u32 = 12;
+
+/// The settings of a [`Router`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RouterConfig {
+    /// The number of nodes in each other region to which this node keeps a link.
+    pub ingress_count: usize,
+    /// Whether a request goes to the shard's leader if that is one of the ingresses, which saves the hop
+    /// inside the home region, 0.3 to 0.7 ms. It is off because it spreads a gateway's traffic over three times
+    /// as many links, whose emptier packets cost more CPU; turn it on where CPU is plentiful
+    /// (`journal/routing.md`).
+    pub prefers_leader: bool,
+    /// The memory of pending requests above which new ones are refused. A database may hold twice the memory that
+    /// is still free, so an overloaded one leaves a third to the others.
+    #[serde(skip)]
+    pub max_pending_bytes: usize,
+}
+
+impl Default for RouterConfig {
+    fn default() -> Self {
+        Self { ingress_count: 3, prefers_leader: false, max_pending_bytes: 256 << 20 }
+    }
+}
+
+/// An action that the router's host performs. `C` identifies a local caller.
+#[derive(Debug, PartialEq, Eq)]
+pub enum RouterOutput<C> {
+    /// Send the message to the router of the node.
+    Send(NodeId, Bytes),
+    /// Give the request to this node's replica of its shard.
+    Request(ReplyAddress, ShardRequest),
+    /// Give a message from the node to this node's replica of the shard, and open one if there is none.
+    ReplicaMessage(NodeId, ShardId, Bytes),
+    /// Give the encoded `OperationResult` to the caller.
+    Result(C, Bytes),
+}
+
+/// Counters since the start, and the current number of pending requests.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RouterMetrics {
+    /// Requests of local callers.
+    pub submitted_count: u64,
+    /// Requests that this node handled as an ingress.
+    pub relayed_count: u64,
+    /// Transmissions after the first of a request.
+    pub retransmitted_count: u64,
+    /// Requests refused because of memory or link congestion.
+    pub refused_count: u64,
+    /// Requests that reached their deadline.
+    pub timeout_count: u64,
+    /// Messages that could not be decoded.
+    pub malformed_count: u64,
+    /// Requests without a result.
+    pub pending_count: u64,
+}
+
+enum Origin<C> {
+    Caller(C),
+    Gateway(ReplyAddress),
+}
+
+/// The latest transmission of a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Target {
+    /// The request waits for a leader or an ingress to be known.
+    Parked,
+    Replica(NodeId),
+    Ingress(NodeId),
+}
+
+struct Pending<C> {
+    origin: Origin<C>,
+    request: ShardRequest,
+    hop_count: u8,
+    deadline_us: u64,
+    target: Target,
+    send_count: u32,
+    resend_at_us: u64,
+    /// The time of the request's live timer. A timer that fires earlier is stale.
+    check_at_us: u64,
+}
+
+/// Routes the requests of one node. See the crate documentation.
+pub struct Router<C> {
+    node: NodeId,
+    config: RouterConfig,
+    /// Tokens increase in arrival order.
+    next_token: u64,
+    pending: TokenMap<Pending<C>>,
+    /// The sum of `get_memory_bytes` over `pending`.
+    pending_bytes: usize,
+    /// The same sum for the databases that map to each index.
+    share_bytes: Box<[usize]>,
+    /// The gateways' addresses of the pending requests, which identify retransmissions.
+    relayed_addresses: HashSet<ReplyAddress, FixedState>,
+    timers: TimerQueue,
+    retry_budget: RetryBudget,
+    shards: LeaderTable,
+    ingresses: IngressTable,
+    outputs: Vec<RouterOutput<C>>,
+    metrics: RouterMetrics,
+}
+
+fn encode_unknown(reason: UnknownReason, message: String) -> Bytes {
+    codec::encode(&OperationResult::Err(Unknown::new(reason, message).into()))
+}
+
+impl<C> Router<C> {
+    /// Creates the router of `node`. `seed` must be random on every start: it keeps a late reply to the
+    /// previous process from matching a request of this one.
+    pub fn new(node: NodeId, config: RouterConfig, seed: u64) -> Self {
+        Self {
+            node,
+            config,
+            next_token: seed >> 1,
+            pending: TokenMap::default(),
+            pending_bytes: 0,
+            share_bytes: vec![0; 1 << SHARE_INDEX_BITS].into(),
+            relayed_addresses: HashSet::default(),
+            timers: TimerQueue::default(),
+            retry_budget: RetryBudget::default(),
+            shards: LeaderTable::default(),
+            ingresses: IngressTable::default(),
+            outputs: Vec::new(),
+            metrics: RouterMetrics::default(),
+        }
+    }
+
+    /// Sets the `nodes` of `region`, and returns those to which the host should keep a warm link.
+    pub fn set_region(&mut self, region: RegionId, rtt_us: u64, nodes: &[NodeId]) -> Vec<NodeId> {
+        let is_local = region == self.node.get_region();
+        let ingress_count = if is_local { 0 } else { self.config.ingress_count };
+        self.ingresses.set_region(self.node, region, if is_local { 0 } else { rtt_us }, nodes, ingress_count)
+    }
+
+    /// Records the measured round-trip time to `peer` (0 if unknown) and whether the link is congested. New
+    /// requests for a congested link are refused.
+    pub fn set_link_status(&mut self, peer: NodeId, rtt_us: u64, is_congested: bool) {
+        let state = self.ingresses.get_peer(peer);
+        (state.measured_rtt_us, state.is_congested) = (rtt_us, is_congested);
+    }
+
+    /// Sets the bytes of requests that the link to `peer` takes until the next call. Further new requests are
+    /// refused. `None` is no limit.
+    pub fn set_link_allowance(&mut self, peer: NodeId, allowance_bytes: Option<usize>) {
+        self.ingresses.get_peer(peer).allowance_bytes = allowance_bytes;
+    }
+
+    /// Handles a message from the router of `sender`.
+    pub fn handle_message(&mut self, now: Now, sender: NodeId, message: Bytes) {
+        let now_us = now.monotonic_us;
+        let Ok((header, payload)) = decode_message(message) else {
+            self.metrics.malformed_count += 1;
+            return;
+        };
+        let peer = self.ingresses.get_peer(sender);
+        (peer.last_message_us, peer.is_suspect) = (now_us, false);
+        match header {
+            Header::Replica(shard) => self.outputs.push(RouterOutput::ReplicaMessage(sender, shard, payload)),
+            Header::Request { token, relay, route, allows_follower, wait_ms } => {
+                let request = ShardRequest { route, allows_follower, wait_ms, operation: payload };
+                self.handle_request(now_us, ReplyAddress { node: sender, token }, relay, request);
+            }
+            Header::Done { token, leader } => self.handle_result(now_us, sender, token, leader, payload),
+            Header::NotLeader { token, leader } => self.handle_not_leader(now_us, sender, token, leader),
+            Header::Moved { token, forwarding } => self.handle_moved(now_us, sender, token, forwarding),
+            Header::ResultFollows { token } => {
+                if let Some(pending) = self.pending.get_mut(&token) {
+                    pending.resend_at_us = now_us + LARGE_RESULT_US;
+                }
+            }
+            Header::QueryGroup(shard) => {
+                if let Some(view) = self.shards.get(&shard).and_then(|state| state.local_view.clone()) {
+                    self.send_header(sender, &Header::Group(shard, view));
+                }
+            }
+            Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
+            Header::Ping => self.send_header(sender, &Header::Pong),
+            Header::Pong => {}
+        }
+    }
+
+    /// Handles the loss of the connection to `peer`, and with it the loss of the requests sent there.
+    pub fn handle_peer_disconnected(&mut self, now: Now, peer: NodeId) {
+        let now_us = now.monotonic_us;
+        if peer.get_region() != self.node.get_region() {
+            self.suspect_ingress(now_us, peer);
+        }
+        let tokens = self.find_tokens(|pending| pending.target == Target::Replica(peer));
+        for token in tokens {
+            self.handle_not_leader(now_us, peer, token, None);
+        }
+    }
+
+    /// Returns the actions that the inputs so far require, in order.
+    pub fn take_outputs(&mut self) -> Vec<RouterOutput<C>> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Returns the counters.
+    pub fn get_metrics(&self) -> RouterMetrics {
+        RouterMetrics { pending_count: self.pending.len() as u64, ..self.metrics }
+    }
+
+    fn send_header(&mut self, peer: NodeId, header: &Header) {
+        self.outputs.push(RouterOutput::Send(peer, header.encode_message(&[])));
+    }
+
+    /// Returns, in arrival order, the tokens of the pending requests that satisfy `predicate`.
+    fn find_tokens(&self, predicate: impl Fn(&Pending<C>) -> bool) -> Vec<u64> {
+        let mut tokens: Vec<u64> =
+            self.pending.iter().filter(|(_, pending)| predicate(pending)).map(|(&token, _)| token).collect();
+        tokens.sort_unstable();
+        tokens
+    }
+}

@@ -1,0 +1,110 @@
+//! Handles the replies to pending requests, and returns results to their origin.
+
+use bytes::Bytes;
+use kuroshio_proto::{Forwarding, NodeId, Now, ReplyAddress, ShardReply};
+
+use super::admission::{get_memory_bytes, get_share_index};
+use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
+use crate::message::{Header, encode_reply};
+
+/// The size above which a result leaves the redundant datagram path, and is announced by `ResultFollows`.
+const LARGE_RESULT_BYTES: usize = 100 * 1024;
+
+impl<C> Router<C> {
+    /// Handles the `reply` of this node's replica to the request from `address`.
+    pub fn handle_replica_reply(&mut self, now: Now, address: ReplyAddress, reply: ShardReply) {
+        let (now_us, ReplyAddress { node, token }) = (now.monotonic_us, address);
+        match reply {
+            _ if node != self.node => {
+                self.outputs.push(RouterOutput::Send(node, encode_reply(token, &reply)))
+            }
+            ShardReply::Done(result) => self.handle_result(now_us, node, token, None, result),
+            ShardReply::NotLeader(leader) => self.handle_not_leader(now_us, node, token, leader),
+            ShardReply::Moved(forwarding) => self.handle_moved(now_us, node, token, forwarding),
+        }
+    }
+
+    pub(super) fn handle_result(
+        &mut self,
+        now_us: u64,
+        sender: NodeId,
+        token: u64,
+        leader: Option<NodeId>,
+        result: Bytes,
+    ) {
+        let Some(Pending { origin, request, target, .. }) = self.remove_request(token) else { return };
+        let state = self.shards.entry(request.route.shard).or_default();
+        match target {
+            Target::Ingress(_) if state.local_view.is_none() => state.leader = leader.or(state.leader),
+            _ if state.leader == Some(sender) => state.last_reply_us = now_us,
+            _ => {}
+        }
+        let known_leader = state.leader;
+        self.deliver_result(origin, known_leader, result);
+    }
+
+    pub(super) fn handle_not_leader(
+        &mut self,
+        now_us: u64,
+        sender: NodeId,
+        token: u64,
+        leader: Option<NodeId>,
+    ) {
+        let Some(pending) =
+            self.pending.get(&token).filter(|pending| pending.target == Target::Replica(sender))
+        else {
+            return;
+        };
+        let state = self.shards.entry(pending.request.route.shard).or_default();
+        if state.leader == Some(sender) {
+            state.leader = None;
+            // The hint of a replica in another region saves a slow query. In the region, a query is quick and
+            // its term prevents a loop between two stale hints.
+            if sender.get_region() != self.node.get_region() && leader.is_some_and(|leader| leader != sender)
+            {
+                state.leader = leader;
+                return self.redirect_requests(now_us, pending.request.route.shard);
+            }
+        }
+        if state.leader.is_some() {
+            let target = state.leader.filter(|&node| node != self.node || state.local_view.is_some());
+            self.transmit_request(now_us, token, target.map_or(Target::Parked, Target::Replica));
+        } else {
+            self.park_request(now_us, token);
+        }
+    }
+
+    pub(super) fn handle_moved(&mut self, now_us: u64, sender: NodeId, token: u64, forwarding: Forwarding) {
+        let Some(pending) =
+            self.pending.get_mut(&token).filter(|pending| pending.target == Target::Replica(sender))
+        else {
+            return;
+        };
+        self.pending_bytes -= get_memory_bytes(&pending.request);
+        self.share_bytes[get_share_index(&pending.request)] -= get_memory_bytes(&pending.request);
+        pending.request.follow_forwarding(forwarding);
+        self.pending_bytes += get_memory_bytes(&pending.request);
+        self.share_bytes[get_share_index(&pending.request)] += get_memory_bytes(&pending.request);
+        pending.send_count = 0;
+        pending.hop_count = pending.hop_count.saturating_add(1).min(MAX_HOP_COUNT);
+        if pending.hop_count < MAX_HOP_COUNT {
+            self.resend_request(now_us, token)
+        } else {
+            self.expire_request(token)
+        }
+    }
+
+    pub(super) fn deliver_result(&mut self, origin: Origin<C>, leader: Option<NodeId>, result: Bytes) {
+        match origin {
+            Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result)),
+            Origin::Gateway(address @ ReplyAddress { node, token }) => {
+                self.relayed_addresses.remove(&address);
+                if result.len() > LARGE_RESULT_BYTES {
+                    self.send_header(node, &Header::ResultFollows { token });
+                }
+                self.outputs
+                    .push(RouterOutput::Send(node, Header::Done { token, leader }.encode_message(&result)));
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Chooses the target of a request and sends it.
+
+use kuroshio_proto::{ReplyAddress, ShardId};
+
+use super::{
+    BOTTLENECK_MARGIN_US, LONG_POLL_CHECK_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
+    RouterOutput, Target,
+};
+use crate::message::{Relay, encode_request};
+
+/// The first retransmission timeout of a direct request. Only a broken connection or a full queue loses one.
+const DIRECT_RESEND_US: u64 = 1_000_000;
+/// The bound on the exponential growth of a retransmission timeout, as a power of two.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// The time allowed for each byte of a large message: 2 MB/s.
+const TRANSFER_NS_PER_BYTE: u64 = 500;
+
+impl<C> Router<C> {
+    pub(super) fn choose_target(&mut self, shard: ShardId, allows_follower: bool, send_count: u32) -> Target {
+        let state = self.shards.entry(shard).or_default();
+        let rotation = send_count as usize;
+        if shard.get_region() != self.node.get_region() && state.local_view.is_none() {
+            let ingress = self.ingresses.choose_ingress(shard, state, self.config.prefers_leader, rotation);
+            return ingress.map_or(Target::Parked, Target::Ingress);
+        }
+        // The leader's state is the freshest, so an eventual read uses a follower only if it is in another
+        // region or does not answer.
+        let is_leader_near = state.leader.is_some_and(|leader| leader.get_region() == self.node.get_region());
+        let replica = match (allows_follower, send_count) {
+            (true, 0) if !is_leader_near && state.local_view.is_some() => Some(self.node),
+            (true, _) if state.leader.is_none() || send_count % 2 == 1 => {
+                (rotation / 2).checked_rem(state.members.len()).map(|index| state.members[index])
+            }
+            _ => state.leader,
+        };
+        match replica {
+            Some(node) if node != self.node || state.local_view.is_some() => Target::Replica(node),
+            _ => Target::Parked,
+        }
+    }
+
+    pub(super) fn resend_request(&mut self, now_us: u64, token: u64) {
+        let Pending { ref request, send_count, .. } = self.pending[&token];
+        let target = self.choose_target(request.route.shard, request.allows_follower, send_count);
+        self.transmit_request(now_us, token, target);
+    }
+
+    pub(super) fn transmit_request(&mut self, now_us: u64, token: u64, target: Target) {
+        let pending = self.pending.get_mut(&token).expect("only a pending request is transmitted");
+        let request = &pending.request;
+        let wait_us = u64::from(request.wait_ms) * 1000;
+        let (peer, relay, base_timeout_us, hold_us) = match target {
+            Target::Parked => return self.park_request(now_us, token),
+            Target::Replica(peer) if request.allows_follower => (peer, None, RELAY_MARGIN_US, 0),
+            Target::Replica(peer) if peer.get_region() == self.node.get_region() => {
+                (peer, None, DIRECT_RESEND_US, wait_us)
+            }
+            Target::Replica(peer) => (peer, None, DIRECT_RESEND_US / 2, wait_us),
+            Target::Ingress(peer) => {
+                let timeout_ms =
+                    u32::try_from(pending.deadline_us.saturating_sub(now_us) / 1000).unwrap_or(u32::MAX);
+                let relay = Relay { timeout_ms, hop_count: pending.hop_count + 1 };
+                let mut hold_us = wait_us.min(LONG_POLL_CHECK_US);
+                if let Some(allowance_bytes) = &mut self.ingresses.get_peer(peer).allowance_bytes {
+                    *allowance_bytes = allowance_bytes.saturating_sub(request.operation.len());
+                    hold_us += BOTTLENECK_MARGIN_US;
+                }
+                (peer, Some(relay), RELAY_MARGIN_US, hold_us)
+            }
+        };
+        self.outputs.push(if peer == self.node {
+            RouterOutput::Request(ReplyAddress { node: peer, token }, request.clone())
+        } else {
+            RouterOutput::Send(peer, encode_request(token, relay, request))
+        });
+        let rtt_us = self.ingresses.get_rtt_us(peer);
+        let transfer_us = request.operation.len() as u64 * TRANSFER_NS_PER_BYTE / 1000;
+        let backoff_us = (base_timeout_us + transfer_us) << pending.send_count.min(MAX_BACKOFF_EXPONENT);
+        self.metrics.retransmitted_count += u64::from(pending.send_count > 0);
+        pending.send_count += 1;
+        pending.target = target;
+        pending.resend_at_us = now_us + rtt_us + hold_us + backoff_us;
+        self.schedule_check(now_us, token);
+    }
+
+    pub(super) fn park_request(&mut self, now_us: u64, token: u64) {
+        let pending = self.pending.get_mut(&token).expect("only a pending request is parked");
+        let shard = pending.request.route.shard;
+        pending.target = Target::Parked;
+        pending.resend_at_us =
+            now_us + if pending.request.allows_follower { QUERY_INTERVAL_US } else { DIRECT_RESEND_US };
+        self.schedule_check(now_us, token);
+        self.query_group(now_us, shard);
+    }
+}
