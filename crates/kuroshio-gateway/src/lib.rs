@@ -34,7 +34,7 @@ pub trait NodeInspector: Send + Sync {
 pub struct GatewayLimits {
     /// The size of the requests in flight and unsent read results above which requests are refused with `overloaded`.
     pub max_in_flight_bytes: usize,
-    /// The number of open client connections above which a new one is closed at once.
+    /// The number of open client connections at which a new one evicts the oldest that no token protects.
     pub max_connection_count: usize,
     /// The time after which a request that no shard has answered is `unknown`.
     pub request_timeout: Duration,

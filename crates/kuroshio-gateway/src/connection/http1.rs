@@ -1,6 +1,7 @@
 //! One HTTP/1.1 connection.
 
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use super::{IDLE_TIMEOUT, wait_for_grace_period};
+use super::{ConnectionSlot, IDLE_TIMEOUT, wait_for_grace_period};
 
 /// The time for which the unread part of a request body is received and discarded.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,9 +26,11 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn serve_http1(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
+    slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> hyper::Result<()> {
-    let service = hyper::service::service_fn(|request: Request<Incoming>| {
+    let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+        slot.attach_to_request(request.extensions_mut());
         router.clone().oneshot(request.map(|body| DiscardOnDrop(Some(body)))).map_ok(|mut response| {
             if shutdown.is_cancelled() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

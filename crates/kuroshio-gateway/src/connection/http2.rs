@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use axum::Router;
@@ -18,7 +19,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use super::HANDSHAKE_TIMEOUT;
+use super::{ConnectionSlot, HANDSHAKE_TIMEOUT};
 use super::header_receipt::ReceiptTracker;
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -31,6 +32,7 @@ pub async fn serve_http2(
     reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
     router: Router,
+    slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> Result<(), h2::Error> {
     let tracker = ReceiptTracker::new();
@@ -52,6 +54,7 @@ pub async fn serve_http2(
             accepted = connection.accept() => {
                 let Some((mut request, responder)) = accepted.transpose()? else { return Ok(()) };
                 request.extensions_mut().insert(tracker.create_receipt(responder.stream_id().into()));
+                slot.attach_to_request(request.extensions_mut());
                 tokio::spawn(serve_stream(router.clone(), request, responder));
             }
             result = &mut confirmations => result?,

@@ -6,6 +6,7 @@
 mod header_receipt;
 mod http1;
 mod http2;
+mod slots;
 
 use std::io;
 use std::net::SocketAddr;
@@ -22,6 +23,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 pub use self::header_receipt::HeaderReceipt;
+pub use self::slots::ConnectionSlot;
+use self::slots::SlotTable;
 use crate::GatewayLimits;
 
 /// The time that a new connection may take for each of its TLS and HTTP/2 handshakes.
@@ -56,12 +59,14 @@ pub async fn serve_connections(
     // This converts the handlers to routes once, instead of once per request.
     let router = router.with_state(());
     let mut connections = JoinSet::new();
+    let slots = SlotTable::new(max_connection_count);
     let mut last_warning_time: Option<Instant> = None;
     let serve_connection = |stream, address: SocketAddr| {
-        let connection =
-            serve_tcp_stream(stream, tls_acceptor.clone(), router.clone(), shutdown.child_token());
+        let connection = slots.add_connection(|slot| {
+            serve_tcp_stream(stream, tls_acceptor.clone(), router.clone(), slot, shutdown.child_token())
+        });
         async move {
-            if let Err(error) = connection.await {
+            if let Ok(Err(error)) = connection.await {
                 tracing::debug!(%address, %error, "a client connection failed");
             }
         }
@@ -73,12 +78,15 @@ pub async fn serve_connections(
             accepted = listener.accept() => match accepted {
                 Ok((stream, address)) => {
                     while connections.try_join_next().is_some() {}
-                    if connections.len() < max_connection_count {
-                        connections.spawn(serve_connection(stream, address));
-                    } else if last_warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
-                        last_warning_time = Some(Instant::now());
-                        tracing::warn!(max_connection_count, "closing new client connections at the limit");
+                    if connections.len() >= max_connection_count && slots.evict_connection() {
+                        if last_warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+                            last_warning_time = Some(Instant::now());
+                            tracing::warn!(max_connection_count, "evicting client connections at the limit");
+                        }
+                        // The evicted connection holds its file descriptor until its task has ended.
+                        connections.join_next().await;
                     }
+                    connections.spawn(serve_connection(stream, address));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "accepting a client connection failed");
@@ -119,6 +127,7 @@ async fn serve_tcp_stream(
     stream: TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
     router: Router,
+    slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
@@ -126,15 +135,16 @@ async fn serve_tcp_stream(
     match tls_acceptor {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            Box::pin(serve_http(stream, router, shutdown)).await
+            Box::pin(serve_http(stream, router, slot, shutdown)).await
         }
-        None => Box::pin(serve_http(stream, router, shutdown)).await,
+        None => Box::pin(serve_http(stream, router, slot, shutdown)).await,
     }
 }
 
 async fn serve_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
+    slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     let mut first_bytes = [0; HTTP2_PREFACE_START.len()];
@@ -146,8 +156,8 @@ async fn serve_http(
     let (reader, writer) = tokio::io::split(stream);
     let reader = io::Cursor::new(first_bytes).chain(reader);
     if first_bytes == HTTP2_PREFACE_START {
-        Box::pin(http2::serve_http2(reader, writer, router, shutdown)).await.map_err(io::Error::other)
+        Box::pin(http2::serve_http2(reader, writer, router, slot, shutdown)).await.map_err(io::Error::other)
     } else {
-        http1::serve_http1(tokio::io::join(reader, writer), router, shutdown).await.map_err(io::Error::other)
+        http1::serve_http1(tokio::io::join(reader, writer), router, slot, shutdown).await.map_err(io::Error::other)
     }
 }

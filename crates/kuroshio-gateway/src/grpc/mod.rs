@@ -41,7 +41,7 @@ async fn authenticate_call(
     mut request: axum::extract::Request,
     next: Next,
 ) -> axum::response::Response {
-    match service.open_session(request.headers()).await {
+    match service.open_session(request.headers(), request.extensions()).await {
         Ok(session) => {
             request.extensions_mut().insert(session);
             next.run(request).await

@@ -19,7 +19,7 @@ impl FromRequestParts<Arc<Service>> for Session {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, HttpError> {
-        Ok(service.open_session(&parts.headers).await?)
+        Ok(service.open_session(&parts.headers, &parts.extensions).await?)
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::http::HeaderMap;
+use axum::http::{Extensions, HeaderMap};
 use chrono::DateTime;
 use denokv_proto::{DatabaseMetadata, EndpointInfo, MetadataExchangeRequest};
 use kuroshio_control::Access;
@@ -26,9 +26,10 @@ pub(super) async fn exchange_metadata(
     State(service): State<Arc<Service>>,
     Path(name): Path<String>,
     headers: HeaderMap,
+    extensions: Extensions,
     body: Body,
 ) -> Result<Json<DatabaseMetadata>, KvError> {
-    let session = service.open_session(&headers).await?;
+    let session = service.open_session(&headers, &extensions).await?;
     let route = service.resolve_route(&session, &name, Access::Read).await?;
     let (content, _reservation) = service.read_body(&session, body).await?;
     let request = serde_json::from_slice::<MetadataExchangeRequest>(&content);

@@ -90,7 +90,7 @@ async fn admit_request<M: Message + Default>(
     request: Request,
 ) -> Result<AdmittedRequest<M>, KvError> {
     let (head, body) = request.into_parts();
-    let session = service.open_session(&head.headers).await?;
+    let session = service.open_session(&head.headers, &head.extensions).await?;
     let route = service.resolve_route(&session, name, access).await?;
     let (content, reservation) = service.read_body(&session, body).await?;
     Ok(AdmittedRequest { session, route, message: decode_message(&content)?, reservation })

@@ -1,11 +1,14 @@
 //! Authentication of a request or stream, and authorization of its operations.
 
-use axum::http::HeaderMap;
+use std::sync::Arc;
+
+use axum::http::{Extensions, HeaderMap};
 use axum::http::header::AUTHORIZATION;
 use kuroshio_control::{Access, Grant};
 use kuroshio_proto::{Unknown, UnknownReason};
 
 use super::Service;
+use crate::connection::ConnectionSlot;
 
 /// An authenticated token.
 #[derive(Clone)]
@@ -17,21 +20,26 @@ pub struct Session {
 }
 
 impl Service {
-    /// Authenticates the bearer token in `headers`. It waits only if this node does not know the token.
-    pub async fn open_session(&self, headers: &HeaderMap) -> Result<Session, Unknown> {
+    /// Authenticates the bearer token in a request's `headers`, and protects the connection in its `extensions` from
+    /// eviction. It waits only if this node does not know the token.
+    pub async fn open_session(&self, headers: &HeaderMap, extensions: &Extensions) -> Result<Session, Unknown> {
         let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
             let message = "the authorization header is missing or malformed, expected `Bearer TOKEN`";
             return Err(Unknown::new(UnknownReason::Unauthenticated, message));
         };
         let token = token.trim();
-        match self.authenticate_token(token) {
-            Ok(session) => Ok(session),
+        let session = match self.authenticate_token(token) {
+            Ok(session) => session,
             // Boxed, so that the future of every request stays small.
             Err(_) => {
-                Box::pin(self.catalog.resolve_token(token)).await.and_then(|_| self.authenticate_token(token))
+                Box::pin(self.catalog.resolve_token(token)).await.and_then(|_| self.authenticate_token(token))?
             }
+        };
+        if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
+            slot.protect_connection(&session.grant);
         }
+        Ok(session)
     }
 
     /// Authenticates the token of an open stream again if any token has changed. It is cheap otherwise.

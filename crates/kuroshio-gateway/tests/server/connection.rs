@@ -133,12 +133,7 @@ async fn one_token_leaves_bytes_in_flight_to_the_others() {
         let request = gateway.client.post(format!("http://{}{COMMIT_PATH}", gateway.address));
         tokio::spawn(fetch_json(request.bearer_auth(token).body(body)))
     };
-    let create_token = async || {
-        let (_, issued) =
-            gateway.post_json("/v1/tokens", json!({"databases": ["game"], "access": "write"})).await;
-        issued["token"].as_str().unwrap().to_owned()
-    };
-    let token = create_token().await;
+    let token = gateway.create_token("game", "write").await;
     gateway.cluster.set_paused(true);
     let (mut commits, mut last_commit_count) = (Vec::new(), gateway.count_commits());
     for token in [token.as_str(); REQUEST_COUNT].into_iter().chain([ADMIN_TOKEN]) {
@@ -154,15 +149,51 @@ async fn one_token_leaves_bytes_in_flight_to_the_others() {
     assert_eq!(send_commit(&token).await.unwrap().0, 200);
 }
 
+/// Sends an HTTP/1.1 request for the description of `game` on `stream`, and returns the status line.
+async fn describe_game(stream: &mut TcpStream, token: &str) -> String {
+    let head = format!("GET /v1/databases/game HTTP/1.1\r\nauthorization: bearer {token}\r\n\r\n");
+    stream.write_all(head.as_bytes()).await.unwrap();
+    read_raw_response(stream).await.lines().next().unwrap().to_owned()
+}
+
 #[tokio::test]
-async fn connection_above_the_limit_is_closed() {
-    let limits = GatewayLimits { max_connection_count: 1, ..GatewayLimits::default() };
+async fn connections_without_a_token_or_beyond_its_share_lock_out_no_client() {
+    const MAX_CONNECTION_COUNT: usize = 32;
+    let limits = GatewayLimits { max_connection_count: MAX_CONNECTION_COUNT, ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
-    let idle_connection = TcpStream::connect(gateway.address).await.unwrap();
-    let check_health = || gateway.build_request(Method::GET, "/healthz").send();
-    assert!(!check_health().await.unwrap_err().is_timeout());
-    drop(idle_connection);
-    wait_until("a connection is served", async || check_health().await.is_ok()).await;
+    let (token, other_token) =
+        (gateway.create_token("game", "read").await, gateway.create_token("game", "read").await);
+    let open_connection = async |token: Option<&str>| {
+        let mut stream = TcpStream::connect(gateway.address).await.unwrap();
+        if let Some(token) = token {
+            describe_game(&mut stream, token).await;
+        }
+        stream
+    };
+    let mut established_stream = open_connection(Some(&other_token)).await;
+    let http2_client = Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let request = gateway.build_request(Method::GET, "/v1/databases/game/changes?after=now");
+    let request = request.header("accept", "text/event-stream").build().unwrap();
+    let mut events = http2_client.execute(request).await.unwrap();
+
+    for idle_token in [None, Some("wrong"), Some(token.as_str())] {
+        let mut idle_streams = Vec::new();
+        for _ in 0..3 * MAX_CONNECTION_COUNT {
+            idle_streams.push(open_connection(idle_token).await);
+        }
+        let mut new_stream = open_connection(Some(&other_token)).await;
+        let evicted_stream = &mut idle_streams[MAX_CONNECTION_COUNT];
+        let read_result = tokio::time::timeout(WAIT_TIMEOUT, evicted_stream.read(&mut [0])).await.unwrap();
+        assert_eq!(read_result.unwrap(), 0);
+        for _ in 0..MAX_CONNECTION_COUNT {
+            idle_streams.push(open_connection(idle_token).await);
+        }
+        for stream in [&mut established_stream, &mut new_stream] {
+            assert_eq!(describe_game(stream, &other_token).await, "HTTP/1.1 200 OK");
+        }
+    }
+    gateway.set_key(json!([0]), "last").await;
+    while !str::from_utf8(&events.chunk().await.unwrap().unwrap()).unwrap().contains("last") {}
 }
 
 #[tokio::test]

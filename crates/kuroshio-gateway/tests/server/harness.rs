@@ -86,6 +86,11 @@ impl TestGateway {
         fetch_json(self.build_request(Method::POST, path).json(&body)).await
     }
 
+    pub async fn create_token(&self, scope: &str, access: &str) -> String {
+        let (_, issued) = self.post_json("/v1/tokens", json!({"databases": [scope], "access": access})).await;
+        issued["token"].as_str().unwrap().to_owned()
+    }
+
     /// Sets a key of `game` to a string.
     pub async fn set_key(&self, key: Json, text: &str) {
         let mutation = json!({"op": "set", "key": key, "value": {"string": text}});
