@@ -311,7 +311,7 @@ paths:
   /v1/cluster/status:
     get:
       operationId: getClusterStatus
-      summary: Surveys all nodes. It requires read access to every database.
+      summary: Surveys all nodes. It requires monitor access to every database.
       responses:
         "200": {$ref: "#/components/responses/ClusterStatus"}
         default: {$ref: "#/components/responses/Error"}
@@ -319,7 +319,7 @@ paths:
   /v1/node/status:
     get:
       operationId: getNodeStatus
-      summary: Returns this node's health and load. It requires read access to every database.
+      summary: Returns this node's health and load. It requires monitor access to every database.
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}
@@ -390,12 +390,12 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: Returns the node's metrics.
-      security: []
+      summary: Returns the node's metrics. It requires monitor access to every database, except on `kuroshio dev`.
       responses:
         "200":
           description: The Prometheus text format.
           content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
 
 components:
   securitySchemes:
@@ -774,7 +774,7 @@ components:
           minItems: 1
           maxItems: 100
           items: {type: string}
-        access: {enum: [read, write, admin]}
+        access: {enum: [monitor, read, write, admin]}
         description: {type: string, maxLength: 256}
 
     TokenRecord:

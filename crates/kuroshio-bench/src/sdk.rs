@@ -25,7 +25,11 @@ pub fn load_cluster(path: &Path) -> Result<Cluster> {
     let nodes = file.nodes.iter().map(|node| (node.name.clone(), node.url.clone())).collect();
     Ok(Cluster {
         topology: Topology { region_names: file.regions.clone(), rtt_ms: file.rtt_ms.clone() },
-        metrics: MetricsEndpoints { nodes, authority_pem: file.authority_pem.clone() },
+        metrics: MetricsEndpoints {
+            nodes,
+            token: file.admin_token.clone(),
+            authority_pem: file.authority_pem.clone(),
+        },
         connector: Arc::new(file),
     })
 }

@@ -21,6 +21,7 @@ const METRIC_NAME: &str = "process_cpu_seconds_total";
 pub struct MetricsEndpoints {
     /// The name and the URL of each node.
     pub nodes: Vec<(String, String)>,
+    pub token: String,
     pub authority_pem: Option<String>,
 }
 
@@ -56,14 +57,14 @@ impl MetricsEndpoints {
         let client = authorities.into_iter().fold(builder, ClientBuilder::add_root_certificate).build()?;
         let measurements = self.nodes.iter().map(async |(name, url)| {
             let url = format!("{}/metrics", url.trim_end_matches('/'));
+            let fetch_text = async || client.get(&url).bearer_auth(&self.token).send().await?.text().await;
             let mut counter = CpuCounter::default();
             // The connection is opened during the warm-up, so that the first sample is not late.
-            let _ = async { client.get(&url).send().await?.text().await }.await;
+            let _ = fetch_text().await;
             let mut sample_time = start;
             loop {
                 tokio::time::sleep_until(sample_time).await;
-                let fetch_text = async { client.get(&url).send().await?.text().await };
-                match fetch_text.await {
+                match fetch_text().await {
                     Ok(text) => {
                         parse_cpu_seconds(&text).into_iter().for_each(|cpu_s| counter.add_sample(Some(cpu_s)))
                     }

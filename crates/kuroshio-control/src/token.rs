@@ -21,16 +21,18 @@ pub(crate) const TOKEN_ID_BYTES: usize = 8;
 pub(crate) const TOKEN_SECRET_BYTES: usize = 32;
 const TOKEN_PREFIX: &str = "kuro_";
 
-/// A level of access to a database. Each level includes the ones before it.
+/// A level of access to a database. Each level includes those with a lower discriminant.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Access {
     /// Reads, the change feed and the description.
-    Read,
+    Read = 1,
     /// Commits and cancellations.
-    Write,
+    Write = 2,
     /// Creation, settings and deletion.
-    Admin,
+    Admin = 3,
+    /// No access to data. With the scope `*`, the metrics and the status of the cluster.
+    Monitor = 0,
 }
 
 /// A set of database names. Its text form is a name, or a prefix followed by `*`.

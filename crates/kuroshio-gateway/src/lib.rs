@@ -61,9 +61,11 @@ pub struct GatewayContext {
     pub catalog: Arc<Catalog>,
     /// Answers `/readyz` and `/metrics`.
     pub inspector: Arc<dyn NodeInspector>,
+    /// Whether `/metrics` needs no token.
+    pub allows_anonymous_metrics: bool,
     /// If set, clients must use TLS. The gateway sets the ALPN protocols.
     pub tls: Option<Arc<rustls::ServerConfig>>,
-    /// More routes for the same port, for the admin token. A token that may read every database can also
+    /// More routes for the same port, for the admin token. A token that may monitor every database can also
     /// `GET` those that end in `/status`.
     pub admin_routes: axum::Router,
     /// The resource limits.
@@ -77,9 +79,10 @@ pub async fn serve_clients(
     context: GatewayContext,
     shutdown: impl Future<Output = ()>,
 ) {
-    let GatewayContext { cluster, catalog, inspector, tls, admin_routes, limits } = context;
+    let GatewayContext { cluster, catalog, inspector, allows_anonymous_metrics, tls, admin_routes, limits } =
+        context;
     let service = Arc::new(Service::new(cluster, catalog, &limits));
-    let router = http::build_router(service.clone(), inspector)
+    let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
         .merge(grpc::build_router(service.clone()))
         .merge(kv_connect::build_router(service.clone()))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));

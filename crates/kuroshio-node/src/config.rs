@@ -122,6 +122,9 @@ pub struct TestingConfig {
     /// Enables `PUT /v1/node/faults` for the admin token. It is off because it can stop a node from serving; turn
     /// it on only in tests, such as `kuroshio verify` (`journal/verify.md`).
     pub allow_fault_injection: bool,
+    /// Serves `/metrics` without a token. It is off because the metrics show the version, the topology and the
+    /// load of tenants with a dedicated shard; turn it on only on loopback (`journal/safe-defaults.md`).
+    pub allow_anonymous_metrics: bool,
     /// The delay and loss of packets to other regions.
     pub network: Option<Emulation>,
 }

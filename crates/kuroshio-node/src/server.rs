@@ -103,6 +103,7 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
         cluster: node.clone(),
         catalog: node.get_catalog().clone(),
         inspector: node.clone(),
+        allows_anonymous_metrics: config.testing.allow_anonymous_metrics,
         tls: node.credentials.build_server_config()?,
         admin_routes: build_admin_routes(node.clone()),
         limits: GatewayLimits {

@@ -39,7 +39,7 @@ export interface DatabaseDescription extends DatabaseRecord {
 export interface TokenDefinition {
   /** Database names, or prefixes that end in `*`. */
   databases: readonly string[];
-  access: "read" | "write" | "admin";
+  access: "monitor" | "read" | "write" | "admin";
   description?: string;
 }
 

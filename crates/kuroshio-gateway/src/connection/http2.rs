@@ -19,8 +19,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use super::{ConnectionSlot, HANDSHAKE_TIMEOUT};
 use super::header_receipt::ReceiptTracker;
+use super::{ConnectionSlot, HANDSHAKE_TIMEOUT};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;

@@ -158,6 +158,8 @@ async fn serve_http(
     if first_bytes == HTTP2_PREFACE_START {
         Box::pin(http2::serve_http2(reader, writer, router, slot, shutdown)).await.map_err(io::Error::other)
     } else {
-        http1::serve_http1(tokio::io::join(reader, writer), router, slot, shutdown).await.map_err(io::Error::other)
+        http1::serve_http1(tokio::io::join(reader, writer), router, slot, shutdown)
+            .await
+            .map_err(io::Error::other)
     }
 }

@@ -84,6 +84,7 @@ pub fn parse_token_definition(definition: v1::TokenDefinition) -> Result<TokenDe
         description: definition.description,
         scopes: definition.databases.iter().map(|scope| scope.parse()).collect::<Result<_, _>>()?,
         access: match parse_enumeration("access", definition.access)? {
+            v1::Access::Monitor => Access::Monitor,
             v1::Access::Read => Access::Read,
             v1::Access::Write => Access::Write,
             v1::Access::Admin => Access::Admin,
@@ -93,6 +94,7 @@ pub fn parse_token_definition(definition: v1::TokenDefinition) -> Result<TokenDe
 
 pub fn convert_token(record: &TokenRecord) -> v1::TokenRecord {
     let access = match record.definition.access {
+        Access::Monitor => v1::Access::Monitor,
         Access::Read => v1::Access::Read,
         Access::Write => v1::Access::Write,
         Access::Admin => v1::Access::Admin,

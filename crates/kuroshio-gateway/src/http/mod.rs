@@ -26,12 +26,21 @@ use self::reply::{HttpResult, reply_with_object};
 use crate::NodeInspector;
 use crate::service::{Service, Session};
 
+const METRICS_PATH: &str = "/metrics";
+
 /// Builds the routes of the API and of the node's probes.
-pub fn build_router(service: Arc<Service>, inspector: Arc<dyn NodeInspector>) -> Router {
+pub fn build_router(
+    service: Arc<Service>,
+    inspector: Arc<dyn NodeInspector>,
+    allows_anonymous_metrics: bool,
+) -> Router {
+    let mut metrics = Router::new().route(METRICS_PATH, get(get_metrics)).with_state(inspector.clone());
+    if !allows_anonymous_metrics {
+        metrics = require_cluster_admin(metrics, service.clone());
+    }
     let probes = Router::new()
         .route("/healthz", get(async || reply_with_object(|object| object.add_field("status", "ok"))))
         .route("/readyz", get(get_readiness))
-        .route("/metrics", get(get_metrics))
         .with_state(inspector);
     Router::new()
         .route("/v1/databases", get(databases::list_databases).post(databases::create_databases))
@@ -50,18 +59,20 @@ pub fn build_router(service: Arc<Service>, inspector: Arc<dyn NodeInspector>) ->
         .route("/v1/tokens/{id}/rotate", post(tokens::rotate_token))
         .with_state(service)
         .merge(probes)
+        .merge(metrics)
         .merge(status_page::build_router())
 }
 
-/// Refuses the requests to `router` that do not carry the admin token. A token that may read every database
-/// suffices to get a status, so that a dashboard needs no admin token.
+/// Refuses the requests to `router` that do not carry the admin token. A token that may monitor every database
+/// suffices to get a status or the metrics, so that a dashboard needs no access to data.
 pub fn require_cluster_admin(router: Router, service: Arc<Service>) -> Router {
     if !router.has_routes() {
         return router;
     }
     router.route_layer(from_fn_with_state(service, async |session: Session, request: Request, next: Next| {
-        if request.method() == Method::GET && request.uri().path().ends_with("/status") {
-            session.authorize_access("*", Access::Read)?;
+        let path = request.uri().path();
+        if request.method() == Method::GET && (path == METRICS_PATH || path.ends_with("/status")) {
+            session.authorize_access("*", Access::Monitor)?;
         } else {
             session.authorize_cluster_admin()?;
         }

@@ -25,10 +25,11 @@ impl FromJson for TokenRequest {
             description: object.parse_optional("description")?.unwrap_or_default(),
             scopes: scopes.iter().map(|scope| scope.parse()).collect::<Result<_, _>>()?,
             access: match &*access.parse_string()? {
+                "monitor" => Access::Monitor,
                 "read" => Access::Read,
                 "write" => Access::Write,
                 "admin" => Access::Admin,
-                _ => return Err(access.describe_mismatch("read, write or admin")),
+                _ => return Err(access.describe_mismatch("monitor, read, write or admin")),
             },
         }))
     }

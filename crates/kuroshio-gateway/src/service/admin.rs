@@ -55,7 +55,7 @@ impl Service {
         self.catalog.move_database(name, home_region, survive).await
     }
 
-    /// Lists the databases that the token reaches. Neither the page nor its continuation names any other.
+    /// Lists the databases that the token may read. Neither the page nor its continuation names any other.
     pub async fn list_databases(
         &self,
         session: &Session,
@@ -72,7 +72,7 @@ impl Service {
             .into());
         }
         let (mut records, mut has_more) = (BTreeMap::new(), false);
-        for scope in &token.definition.scopes {
+        for scope in token.definition.scopes.iter().filter(|_| token.definition.access >= Access::Read) {
             let (scope_records, next_after) =
                 self.list_scope(scope, after.unwrap_or_default(), limit).await?;
             records.extend(scope_records.into_iter().map(|record| (record.name.clone(), record)));

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::http::{Extensions, HeaderMap};
 use axum::http::header::AUTHORIZATION;
+use axum::http::{Extensions, HeaderMap};
 use kuroshio_control::{Access, Grant};
 use kuroshio_proto::{Unknown, UnknownReason};
 
@@ -22,7 +22,11 @@ pub struct Session {
 impl Service {
     /// Authenticates the bearer token in a request's `headers`, and protects the connection in its `extensions` from
     /// eviction. It waits only if this node does not know the token.
-    pub async fn open_session(&self, headers: &HeaderMap, extensions: &Extensions) -> Result<Session, Unknown> {
+    pub async fn open_session(
+        &self,
+        headers: &HeaderMap,
+        extensions: &Extensions,
+    ) -> Result<Session, Unknown> {
         let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
             let message = "the authorization header is missing or malformed, expected `Bearer TOKEN`";
@@ -32,9 +36,9 @@ impl Service {
         let session = match self.authenticate_token(token) {
             Ok(session) => session,
             // Boxed, so that the future of every request stays small.
-            Err(_) => {
-                Box::pin(self.catalog.resolve_token(token)).await.and_then(|_| self.authenticate_token(token))?
-            }
+            Err(_) => Box::pin(self.catalog.resolve_token(token))
+                .await
+                .and_then(|_| self.authenticate_token(token))?,
         };
         if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
             slot.protect_connection(&session.grant);

@@ -197,6 +197,35 @@ async fn connections_without_a_token_or_beyond_its_share_lock_out_no_client() {
 }
 
 #[tokio::test]
+async fn metrics_require_a_token_for_every_database_and_a_monitor_token_reaches_no_data() {
+    let gateway = TestGateway::start().await;
+    let send_get = async |path: &str, token: &str| {
+        gateway
+            .client
+            .get(format!("http://{}{path}", gateway.address))
+            .bearer_auth(token)
+            .send()
+            .await
+            .unwrap()
+    };
+    let monitor_token = gateway.create_token("*", "monitor").await;
+    for (token, expected_status) in [
+        ("", 401),
+        (&gateway.create_token("game*", "admin").await, 403),
+        (&monitor_token, 200),
+        (ADMIN_TOKEN, 200),
+    ] {
+        assert_eq!(send_get("/metrics", token).await.status(), expected_status);
+    }
+    for path in ["/v1/databases/game", "/v1/databases/game/changes?after=0", "/v1/databases/game/requests/a"]
+    {
+        assert_eq!(send_get(path, &monitor_token).await.status(), 403, "{path}");
+    }
+    let page: serde_json::Value = send_get("/v1/databases", &monitor_token).await.json().await.unwrap();
+    assert_eq!(page["databases"], json!([]));
+}
+
+#[tokio::test]
 async fn unsent_read_results_count_as_bytes_in_flight() {
     let limits = GatewayLimits { max_in_flight_bytes: 50 << 20, ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;

@@ -70,8 +70,15 @@ impl TestGateway {
         catalog.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
 
         let (inspector, admin_routes) = (Arc::new(RecoveringNode), axum::Router::new());
-        let context =
-            GatewayContext { cluster: cluster.clone(), catalog, inspector, tls, admin_routes, limits };
+        let context = GatewayContext {
+            cluster: cluster.clone(),
+            catalog,
+            inspector,
+            allows_anonymous_metrics: false,
+            tls,
+            admin_routes,
+            limits,
+        };
         let shutdown = CancellationToken::new();
         let server = tokio::spawn(serve_clients(listener, context, shutdown.clone().cancelled_owned()));
         let client = Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap();

@@ -7,8 +7,12 @@ use serde_json::json;
 use super::connection::CommonArguments;
 use super::output::{Record, print_record, print_records};
 
-const ACCESS_NAMES: [(&str, Access); 3] =
-    [("read", Access::Read), ("write", Access::Write), ("admin", Access::Admin)];
+const ACCESS_NAMES: [(&str, Access); 4] = [
+    ("monitor", Access::Monitor),
+    ("read", Access::Read),
+    ("write", Access::Write),
+    ("admin", Access::Admin),
+];
 
 #[derive(clap::Args)]
 pub struct TokenArguments {
@@ -26,7 +30,7 @@ enum TokenCommand {
         #[arg(long = "database", value_name = "NAME", required = true)]
         databases: Vec<String>,
         /// The highest level of access.
-        #[arg(long, value_name = "read|write|admin", value_parser = parse_access)]
+        #[arg(long, value_name = "monitor|read|write|admin", value_parser = parse_access)]
         access: Access,
         /// Free text for operators.
         #[arg(long, default_value = "")]
@@ -42,7 +46,7 @@ enum TokenCommand {
 
 fn parse_access(text: &str) -> Result<Access, &'static str> {
     let entry = ACCESS_NAMES.into_iter().find(|(name, _)| *name == text);
-    entry.map(|(_, access)| access).ok_or("expected read, write or admin")
+    entry.map(|(_, access)| access).ok_or("expected monitor, read, write or admin")
 }
 
 fn convert_record(TokenRecord { id, definition, issued_at_ms }: TokenRecord) -> Record {

@@ -154,6 +154,7 @@ impl DevArguments {
             [testing]
             fsync_delay_ms = fsync_delay_ms
             allow_fault_injection = true
+            allow_anonymous_metrics = true
 
             [testing.network]
             rtt_ms = rtt_ms

@@ -17,12 +17,16 @@ use crate::load::Load;
 const NODE_REGIONS: [&str; 4] = ["east", "east", "east", "west"];
 const RELOAD_MESSAGE: &str = "reloaded the certificates";
 
-/// Opens a new connection, and returns the status code of an administrative request and the node's certificate.
-async fn probe_node(cluster: &ClusterFile, node: &ClusterNode) -> reqwest::Result<(u16, Vec<u8>)> {
+fn build_https_client(cluster: &ClusterFile) -> reqwest::Result<reqwest::Client> {
     let authorities =
         reqwest::Certificate::from_pem_bundle(cluster.authority_pem.as_ref().unwrap().as_bytes())?;
     let builder = reqwest::Client::builder().no_proxy().tls_info(true).tls_built_in_root_certs(false);
-    let http = authorities.into_iter().fold(builder, reqwest::ClientBuilder::add_root_certificate).build()?;
+    authorities.into_iter().fold(builder, reqwest::ClientBuilder::add_root_certificate).build()
+}
+
+/// Opens a new connection, and returns the status code of an administrative request and the node's certificate.
+async fn probe_node(cluster: &ClusterFile, node: &ClusterNode) -> reqwest::Result<(u16, Vec<u8>)> {
+    let http = build_https_client(cluster)?;
     let response =
         http.get(format!("{}/v1/node/status", node.url)).bearer_auth(&cluster.admin_token).send().await?;
     let tls = response.extensions().get::<reqwest::tls::TlsInfo>().unwrap();
@@ -70,6 +74,9 @@ async fn default_cluster_requires_tls_and_serves_bench_and_verify() {
     assert_eq!(probe_node(&cluster, &shared_node).await.unwrap().0, 200);
     let authority_pem = fs::read_to_string(deployment.resolve_path("cluster/client-authority.crt")).unwrap();
     assert!(!authority_pem.contains("PRIVATE KEY") && cluster.authority_pem == Some(authority_pem));
+
+    let (http, metrics_url) = (build_https_client(&cluster).unwrap(), format!("{}/metrics", node.url));
+    assert_eq!(http.get(metrics_url).send().await.unwrap().status(), 401);
 
     let workload = format!("--workload={}", resolve_repository_path("workloads/hot-counter.toml").display());
     let report_path = deployment.resolve_path("report.json");

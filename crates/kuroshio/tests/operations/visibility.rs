@@ -106,7 +106,7 @@ async fn status_page_shows_the_live_cluster_in_chromium() {
     let cluster = TestCluster::start(CLUSTER_FLAGS).await;
     let database = cluster.create_database("game", "us-east").await;
     let create_token = async |scope: &str| {
-        let definition = json!({"databases": [scope], "access": "read"});
+        let definition = json!({"databases": [scope], "access": "monitor"});
         let (_, reply) = cluster.send_request("us-east-1", "POST", "/v1/tokens", Some(definition)).await;
         reply["token"].as_str().unwrap().to_owned()
     };
