@@ -18,7 +18,7 @@ mod snapshot;
 mod tests;
 
 pub use backup::Backup;
-pub use import::{ImportSource, ImportSummary, import_database};
+pub use import::{AcceptedLoss, ImportSource, ImportSummary, import_database};
 pub use location::Location;
 pub use manifest::{Manifest, ObjectSeries, Point};
 pub use restore::{RestorePoint, restore_database};

@@ -35,6 +35,15 @@ enum Reader {
     Sqlite(SqliteSource),
 }
 
+/// What the caller permits an import to lose.
+#[derive(Debug, Clone, Copy)]
+pub struct AcceptedLoss {
+    /// The deadlines of keys, which KV Connect does not expose.
+    pub discards_expiry: bool,
+    /// The queued messages, which KV Connect can neither expose nor deliver.
+    pub discards_queue: bool,
+}
+
 /// The result of an import.
 #[derive(Debug, Clone, Copy)]
 pub struct ImportSummary {
@@ -76,13 +85,16 @@ fn decode_value(content: Vec<u8>, encoding: i64) -> Result<Value> {
 }
 
 impl ImportSource {
-    /// Opens a KV Connect URL, which requires `token` and `discards_expiry`, or a SQLite file.
-    pub fn open(text: &str, token: Option<String>, discards_expiry: bool) -> Result<Self> {
+    /// Opens a KV Connect URL, which requires `token`, or a SQLite file. Refuses a source whose import
+    /// could lose more than `accepted_loss`.
+    pub fn open(text: &str, token: Option<String>, accepted_loss: AcceptedLoss) -> Result<Self> {
+        let AcceptedLoss { discards_expiry, discards_queue } = accepted_loss;
         if text.starts_with("http://") || text.starts_with("https://") {
             ensure!(
-                discards_expiry,
-                "KV Connect does not expose expiry, so keys with expireIn, such as sessions and locks, would never \
-                 expire; import the SQLite file, or pass --discard-expiry"
+                discards_expiry && discards_queue,
+                "KV Connect exposes neither expiry nor the queue, so keys with expireIn, such as sessions and locks, \
+                 would never expire, and queued messages would be lost; import the SQLite file, or pass \
+                 --discard-expiry and --discard-queue"
             );
             let token = token.context("a KV Connect URL requires --source-token or DENO_KV_ACCESS_TOKEN")?;
             let reader = Reader::Remote(RemoteSource::new(text, token)?);
@@ -91,6 +103,12 @@ impl ImportSource {
         let path = std::fs::canonicalize(text).with_context(|| format!("cannot open {text}"))?;
         let source =
             SqliteSource::open(&path).with_context(|| format!("{text} is not a Deno KV SQLite file"))?;
+        let message_count = source.count_queued_messages()?;
+        ensure!(
+            message_count == 0 || discards_queue,
+            "{text} has {message_count} queued messages, expected 0, because they cannot be imported; let \
+             listenQueue handle them first, or pass --discard-queue"
+        );
         Ok(Self { reader: Reader::Sqlite(source), load_id: xxh3_64(path.as_os_str().as_encoded_bytes()) })
     }
 

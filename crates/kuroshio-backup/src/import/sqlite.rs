@@ -10,6 +10,8 @@ use super::decode_value;
 
 const PAGE_QUERY: &str =
     "select k, v, v_encoding, version, expiration_ms from kv where k >= ?1 and k < ?2 order by k limit 10000";
+const MESSAGE_COUNT_QUERY: &str =
+    "select (select count(*) from queue) + (select count(*) from queue_running)";
 const PAGE_BYTES: usize = 4 << 20;
 
 pub(super) struct SqliteSource(Connection);
@@ -19,12 +21,12 @@ impl SqliteSource {
         let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         connection.execute_batch("begin")?;
         connection.prepare(PAGE_QUERY)?;
-        let count_query = "select (select count(*) from queue) + (select count(*) from queue_running)";
-        let message_count: i64 = connection.query_row(count_query, [], |row| row.get(0))?;
-        if message_count > 0 {
-            eprintln!("warning: the source has {message_count} queued messages, which are not imported");
-        }
         Ok(Self(connection))
+    }
+
+    /// Counts the messages of `enqueue` that no handler has finished.
+    pub fn count_queued_messages(&self) -> Result<i64> {
+        Ok(self.0.query_row(MESSAGE_COUNT_QUERY, [], |row| row.get(0))?)
     }
 
     /// Returns the first entries of `range`, and none only if it is empty.

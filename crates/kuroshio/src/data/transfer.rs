@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use chrono::DateTime;
 use kuroshio_backup::{
-    Backup, ImportSource, Location, Manifest, RestorePoint, import_database, restore_database,
+    AcceptedLoss, Backup, ImportSource, Location, Manifest, RestorePoint, import_database, restore_database,
 };
 use kuroshio_client::{DatabaseDefinition, Survive};
 use serde_json::json;
@@ -28,6 +28,9 @@ pub struct ImportArguments {
     /// Accept that expiring keys become permanent. A KV Connect URL requires it, because it exposes no expiry.
     #[arg(long)]
     discard_expiry: bool,
+    /// Accept that queued messages are lost. A KV Connect URL requires it, because it does not expose the queue.
+    #[arg(long)]
+    discard_queue: bool,
     #[command(flatten)]
     placement: PlacementArguments,
     #[command(flatten)]
@@ -82,8 +85,10 @@ fn parse_time_ms(text: &str) -> Result<u64> {
 }
 
 pub async fn run_import(arguments: ImportArguments) -> Result<()> {
-    let ImportArguments { name, from, source_token, discard_expiry, placement, common } = arguments;
-    let source = ImportSource::open(&from, source_token, discard_expiry)?;
+    let ImportArguments { name, from, source_token, discard_expiry, discard_queue, placement, common } =
+        arguments;
+    let accepted_loss = AcceptedLoss { discards_expiry: discard_expiry, discards_queue: discard_queue };
+    let source = ImportSource::open(&from, source_token, accepted_loss)?;
     let client = common.connect_bulk_client(Some(&placement.home_region)).await?;
     let definition = DatabaseDefinition::new(&name, placement.home_region);
     let definition = DatabaseDefinition { survive: placement.survive, ..definition };

@@ -1,4 +1,5 @@
 // `deno_source.mjs fill TARGET` writes test data into a Deno KV database.
+// `deno_source.mjs enqueue TARGET` queues one message.
 // `deno_source.mjs compare SOURCE COPY` checks that a stock client sees the same data in both.
 import assert from "node:assert/strict";
 
@@ -18,6 +19,8 @@ if (action === "fill") {
   await source.set(["session"], "open", { expireIn: 86_400_000 });
   // Many more sequence numbers than the import itself takes.
   for (let index = 0; index < 200; index++) await source.set(["log", source.commitVersionstamp()], index);
+} else if (action === "enqueue") {
+  await source.enqueue("reward", { delay: 3_600_000 });
 } else {
   assert.deepEqual(await listPairs(copy, []), await listPairs(source, []));
   await copy.set(["log", copy.commitVersionstamp()], "new");

@@ -55,6 +55,13 @@ async fn sqlite_file_keeps_values_expiry_and_the_order_of_versionstamped_keys() 
     let wrong_file =
         format!("import other --home-region {REGION} --from {}", cluster.get_cluster_path().display());
     assert_failure(&run_command(&cluster, &wrong_file).await, "is not a Deno KV SQLite file");
+
+    run_deno(&cluster, &["enqueue", &path]).await;
+    let import = format!("import other --home-region {REGION} --from {path}");
+    assert_failure(&run_command(&cluster, &import).await, "has 1 queued messages");
+    assert_failure(&run_command(&cluster, "db show other").await, "does not exist");
+    let summary = run_json_command(&cluster, &format!("{import} --discard-queue")).await;
+    assert_eq!(summary["verified_key_count"], SOURCE_KEY_COUNT);
 }
 
 /// Forwards connections to `address`. While `is_limited`, a connection stalls after `max_reply_bytes`.
@@ -96,8 +103,11 @@ async fn interrupted_import_from_a_url_resumes_and_repairs_differences() {
     let address = cluster.file.nodes[0].url.trim_start_matches("http://").to_owned();
     tokio::spawn(run_proxy(listener, address, max_reply_bytes, is_limited.clone()));
 
-    assert_failure(&run_command(&cluster, &format!("{import} --source-token any")).await, "--discard-expiry");
-    let import = format!("{import} --discard-expiry");
+    for flags in ["", " --discard-expiry", " --discard-queue"] {
+        let output = run_command(&cluster, &format!("{import} --source-token any{flags}")).await;
+        assert_failure(&output, "pass --discard-expiry and --discard-queue");
+    }
+    let import = format!("{import} --discard-expiry --discard-queue");
     assert_failure(&run_command(&cluster, &format!("{import} --source-token wrong")).await, "401");
     let import = format!("{import} --source-token={}", cluster.file.admin_token);
     let mut interrupted = build_command(&cluster, &import).spawn().unwrap();
