@@ -8,7 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardReply, ShardRequest};
 use kuroshio_replica::{
-    JobKind, JobResult, Replica, ReplicaMetrics, ReplicaOutput, ReplicaStatus, is_bulk_message,
+    JobKind, JobResult, MessagePriority, Replica, ReplicaMetrics, ReplicaOutput, ReplicaStatus,
 };
 use kuroshio_routing::encode_replica_message;
 use kuroshio_storage::{DurableCallback, LogRecord, StorageError};
@@ -233,8 +233,12 @@ impl ShardTask {
         let mut messages = Vec::new();
         for output in outputs.drain(..) {
             match output {
-                ReplicaOutput::Send { to, message } => {
-                    let priority = if is_bulk_message(&message) { Priority::Bulk } else { Priority::Normal };
+                ReplicaOutput::Send { to, priority, message } => {
+                    let priority = match priority {
+                        MessagePriority::Urgent => Priority::Urgent,
+                        MessagePriority::Normal => Priority::Normal,
+                        MessagePriority::Bulk => Priority::Bulk,
+                    };
                     let message = encode_replica_message(*shard, &message);
                     push_to_group(&mut messages, (to, priority), message, PartialEq::eq);
                 }

@@ -114,6 +114,17 @@ impl Replica {
         start_times_us.into_iter().flatten().min().map_or(0, |start_us| self.clock.time_us - start_us)
     }
 
+    /// Returns the longest duration of a running or recent fsync or write to the store.
+    pub(crate) fn get_recent_storage_delay_us(&self) -> u64 {
+        self.get_storage_delay_us().max(self.storage_durations.get_duration_us(self.clock.time_us))
+    }
+
+    /// Records the completion of an fsync or an apply. The limit keeps one long stall from counting for minutes.
+    pub(crate) fn record_storage_duration(&mut self, start_us: Option<u64>) {
+        let (time_us, max_us) = (self.clock.time_us, 2 * self.config.timing.stall_timeout_us);
+        self.storage_durations.record_duration(time_us, (time_us - start_us.unwrap_or(time_us)).min(max_us));
+    }
+
     pub(crate) fn is_storage_stalled(&self) -> bool {
         self.get_storage_delay_us() >= self.config.timing.stall_timeout_us / 2
     }
@@ -182,6 +193,7 @@ impl Replica {
     }
 
     pub(crate) fn handle_applied(&mut self, position: Position, applier: Applier) {
+        self.record_storage_duration(self.store.write_started_us);
         (self.store.applied, self.store.applier, self.store.write_started_us) =
             (position, Some(applier), None);
         self.metrics.apply_count += 1;

@@ -35,7 +35,7 @@ impl Replica {
     }
 
     pub(crate) fn record_leader_contact(&mut self, leader: Address) {
-        if self.get_leaderless_us() >= 2 * self.config.timing.election_timeout_us {
+        if self.get_leaderless_us() >= 2 * self.detector.timeout_us {
             self.store.catch_up_index = None;
         }
         let election = &mut self.election;
@@ -57,6 +57,7 @@ impl Replica {
     pub(crate) fn reset_election_timer(&mut self) {
         let timing = self.config.timing;
         let timeout_us = timing.election_timeout_us << self.election.candidacy_count.saturating_sub(1).min(4);
+        let timeout_us = timeout_us.max(self.detector.timeout_us);
         let jitter_us = self.random.draw_up_to(timing.election_stagger_us / 4);
         self.election.campaign_us = self.clock.time_us
             + timeout_us
@@ -70,6 +71,7 @@ impl Replica {
 
     /// Starts the staggered election at once if `node` is the leader.
     pub(crate) fn suspect_leader(&mut self, node: NodeId) {
+        self.detector.cancel_watch(node);
         if self.leadership.is_none() && self.get_leader() == Some(node) {
             self.raft.leader_id = raft::INVALID_ID;
             self.campaign_within(self.get_election_rank() * self.config.timing.election_stagger_us);
@@ -96,6 +98,11 @@ impl Replica {
         let should_defer =
             self.is_storage_stalled() && self.get_leaderless_us() < 4 * timing.election_timeout_us;
         if !should_defer && !self.writes.is_holding_vote() {
+            if self.election.pre_vote_count > 0 {
+                for voter in &self.membership.voters {
+                    self.outbox.mark_urgent(voter.node, self.clock.time_us);
+                }
+            }
             self.election.pre_vote_count = self.election.pre_vote_count.saturating_add(1);
             self.start_campaign(raft::CAMPAIGN_PRE_ELECTION);
         }
@@ -123,7 +130,7 @@ impl Replica {
     ) {
         let timing = self.config.timing;
         let is_leader_alive = self.get_leader().is_some_and(|leader| leader != sender.node)
-            && self.get_leaderless_us() < timing.election_timeout_us * 2 / 3;
+            && self.get_leaderless_us() < self.detector.timeout_us * 2 / 3;
         if (is_pre_vote && is_leader_alive) || last < self.recovery.minimum_position {
             return;
         }

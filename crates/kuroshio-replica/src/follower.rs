@@ -61,6 +61,7 @@ impl Replica {
         }
         self.raft.leader_id = sender.id;
         self.record_leader_contact(sender);
+        self.detector.watch_leader(sender.node, self.clock.time_us);
         self.absorb_raft_changes();
         true
     }
@@ -129,6 +130,7 @@ impl Replica {
         let reply = HeartbeatReply {
             round: heartbeat.round,
             can_lead: self.can_campaign() && !self.is_storage_stalled(),
+            storage_delay_us: self.get_recent_storage_delay_us(),
             needs_snapshot: self.store.is_installing,
             is_disk_full: self.budget.is_disk_full(),
         };

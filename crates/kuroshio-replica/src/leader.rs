@@ -157,7 +157,9 @@ impl Replica {
     ) -> Result<(), StorageError> {
         match self.leadership.as_mut().filter(|leadership| leadership.term == term) {
             Some(Leadership { pipeline: Some(pipeline), running_jobs, .. }) => {
-                running_jobs.remove(&job_number);
+                if let Some(start_us) = running_jobs.remove(&job_number) {
+                    self.job_durations.record_duration(self.clock.time_us, self.clock.time_us - start_us);
+                }
                 pipeline.handle_job_result(self.clock.now, result)
             }
             _ => Ok(()),
@@ -224,8 +226,9 @@ impl Replica {
         let Some(pipeline) = &mut leadership.pipeline else { return Ok(()) };
         let (term, now, time_us) = (leadership.term, self.clock.now, self.clock.time_us);
         let mut full_peers = leadership.peers.values().filter(|peer| peer.is_disk_full);
-        pipeline
-            .set_follower_disk_full(full_peers.any(|peer| peer.is_reachable(time_us, &self.config.timing)));
+        pipeline.set_follower_disk_full(
+            full_peers.any(|peer| peer.is_reachable(time_us, self.detector.timeout_us)),
+        );
         pipeline.advance(now)?;
         while let Some(barrier) = pipeline.poll_read_barrier() {
             if self.membership.voters.len() == 1 {

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `consensus`, `election`, `follower` | Steps Raft, and persists its state before messages depend on it |
 //! | `leader`, `replication`, `transfer` | Runs the pipeline, replicates its entries, and ends the epoch |
+//! | `failure_detector` | Adapts the timeouts to observed delays |
 //! | `recovery` | Treats every start as a possible loss of acknowledged state |
 //! | `membership`, `reconfiguration`, `admission` | Changes the set of replicas |
 //! | `apply`, `snapshot`, `startup` | Keeps the state store and the log consistent with each other |
@@ -23,6 +24,7 @@ mod config;
 mod consensus;
 mod election;
 mod entry_log;
+mod failure_detector;
 mod follower;
 mod inspection;
 mod job;
@@ -46,7 +48,7 @@ mod write_queue;
 pub use config::{ReplicaConfig, Timing};
 pub use inspection::{EntryContent, decode_log_entry};
 pub use job::{Job, JobKind, JobResult};
-pub use message::{is_bulk_message, should_open_replica};
-pub use outbox::ReplicaOutput;
+pub use message::should_open_replica;
+pub use outbox::{MessagePriority, ReplicaOutput};
 pub use replica::Replica;
 pub use status::{ReplicaMetrics, ReplicaStatus, Role};

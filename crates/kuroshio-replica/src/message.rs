@@ -21,6 +21,8 @@ pub(crate) struct Header {
     /// Zero if the message is for whichever replica the node hosts.
     pub recipient: ReplicaId,
     pub term: u64,
+    /// Whether the sender's peer was late, so that the message and its reply bypass the normal queues.
+    pub is_urgent: bool,
     /// The sender's wall clock, from which the leader derives the quorum time.
     pub wall_ms: u64,
 }
@@ -97,6 +99,8 @@ pub(crate) struct HeartbeatReply {
     pub round: u64,
     /// Whether the sender would accept the leadership, and has no stalled disk or apply.
     pub can_lead: bool,
+    /// The longest duration of a running or recent fsync or apply.
+    pub storage_delay_us: u64,
     /// Whether the sender's store holds an incomplete snapshot.
     pub needs_snapshot: bool,
     /// Whether the sender's disk is at its free-space reserve.
@@ -140,37 +144,21 @@ pub(crate) enum MessageError {
     Inconsistent(Header),
 }
 
-/// How the host treats a message, stored in its second byte.
-#[derive(PartialEq)]
-enum Class {
-    Ordinary,
-    Opening,
-    Bulk,
-}
-
 /// Returns whether a node that does not host the shard of `message` must open a replica to answer it.
 pub fn should_open_replica(message: &[u8]) -> bool {
-    message.get(1) == Some(&(Class::Opening as u8))
-}
-
-/// Returns whether `message` is part of a snapshot, and should be sent at a low priority.
-pub fn is_bulk_message(message: &[u8]) -> bool {
-    message.get(1) == Some(&(Class::Bulk as u8))
+    message.get(1) == Some(&1)
 }
 
 pub(crate) fn encode_message(header: Header, body: &Body) -> Bytes {
-    let class = match body {
-        Body::Heartbeat(_) | Body::Recover { .. } | Body::MembershipNotice { is_invitation: true, .. } => {
-            Class::Opening
-        }
-        Body::SnapshotChunk(_) => Class::Bulk,
-        _ => Class::Ordinary,
-    };
-    codec::encode(&(WIRE_VERSION, class as u8, header, body))
+    let opens_replica = matches!(
+        body,
+        Body::Heartbeat(_) | Body::Recover { .. } | Body::MembershipNotice { is_invitation: true, .. }
+    );
+    codec::encode(&(WIRE_VERSION, u8::from(opens_replica), header, body))
 }
 
 pub(crate) fn decode_message(input: &[u8]) -> Result<(Header, Body), MessageError> {
-    let ((version, _class), remainder): ((u8, u8), _) = codec::decode_prefix(input)?;
+    let ((version, _opens_replica), remainder): ((u8, u8), _) = codec::decode_prefix(input)?;
     if version != WIRE_VERSION {
         return Err(MessageError::UnsupportedVersion(version));
     }

@@ -1,5 +1,7 @@
 //! The outputs that accumulate until the next `Replica::advance`.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use kuroshio_proto::{MoveAssignment, NodeId, ReplyAddress, ShardReply};
 use kuroshio_storage::{LogRecord, StorageError};
@@ -8,6 +10,20 @@ use crate::job::{Completion, Job, JobKind};
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, Header, encode_message};
 
+/// The time for which messages to a node stay urgent after it was last late.
+const URGENT_DURATION_US: u64 = 10_000_000;
+
+/// How the host schedules a message among its other traffic to the same node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MessagePriority {
+    /// A small message that must not wait behind other traffic. It is used only while the node is late.
+    Urgent,
+    /// Any other message.
+    Normal,
+    /// Part of a snapshot.
+    Bulk,
+}
+
 /// An action that the host performs for a replica.
 #[derive(Debug)]
 pub enum ReplicaOutput {
@@ -15,6 +31,8 @@ pub enum ReplicaOutput {
     Send {
         /// The destination.
         to: NodeId,
+        /// The scheduling class.
+        priority: MessagePriority,
         /// The encoded message.
         message: Bytes,
     },
@@ -54,11 +72,30 @@ pub(crate) struct Outbox {
     pub outputs: Vec<ReplicaOutput>,
     pub replies: Vec<(ReplyAddress, ShardReply)>,
     pub sent_message_count: u64,
+    /// The nodes to which small messages are urgent, each with the time at which that ends.
+    urgent_nodes: BTreeMap<NodeId, u64>,
 }
 
 impl Outbox {
     pub fn new(instance: u64, sender: ReplicaId, wall_ms: u64) -> Self {
-        Self { instance, sender, wall_ms, outputs: Vec::new(), replies: Vec::new(), sent_message_count: 0 }
+        Self {
+            instance,
+            sender,
+            wall_ms,
+            outputs: Vec::new(),
+            replies: Vec::new(),
+            sent_message_count: 0,
+            urgent_nodes: BTreeMap::new(),
+        }
+    }
+
+    /// Lets small messages to `node` bypass the appends, requests and replies that are queued for it.
+    pub fn mark_urgent(&mut self, node: NodeId, time_us: u64) {
+        self.urgent_nodes.insert(node, time_us + URGENT_DURATION_US);
+    }
+
+    pub fn expire_urgent_nodes(&mut self, time_us: u64) {
+        self.urgent_nodes.retain(|_, end_us| time_us < *end_us);
     }
 
     pub fn send_message(&mut self, to: Address, term: u64, body: &Body) {
@@ -71,9 +108,20 @@ impl Outbox {
     }
 
     pub fn send_message_as(&mut self, sender: ReplicaId, to: Address, term: u64, body: &Body) {
-        let header = Header { sender, recipient: to.id, term, wall_ms: self.wall_ms };
+        let priority = match body {
+            Body::SnapshotChunk(_) => MessagePriority::Bulk,
+            Body::Append(_) => MessagePriority::Normal,
+            _ if self.urgent_nodes.contains_key(&to.node) => MessagePriority::Urgent,
+            _ => MessagePriority::Normal,
+        };
+        let is_urgent = priority == MessagePriority::Urgent;
+        let header = Header { sender, recipient: to.id, term, is_urgent, wall_ms: self.wall_ms };
         self.sent_message_count += 1;
-        self.outputs.push(ReplicaOutput::Send { to: to.node, message: encode_message(header, body) });
+        self.outputs.push(ReplicaOutput::Send {
+            to: to.node,
+            priority,
+            message: encode_message(header, body),
+        });
     }
 
     pub fn start_job(

@@ -116,7 +116,7 @@ impl Replica {
         let expected_index = leadership.reconfiguration.commit_samples[0].max(leadership.first_index);
         member.id == self.raft.id
             || leadership.peers.get(&member.id).is_some_and(|peer| {
-                peer.is_reachable(self.clock.time_us, &self.config.timing)
+                peer.is_reachable(self.clock.time_us, self.detector.timeout_us)
                     && peer.snapshot.is_none()
                     && self.get_matched_index(member.id) >= expected_index
             })
@@ -135,7 +135,7 @@ impl Replica {
             self.propose_entry(Entry::from_membership(self.raft.term, &membership));
         } else if !self.membership.target.contains(&self.config.node)
             && self.membership.voters.len() > self.membership.target.len()
-            && let Some(successor) = self.find_successor()
+            && let Some(successor) = self.find_successor(u64::MAX)
             && self.membership.target.contains(&successor.node)
         {
             self.begin_transfer(successor, false);
@@ -152,7 +152,7 @@ impl Replica {
         let mut notified_nodes = Vec::new();
         let is_due = time_us >= reconfiguration.review_us;
         if is_due {
-            reconfiguration.review_us = time_us + self.config.timing.election_timeout_us;
+            reconfiguration.review_us = time_us + self.detector.timeout_us;
             reconfiguration.commit_samples =
                 [reconfiguration.commit_samples[1], self.raft.raft_log.committed];
         }

@@ -14,6 +14,7 @@ use crate::clock::{Clock, Random};
 use crate::consensus::StateVersion;
 use crate::election::Election;
 use crate::entry_log::{EntryLog, Position};
+use crate::failure_detector::{DecayingMaximum, FailureDetector};
 use crate::follower::Follower;
 use crate::job::{Completion, JobResult};
 use crate::leader::Leadership;
@@ -52,11 +53,15 @@ pub struct Replica {
     pub(crate) recovery: Recovery,
     pub(crate) admission: Admission,
     pub(crate) election: Election,
+    pub(crate) detector: FailureDetector,
     pub(crate) follower: Follower,
     pub(crate) incoming_snapshot: Option<IncomingSnapshot>,
     /// Present exactly while `raft` is the leader, and never carried into another term.
     pub(crate) leadership: Option<Leadership>,
     pub(crate) stall_backoff: StallBackoff,
+    /// The durations of completed fsyncs and applies, and those of the pipeline's jobs.
+    pub(crate) storage_durations: DecayingMaximum,
+    pub(crate) job_durations: DecayingMaximum,
     pub(crate) requests: Requests,
     /// The term, the leader and the membership version of the last `GroupChanged`.
     pub(crate) reported_group: Option<(u64, Option<NodeId>, u64)>,
@@ -81,6 +86,14 @@ impl Replica {
         self.admission.record_peer(from);
         let sender = Address { node: from, id: header.sender };
         let is_addressed = header.recipient == self.raft.id && sender.id != self.raft.id;
+        // A candidate has lost its leader, which says nothing about its own delay.
+        if is_addressed && !matches!(body, Body::VoteRequest { .. }) {
+            self.detector.record_message(from, self.clock.time_us);
+        }
+        // Only a request extends the urgency, so that two replicas do not keep each other in it.
+        if header.is_urgent && matches!(body, Body::Heartbeat(_) | Body::VoteRequest { .. }) {
+            self.outbox.mark_urgent(from, self.clock.time_us);
+        }
         match body {
             Body::Recover { nonce, first_version } => self.handle_recover(sender, nonce, first_version),
             Body::RecoverReply(reply) => self.handle_recover_reply(sender, header.term, reply),
@@ -125,6 +138,7 @@ impl Replica {
     /// Processes the durability of the `AppendLog` with `write_id`, and of all earlier ones.
     pub fn handle_log_durable(&mut self, now: Now, write_id: u64) {
         self.update_time(now);
+        self.record_storage_duration(self.writes.get_oldest_submission_us());
         if let Some(Position { term, index }) = self.writes.complete_writes(write_id) {
             // A proposed membership must be in effect before the leader's own copy counts toward it.
             self.activate_membership(index);
@@ -163,6 +177,7 @@ impl Replica {
     /// inputs, and at `get_next_deadline_us`. An error is a failure of the local storage.
     pub fn advance(&mut self, now: Now, outputs: &mut Vec<ReplicaOutput>) -> Result<(), StorageError> {
         self.update_time(now);
+        self.outbox.expire_urgent_nodes(self.clock.time_us);
         self.advance_admission();
         if self.admission.removal.is_none() {
             self.advance_recovery();
@@ -225,6 +240,7 @@ impl Replica {
             self.leadership.as_mut().and_then(|leadership| leadership.find_peer(header.term, sender.id));
         let Some(peer) = peer.filter(|peer| peer.address == sender) else { return false };
         peer.record_contact(&self.clock, header.wall_ms);
+        self.detector.watch_follower(sender.node, self.clock.time_us);
         true
     }
 

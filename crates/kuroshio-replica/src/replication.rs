@@ -12,7 +12,6 @@ use raft::eraftpb::{Message, MessageType};
 
 use crate::Replica;
 use crate::clock::Clock;
-use crate::config::Timing;
 use crate::entry_log::{Entry, Position, collect_entries};
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
@@ -32,6 +31,7 @@ pub(crate) struct Peer {
     pub wall_clock: Option<Now>,
     pub answered_round: u64,
     pub can_lead: bool,
+    pub storage_delay_us: u64,
     pub is_disk_full: bool,
     /// Whether the peer's node has reported it lost or unable to recover.
     pub is_unavailable: bool,
@@ -57,6 +57,7 @@ impl Peer {
             wall_clock: None,
             answered_round: 0,
             can_lead: false,
+            storage_delay_us: 0,
             is_disk_full: false,
             is_unavailable: false,
             is_disconnected: false,
@@ -76,10 +77,8 @@ impl Peer {
     }
 
     /// Returns whether the peer is presumed to receive messages.
-    pub fn is_reachable(&self, time_us: u64, timing: &Timing) -> bool {
-        !self.is_unavailable
-            && !self.is_disconnected
-            && time_us - self.contact_us < timing.election_timeout_us
+    pub fn is_reachable(&self, time_us: u64, timeout_us: u64) -> bool {
+        !self.is_unavailable && !self.is_disconnected && time_us - self.contact_us < timeout_us
     }
 
     pub fn can_read_chunk(&self) -> bool {
@@ -101,7 +100,10 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.peers.retain(|&id, _| self.membership.find_member(id).is_some());
         for member in self.membership.iter_members().filter(|member| member.id != self.raft.id) {
-            leadership.peers.entry(member.id).or_insert_with(|| Peer::new(member, self.clock.time_us));
+            leadership.peers.entry(member.id).or_insert_with(|| {
+                self.detector.watch_follower(member.node, self.clock.time_us);
+                Peer::new(member, self.clock.time_us)
+            });
         }
     }
 
@@ -128,7 +130,7 @@ impl Replica {
     pub(crate) fn find_reachable_replicated_index(&self) -> u64 {
         let peers = self.leadership.iter().flat_map(|leadership| leadership.peers.values());
         let peers = peers.filter(|peer| {
-            peer.snapshot.is_some() || peer.is_reachable(self.clock.time_us, &self.config.timing)
+            peer.snapshot.is_some() || peer.is_reachable(self.clock.time_us, self.detector.timeout_us)
         });
         peers.map(|peer| self.get_replicated_index(peer)).min().unwrap_or(u64::MAX)
     }
@@ -183,7 +185,7 @@ impl Replica {
             && (peer.answered_round + 1..=leadership.round).contains(&reply.round)
         {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
-            peer.is_disk_full = reply.is_disk_full;
+            (peer.is_disk_full, peer.storage_delay_us) = (reply.is_disk_full, reply.storage_delay_us);
             peer.needs_snapshot = reply.needs_snapshot && reply.round > peer.installed_round;
         }
     }
@@ -226,7 +228,7 @@ impl Replica {
             _ => self.get_last_position().index,
         };
         for peer in leadership.peers.values_mut() {
-            if peer.is_reachable(self.clock.time_us, &self.config.timing) && peer.snapshot.is_none() {
+            if peer.is_reachable(self.clock.time_us, self.detector.timeout_us) && peer.snapshot.is_none() {
                 while let Some(append) = self.build_append(peer, last_index) {
                     self.outbox.send_message(peer.address, leadership.term, &Body::Append(append));
                 }
@@ -306,7 +308,11 @@ impl Replica {
         let commit_index = self.raft.raft_log.committed;
         let matched_indexes = leadership.peers.keys().map(|&id| self.get_matched_index(id));
         self.store.replicated_index = matched_indexes.fold(commit_index, u64::min);
+        let late_us = self.config.timing.heartbeat_interval_us + self.config.timing.retransmit_timeout_us;
         for peer in leadership.peers.values() {
+            if time_us - peer.contact_us >= late_us {
+                self.outbox.mark_urgent(peer.address.node, time_us);
+            }
             let heartbeat = Heartbeat {
                 round: leadership.round,
                 commit_index: commit_index.min(self.get_matched_index(peer.address.id)),

@@ -145,7 +145,7 @@ impl Replica {
             if peer.snapshot.is_none()
                 && is_needed
                 && can_take_view
-                && peer.is_reachable(time_us, &config.timing)
+                && peer.is_reachable(time_us, self.detector.timeout_us)
             {
                 let applied =
                     AppliedState { position: self.store.applied, membership: self.history.committed.clone() };

@@ -17,6 +17,7 @@ use crate::admission::Admission;
 use crate::apply::{Store, read_durable_index};
 use crate::clock::{Clock, Random};
 use crate::entry_log::{Entry, EntryLog, Position};
+use crate::failure_detector::FailureDetector;
 use crate::membership::{Identity, Membership, MembershipHistory};
 use crate::outbox::Outbox;
 use crate::records::{self, AppliedState, HardState, StoreState, convert_read_error, decode_record};
@@ -95,6 +96,7 @@ impl Replica {
             outbox: Outbox::new(random.draw_number(), identity.id, now.wall_ms),
             store: Store::new(store, &config, applied.position, durable_index, is_installing),
             admission: Admission::new(peers, has_stored_data),
+            detector: FailureDetector::new(config.timing),
             config,
             random,
             budget,
@@ -112,6 +114,8 @@ impl Replica {
             incoming_snapshot: None,
             leadership: None,
             stall_backoff: Default::default(),
+            storage_durations: Default::default(),
+            job_durations: Default::default(),
             requests: Default::default(),
             reported_group: None,
         };

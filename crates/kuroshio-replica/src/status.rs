@@ -141,7 +141,7 @@ impl Replica {
 
     /// Returns the state of the replica.
     pub fn get_status(&self) -> ReplicaStatus {
-        let has_recent_leader = self.get_leaderless_us() < 2 * self.config.timing.election_timeout_us;
+        let has_recent_leader = self.get_leaderless_us() < 2 * self.detector.timeout_us;
         let unhealthy_peers = self.iter_peers().filter(|&peer| !self.is_member_healthy(peer));
         ReplicaStatus {
             role: self.get_role(),
@@ -154,7 +154,7 @@ impl Replica {
             is_installing_snapshot: self.store.is_installing,
             waiting_for: self.list_awaited_nodes(),
             unhealthy_members: unhealthy_peers.map(|peer| peer.node).collect(),
-            has_successor: self.find_successor().is_some(),
+            has_successor: self.find_successor(u64::MAX).is_some(),
             compacted_index: self.raft.store().get_base().index,
             last_index: self.get_last_position().index,
             commit_index: self.raft.raft_log.committed,

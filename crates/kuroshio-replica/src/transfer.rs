@@ -1,7 +1,8 @@
 //! The ways in which a leader steps down.
 //!
 //! A transfer holds new requests, lets the pipeline drain, waits until the target has the whole log, and tells
-//! it to campaign. A leader steps down if no quorum answers, or if its own work stalls.
+//! it to campaign. A leader steps down if no quorum answers, or if its own work stalls. A delay that the
+//! followers share, or that the leader's other work shows too, is no stall: a new epoch would wait just as long.
 
 use kuroshio_proto::Now;
 
@@ -11,6 +12,10 @@ use crate::message::Body;
 
 /// The time without a stall after which the stall timeout returns to its configured value.
 const STALL_BACKOFF_RESET_US: u64 = 60_000_000;
+/// A slow fsync or apply is a stall only if it has taken this multiple of a follower's longest recent one.
+const STORAGE_STALL_FACTOR: u64 = 4;
+/// A slow job is a stall only if it has taken this multiple of the leader's longest recent job, fsync or apply.
+const JOB_STALL_FACTOR: u64 = 2;
 
 pub(crate) struct Transfer {
     target: Address,
@@ -51,9 +56,11 @@ impl Replica {
     }
 
     /// Returns the healthy voter that should lead next: a target node, with the longest log.
-    pub(crate) fn find_successor(&self) -> Option<Address> {
+    pub(crate) fn find_successor(&self, max_storage_delay_us: u64) -> Option<Address> {
         let peers = self.leadership.as_ref()?.peers.values();
-        let candidates = peers.filter(|peer| peer.can_lead).map(|peer| peer.address);
+        let candidates = peers
+            .filter(|peer| peer.can_lead && peer.storage_delay_us <= max_storage_delay_us)
+            .map(|peer| peer.address);
         candidates
             .filter(|&voter| self.membership.has_voter(voter.id) && self.is_member_healthy(voter))
             .min_by_key(|voter| {
@@ -77,7 +84,7 @@ impl Replica {
         let (timing, time_us) = (self.config.timing, self.clock.time_us);
         let has_quorum = self.membership.has_quorum(|voter| {
             let peer = leadership.peers.get(&voter.id);
-            peer.is_none_or(|peer| time_us - peer.contact_us < 2 * timing.election_timeout_us)
+            peer.is_none_or(|peer| time_us - peer.contact_us < 2 * self.detector.timeout_us)
         });
         if !has_quorum {
             tracing::warn!(shard = %self.config.shard, term = self.raft.term, "no quorum answers the leader");
@@ -92,13 +99,20 @@ impl Replica {
             self.stall_backoff.exponent = 0;
         }
         let timeout_us = timing.stall_timeout_us << self.stall_backoff.exponent;
-        let is_stalled = job_delay_us.max(storage_delay_us) >= timeout_us;
-        if !is_stalled && !self.election.is_handing_over {
+        let is_handing_over = self.election.is_handing_over;
+        if job_delay_us.max(storage_delay_us) < timeout_us && !is_handing_over {
             return;
         }
-        let successor = self.find_successor();
-        // Without a successor, a new epoch replaces a stalled job but would wait for the same disk.
-        if is_stalled && (successor.is_some() || job_delay_us >= timeout_us) {
+        let usual_delay_us =
+            self.job_durations.get_duration_us(time_us).max(self.get_recent_storage_delay_us());
+        let is_job_stalled = job_delay_us >= timeout_us.max(JOB_STALL_FACTOR * usual_delay_us);
+        let faster_successor = self
+            .find_successor(storage_delay_us / STORAGE_STALL_FACTOR)
+            .filter(|_| storage_delay_us >= timeout_us);
+        let is_stalled = is_job_stalled || faster_successor.is_some();
+        let successor = faster_successor
+            .or_else(|| self.find_successor(u64::MAX).filter(|_| is_job_stalled || is_handing_over));
+        if is_stalled {
             tracing::warn!(shard = %self.config.shard, job_delay_us, storage_delay_us, "the leader has stalled");
             self.metrics.stall_count += 1;
             let exponent = (self.stall_backoff.exponent + 1).min(5);

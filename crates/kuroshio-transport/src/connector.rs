@@ -1,7 +1,7 @@
 //! Opens outbound connections.
 //!
-//! A channel has a connector task while it has no connection and either has queued messages or is kept
-//! warm. The task resolves the address for every attempt, and retries with exponential backoff.
+//! A channel has a connector task while it has no connection and has queued messages, was requested or
+//! is kept warm. The task resolves the address for every attempt, and retries with exponential backoff.
 
 use std::io;
 use std::sync::Arc;
@@ -35,7 +35,9 @@ fn get_dial_address(peer: &Peer, state: &mut PeerState, channel: Channel) -> Opt
     peer.drop_expired(state, channel);
     let has_messages =
         peer.get_queue_kinds(channel).iter().any(|&kind| state.get_queue(kind).get_size_bytes() > 0);
-    let is_required = has_messages || (state.is_warm && channel == Channel::Primary);
+    let is_required = has_messages
+        || state.get_channel(channel).is_requested
+        || (state.is_warm && channel == Channel::Primary);
     let can_dial = !state.is_removed && state.get_channel(channel).connections.is_empty();
     if is_required && can_dial { state.address.clone() } else { None }
 }
@@ -59,8 +61,12 @@ async fn run_connector(context: Arc<Context>, peer: Arc<Peer>, channel: Channel)
             continue;
         }
         has_waited = false;
-        peer.state.lock().get_channel(channel).retry_delay =
-            (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        {
+            let mut state = peer.state.lock();
+            let channel_state = state.get_channel(channel);
+            channel_state.retry_delay = (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            channel_state.is_requested = false;
+        }
         if let Err(error) = connect_to_host(&context, &peer, channel, &address).await {
             context.report_failure(&peer, channel, &error);
         }

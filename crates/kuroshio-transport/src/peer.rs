@@ -1,6 +1,6 @@
 //! The state that senders and connections share for one remote node.
 //!
-//! A peer has up to two channels. In a region, each priority has its own channel (a TCP connection).
+//! A peer has up to three channels. In a region, each priority has its own channel (a TCP connection).
 //! Between regions, the primary channel (a QUIC connection) carries everything. A channel may have
 //! several connections, after a simultaneous open or a restart. All of them deliver messages, and only
 //! the selected one, the last in the list, takes messages from the queues.
@@ -64,6 +64,11 @@ pub struct LinkStatus {
 pub(crate) enum Channel {
     Primary = 0,
     Bulk = 1,
+    Urgent = 2,
+}
+
+impl Channel {
+    pub const ALL: [Self; 3] = [Self::Primary, Self::Bulk, Self::Urgent];
 }
 
 /// The class of a queued message.
@@ -73,6 +78,7 @@ pub(crate) enum QueueKind {
     /// Normal priority between regions, but too large for datagrams.
     Large,
     Bulk,
+    Urgent,
 }
 
 /// Tells one connection that the state of its peer has changed.
@@ -105,6 +111,8 @@ pub(crate) struct ChannelState {
     pub connections: Vec<Arc<ConnectionSignal>>,
     /// Whether a connector task is running.
     pub has_connector: bool,
+    /// Whether a message has used the primary channel in place of this one since the last connection attempt.
+    pub is_requested: bool,
     /// The delay before the next connection attempt.
     pub retry_delay: Duration,
 }
@@ -116,8 +124,8 @@ pub(crate) struct PeerState {
     /// Whether the handler has been told of the current outage.
     pub is_disconnect_reported: bool,
     pub status: LinkStatus,
-    queues: [MessageQueue; 3],
-    channels: [ChannelState; 2],
+    queues: [MessageQueue; 4],
+    channels: [ChannelState; Channel::ALL.len()],
 }
 
 pub(crate) struct Peer {
@@ -132,6 +140,7 @@ impl Peer {
         match (self.is_same_region, channel) {
             (true, Channel::Primary) => &[QueueKind::Normal],
             (true, Channel::Bulk) => &[QueueKind::Bulk],
+            (true, Channel::Urgent) => &[QueueKind::Urgent],
             (false, _) => &[QueueKind::Normal, QueueKind::Large, QueueKind::Bulk],
         }
     }
@@ -150,6 +159,7 @@ impl Peer {
         let mut state = self.state.lock();
         self.drop_expired(&mut state, channel);
         state.get_channel(channel).connections.push(signal);
+        state.get_channel(channel).is_requested = false;
         state.status.connection_count += 1;
         if channel == Channel::Primary {
             state.mark_connected();

@@ -127,14 +127,14 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     stream.get_ref().1.alpn_protocol().ok_or(ConnectionError::UnsupportedVersion)?;
     let node = NodeId(stream.read_u32().await?);
     let channel_index = usize::from(stream.read_u8().await?);
-    validate_field(channel_index <= 1, "channel", channel_index, "0 or 1")?;
+    validate_field(channel_index < Channel::ALL.len(), "channel", channel_index, "0, 1 or 2")?;
     verify_node(stream.get_ref().1.peer_certificates(), node)?;
     context.check_revocation(node)?;
     let region = node.get_region();
     validate_field(region == context.node.get_region(), "region", region.0.into(), "the local region")?;
     stream.write_u8(CONFIRMATION_BYTE).await?;
     stream.flush().await?;
-    let channel = [Channel::Primary, Channel::Bulk][channel_index];
+    let channel = Channel::ALL[channel_index];
     Connection::start_task(context, context.get_or_create_peer(node), channel, stream.into(), false);
     Ok(())
 }

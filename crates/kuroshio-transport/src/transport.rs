@@ -33,6 +33,9 @@ pub enum Priority {
     Normal,
     /// Large transfers, such as snapshots. They have their own queue and their own connection or stream.
     Bulk,
+    /// Small messages that must not wait behind a backlog, such as late heartbeats. In a region they have their
+    /// own queue and connection. They are `Normal` while it is being opened, and between regions.
+    Urgent,
 }
 
 /// The receiver of a transport's events. Its methods are called from tokio tasks and must not block.
@@ -114,7 +117,7 @@ impl Transport {
     }
 
     /// Sets the `host:port` for future connections to `node`. A peer without an address is reachable
-    /// only through a connection that it opened, which in a region then carries both priorities.
+    /// only through a connection that it opened, which in a region then carries all priorities.
     pub fn set_peer_address(&self, node: NodeId, address: String) {
         self.context.addresses.write().insert(node, address.clone());
         let Some(peer) = self.context.peers.read().get(&node).cloned() else { return };
@@ -169,19 +172,22 @@ impl Transport {
         let mut state = peer.state.lock();
         let has_bulk_channel =
             state.address.is_some() || !state.get_channel(Channel::Bulk).connections.is_empty();
-        let priority = if peer.is_same_region && !has_bulk_channel { Priority::Normal } else { priority };
+        let (channel, kind) = match (priority, peer.is_same_region) {
+            (Priority::Bulk, false) => (Channel::Primary, QueueKind::Bulk),
+            (Priority::Bulk, true) if has_bulk_channel => (Channel::Bulk, QueueKind::Bulk),
+            (Priority::Urgent, true) if state.get_channel(Channel::Urgent).connections.is_empty() => {
+                state.get_channel(Channel::Urgent).is_requested = true;
+                resume_channel(&self.context, &peer, &mut state, Channel::Urgent);
+                (Channel::Primary, QueueKind::Normal)
+            }
+            (Priority::Urgent, true) => (Channel::Urgent, QueueKind::Urgent),
+            _ => (Channel::Primary, QueueKind::Normal),
+        };
         for message in messages {
-            let kind = match priority {
-                Priority::Bulk => QueueKind::Bulk,
-                Priority::Normal if !peer.is_same_region && message.len() > MAX_REDUNDANT_MESSAGE_BYTES => {
-                    QueueKind::Large
-                }
-                Priority::Normal => QueueKind::Normal,
-            };
+            let is_large = !peer.is_same_region && message.len() > MAX_REDUNDANT_MESSAGE_BYTES;
+            let kind = if is_large && priority != Priority::Bulk { QueueKind::Large } else { kind };
             state.get_queue(kind).push_message(now, message);
         }
-        let channel =
-            if peer.is_same_region && priority == Priority::Bulk { Channel::Bulk } else { Channel::Primary };
         resume_channel(&self.context, &peer, &mut state, channel);
     }
 

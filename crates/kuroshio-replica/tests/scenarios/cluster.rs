@@ -53,6 +53,10 @@ pub struct Node {
     pub job_durations_us: BTreeMap<JobKind, u64>,
     pub paused_until_us: u64,
     pub clock_offset_ms: i64,
+    /// The rate of each connection from this node. There is one per receiver and priority.
+    pub link_bytes_per_s: u64,
+    /// The time at which each of those connections has sent its queue.
+    pub link_idle_times_us: BTreeMap<(usize, MessagePriority), u64>,
 }
 
 pub struct Cluster {
@@ -131,6 +135,8 @@ impl Cluster {
             paused_until_us: 0,
             budget: NodeBudget::new(256 << 20),
             clock_offset_ms: 0,
+            link_bytes_per_s: u64::MAX,
+            link_idle_times_us: BTreeMap::new(),
         };
         let mut cluster = Self {
             time_us: 0,
@@ -263,8 +269,26 @@ impl Cluster {
         self.events.insert((self.time_us + delay_us, self.serial_number), (index, event));
     }
 
+    /// Returns the time after which the connection has sent a message of `message_bytes`.
+    fn queue_message(
+        &mut self,
+        from: usize,
+        to: usize,
+        priority: MessagePriority,
+        message_bytes: usize,
+    ) -> u64 {
+        let node = &mut self.nodes[from];
+        let idle_us = node.link_idle_times_us.entry((to, priority)).or_default();
+        *idle_us = self.time_us.max(*idle_us) + message_bytes as u64 * SECOND / node.link_bytes_per_s;
+        *idle_us - self.time_us
+    }
+
     pub fn deliver_message(&mut self, from: usize, to: usize, message: Bytes) {
-        let delay_us = self.round_trip_us / 2 + self.random.random_range(0..=self.jitter_us);
+        self.deliver_message_after(0, from, to, message);
+    }
+
+    fn deliver_message_after(&mut self, queue_delay_us: u64, from: usize, to: usize, message: Bytes) {
+        let delay_us = queue_delay_us + self.round_trip_us / 2 + self.random.random_range(0..=self.jitter_us);
         self.schedule_event(delay_us, to, Event::Message(from, message));
     }
 
@@ -285,7 +309,7 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let process = node.process.as_mut().unwrap();
         match output {
-            ReplicaOutput::Send { to, message } => {
+            ReplicaOutput::Send { to, priority, message } => {
                 let to = to.0 as usize;
                 self.recorded_messages
                     .iter_mut()
@@ -298,7 +322,8 @@ impl Cluster {
                         let delay_us = self.random.random_range(0..2 * SECOND);
                         self.schedule_event(delay_us, to, Event::Message(index, message.clone()));
                     }
-                    self.deliver_message(index, to, message);
+                    let delay_us = self.queue_message(index, to, priority, message.len());
+                    self.deliver_message_after(delay_us, index, to, message);
                 }
             }
             ReplicaOutput::AppendLog { write_id, records, .. } => {

@@ -7,3 +7,4 @@ mod overload;
 mod random_faults;
 mod replication;
 mod restarts;
+mod saturation;

@@ -298,7 +298,7 @@ impl Process {
         environment: &mut Environment,
     ) -> Result<(), StorageError> {
         match output {
-            ReplicaOutput::Send { to, message } => {
+            ReplicaOutput::Send { to, message, .. } => {
                 environment.send_message(self.id.node, to, encode_replica_message(key.shard, &message));
             }
             ReplicaOutput::AppendLog { write_id, records, needs_sync } => {

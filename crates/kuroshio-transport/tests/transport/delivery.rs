@@ -29,7 +29,7 @@ async fn delivers_every_size_once_with_the_sender_id() {
     let mut expected: Vec<_> = lengths.map(|length| (LOCAL, generate_message(length, length))).collect();
     expected.sort();
     for peer in PEERS {
-        for priority in [Priority::Normal, Priority::Bulk] {
+        for priority in [Priority::Normal, Priority::Bulk, Priority::Urgent] {
             let (local, remote) = start_pair(peer, |_| {});
             local.transport.send_messages(
                 peer,
@@ -62,6 +62,19 @@ async fn delivers_the_largest_message_and_drops_a_larger_one() {
         assert!(remote.has_received("normal"));
         assert_eq!(local.get_status(peer).dropped_message_count, 1);
     }
+}
+
+#[tokio::test]
+async fn urgent_message_overtakes_a_full_queue() {
+    let (local, remote) = start_pair(SAME_REGION, |_| {});
+    local.transport.send_messages(SAME_REGION, Priority::Urgent, vec![Bytes::from("first")]);
+    wait_until("both connections", || local.get_status(SAME_REGION).connection_count == 2).await;
+    local.transport.send_messages(SAME_REGION, Priority::Normal, vec![generate_message(0, 1 << 20); 40]);
+    local.transport.send_messages(SAME_REGION, Priority::Urgent, vec![Bytes::from("urgent")]);
+    assert_eq!(local.get_status(SAME_REGION).dropped_message_count, 8);
+    wait_until("all accepted messages", || remote.get_message_count() == 34).await;
+    assert!(remote.has_received("urgent"));
+    assert_eq!(remote.recorder.messages.lock().last().unwrap().1.len(), 1 << 20);
 }
 
 #[tokio::test]

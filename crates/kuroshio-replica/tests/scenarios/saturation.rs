@@ -1,0 +1,121 @@
+//! Nodes whose network, CPU or disk is saturated keep their leader. All durations are in virtual time.
+
+use kuroshio_replica::{JobKind, MessagePriority};
+
+use crate::cluster::*;
+
+fn get_term(cluster: &Cluster) -> u64 {
+    (0..3).map(|index| cluster.get_status(index).term).max().unwrap()
+}
+
+/// Deschedules the current leader for `duration_us`, then runs for one more second.
+fn pause_leader(cluster: &mut Cluster, duration_us: u64) {
+    let leader = cluster.find_leader().unwrap();
+    cluster.nodes[leader].paused_until_us = cluster.time_us + duration_us;
+    cluster.run_for(duration_us + SECOND);
+}
+
+fn measure_failover_us(cluster: &mut Cluster) -> u64 {
+    cluster.power_off(cluster.find_leader().unwrap());
+    cluster.commit_once().1
+}
+
+#[test]
+fn backlog_in_either_direction_causes_no_election() {
+    for links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut cluster = Cluster::start(3, |_| {});
+        let term = get_term(&cluster);
+        for (from, to) in links {
+            let idle_us = cluster.time_us + 5 * SECOND;
+            cluster.nodes[from].link_idle_times_us.insert((to, MessagePriority::Normal), idle_us);
+        }
+        cluster.commit_once();
+        cluster.run_for(6 * SECOND);
+        assert_eq!(get_term(&cluster), term, "{links:?} have the backlog");
+    }
+}
+
+#[test]
+fn messages_are_urgent_only_while_a_peer_is_late() {
+    let mut cluster = Cluster::start(3, |_| {});
+    let count_urgent_links = |cluster: &Cluster| {
+        let links = cluster.nodes.iter().flat_map(|node| node.link_idle_times_us.keys());
+        links.filter(|(_, priority)| *priority == MessagePriority::Urgent).count()
+    };
+    cluster.nodes[1].paused_until_us = cluster.time_us + SECOND;
+    cluster.run_for(2 * SECOND);
+    assert_eq!(count_urgent_links(&cluster), 2);
+    cluster.run_for(20 * SECOND);
+    cluster.nodes.iter_mut().for_each(|node| node.link_idle_times_us.clear());
+    cluster.commit_many(100);
+    assert_eq!(count_urgent_links(&cluster), 0);
+}
+
+#[test]
+fn repeated_delays_of_the_leader_raise_the_timeout_until_they_end() {
+    let mut cluster = Cluster::start(3, |_| {});
+    let term = get_term(&cluster);
+    (0..60).for_each(|_| pause_leader(&mut cluster, 900 * MS));
+    assert!(get_term(&cluster) <= term + 3, "term rose from {term} to {}", get_term(&cluster));
+    cluster.run_for(90 * SECOND);
+    assert!(measure_failover_us(&mut cluster) <= 450 * MS);
+}
+
+#[test]
+fn long_pauses_and_restarts_do_not_raise_the_timeout() {
+    let mut cluster = Cluster::start(3, |_| {});
+    for _ in 0..5 {
+        pause_leader(&mut cluster, 2 * SECOND);
+        let leader = cluster.find_leader().unwrap();
+        cluster.power_off(leader);
+        cluster.run_for(500 * MS);
+        cluster.start_node(leader);
+        cluster.wait_until_ready(&[0, 1, 2]);
+    }
+    assert!(measure_failover_us(&mut cluster) <= 450 * MS);
+}
+
+#[test]
+fn shard_keeps_a_leader_when_the_round_trip_exceeds_the_timeouts() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.round_trip_us = 1_500 * MS;
+    cluster.kill_node(0);
+    cluster.commit_many(5);
+}
+
+#[test]
+fn stall_of_all_disks_costs_no_more_than_itself() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.nodes[0].store.set_not_cached_probability(1.0);
+    let term = get_term(&cluster);
+    // The leader's disk resumes last, and its evaluator waits for the same disk.
+    for (node, duration_ms) in cluster.nodes.iter_mut().zip([1_600, 1_400, 1_400]) {
+        node.fsync_us = duration_ms * MS;
+    }
+    let first_token = cluster.send_commit(0);
+    cluster.run_for(5 * MS);
+    cluster.nodes[0].job_durations_us.insert(JobKind::Evaluate, 1_595 * MS);
+    let second_token = cluster.send_commit(0);
+    cluster.run_for(5 * MS);
+    for node in &mut cluster.nodes {
+        node.fsync_us = 8 * MS;
+        node.job_durations_us.clear();
+    }
+    cluster.run_for(1_610 * MS);
+    for token in [first_token, second_token] {
+        assert!(cluster.find_reply(token).and_then(decode_result).is_some_and(|result| result.is_ok()));
+    }
+    cluster.run_for(3 * SECOND);
+    assert_eq!(get_term(&cluster), term);
+}
+
+#[test]
+fn slow_apply_on_all_nodes_causes_no_transfer() {
+    let mut cluster = Cluster::start(3, |_| {});
+    let term = get_term(&cluster);
+    for (node, duration_ms) in cluster.nodes.iter_mut().zip([1_200, 450, 700]) {
+        node.job_durations_us.insert(JobKind::Apply, duration_ms * MS);
+    }
+    cluster.commit_many(1_000);
+    assert_eq!(get_term(&cluster), term);
+}
