@@ -9,7 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, Operation};
+use kuroshio_budget::ByteBudget;
+use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, NodeId, Operation};
+
+use crate::ResultLimit;
 
 /// Fits more than 80,000 small bundles of one database.
 const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
@@ -25,15 +28,16 @@ pub struct NodeBudget {
     cache_bytes: AtomicUsize,
     pipeline_count: AtomicUsize,
     is_disk_full: AtomicBool,
+    results: Arc<ByteBudget>,
 }
 
 impl NodeBudget {
-    /// Gives a third of `memory_bytes` to requests in flight (at least 64 MiB), and two thirds to caches.
+    /// Divides `memory_bytes` among requests in flight (at least 64 MiB), read results and caches, as 2 : 1 : 4.
     pub fn new(memory_bytes: usize) -> Arc<Self> {
-        Self::with_limits((memory_bytes / 3).max(MIN_IN_FLIGHT_BYTES), memory_bytes / 3 * 2)
+        Self::with_limits((memory_bytes / 7 * 2).max(MIN_IN_FLIGHT_BYTES), memory_bytes / 7 * 4)
     }
 
-    /// Sets the limits of requests in flight and of caches separately.
+    /// Sets the limits of requests in flight and of caches separately. Read results get half of the first.
     pub fn with_limits(max_in_flight_bytes: usize, max_cache_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             max_in_flight_bytes,
@@ -42,7 +46,18 @@ impl NodeBudget {
             cache_bytes: AtomicUsize::new(0),
             pipeline_count: AtomicUsize::new(0),
             is_disk_full: AtomicBool::new(false),
+            results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
         })
+    }
+
+    /// Returns the budget of the read results that the node is collecting or has not sent yet.
+    pub fn get_result_budget(&self) -> &Arc<ByteBudget> {
+        &self.results
+    }
+
+    /// Returns the limit for the result of a read by `requester`.
+    pub fn build_result_limit(&self, requester: NodeId, is_small_only: bool) -> ResultLimit {
+        ResultLimit { budget: self.results.clone(), requester, is_small_only }
     }
 
     /// While `is_disk_full` holds, bundles that can grow a tenant database are refused.
@@ -88,7 +103,7 @@ impl Usage {
 
 /// One pipeline's part of a [`NodeBudget`]. It writes the shared totals once per loop iteration.
 pub(crate) struct BudgetShare {
-    node: Arc<NodeBudget>,
+    pub node: Arc<NodeBudget>,
     pub in_flight: Usage,
     pub cache: Usage,
     pub is_follower_disk_full: bool,
@@ -156,7 +171,7 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
             });
             check_sizes.chain(mutation_sizes).fold(REQUEST_OVERHEAD_BYTES, add_operation)
         }
-        Operation::Read(read) => {
+        Operation::Read(read) | Operation::SmallRead(read) => {
             let range_sizes = read.ranges.iter().map(|read| get_range_bytes(&read.range));
             read.keys
                 .iter()
@@ -164,7 +179,7 @@ pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
                 .chain(range_sizes)
                 .fold(REQUEST_OVERHEAD_BYTES, add_operation)
         }
-        Operation::Changes(changes) => {
+        Operation::Changes(changes) | Operation::SmallChanges(changes) => {
             add_operation(REQUEST_OVERHEAD_BYTES, changes.prefix.as_ref().map_or(0, |key| key.len()))
         }
         Operation::Move { step: MoveStep::WriteChunk(chunk), .. } => {

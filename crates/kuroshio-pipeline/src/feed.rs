@@ -3,14 +3,15 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use kuroshio_proto::limits::FEED_PAGE_BYTES;
+use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::transfer::{EXPORT_FEED_PREFIX, build_request_entry};
-use kuroshio_proto::{Change, ChangesResponse, FeedEvent, Key, KeyRange};
+use kuroshio_proto::{Change, ChangesResponse, FeedEvent, Key, KeyRange, Response};
 use kuroshio_storage::{Direction, ReadError, StorageError};
 
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{Section, StoreView, Visit};
 use crate::format::row::Row;
+use crate::result_meter::{ResultLimit, ResultMeter};
 
 /// The size that an event or a change counts toward the page, besides its key and value.
 const ELEMENT_OVERHEAD_BYTES: usize = 16;
@@ -46,12 +47,15 @@ pub(crate) struct FeedRead {
     pub applied_sequence: u64,
     /// The records of the requested events after `applied_sequence`.
     pub unapplied_records: Vec<Bytes>,
+    pub limit: ResultLimit,
 }
 
 impl FeedRead {
-    pub fn read_page(&self, view: StoreView<'_>) -> Result<ChangesResponse, ReadError> {
+    /// Returns the encoded `OperationResult`.
+    pub fn read_page(&self, view: StoreView<'_>) -> Result<Bytes, ReadError> {
         let response = ChangesResponse { events: Vec::new(), next_after: self.after };
-        let mut page = Page { read: self, response, size_bytes: 0 };
+        let meter = ResultMeter::new(&self.limit, RESERVED_FEED_PAGE_BYTES);
+        let mut page = Page { read: self, response, size_bytes: 0, meter };
         if self.after < self.applied_sequence {
             let (start, end) = ((self.after + 1).to_be_bytes(), (self.applied_sequence + 1).to_be_bytes());
             view.scan_section(Section::Feed, &start, Some(&end), Direction::Forward, |_, record| {
@@ -66,7 +70,7 @@ impl FeedRead {
         if !page.is_complete() {
             return Err(page.report_gap().into());
         }
-        Ok(page.response)
+        Ok(page.meter.encode_response(Response::Changes(page.response)))
     }
 }
 
@@ -75,11 +79,14 @@ struct Page<'a> {
     response: ChangesResponse,
     /// Includes the changes that the key range omits, so that it also bounds the work.
     size_bytes: usize,
+    meter: ResultMeter<'a>,
 }
 
 impl Page<'_> {
     fn is_complete(&self) -> bool {
-        self.response.next_after == self.read.last_sequence || self.size_bytes >= FEED_PAGE_BYTES
+        self.response.next_after == self.read.last_sequence
+            || self.size_bytes >= FEED_PAGE_BYTES
+            || self.meter.is_refused()
     }
 
     fn report_gap(&self) -> StorageError {
@@ -100,8 +107,9 @@ impl Page<'_> {
             }
             let mut changes = Vec::new();
             reader.read_event(|key, row| {
-                self.size_bytes += ELEMENT_OVERHEAD_BYTES + key.len() + row.map_or(0, <[u8]>::len);
-                if self.read.selection.contains_key(key) {
+                let change_bytes = ELEMENT_OVERHEAD_BYTES + key.len() + row.map_or(0, <[u8]>::len);
+                self.size_bytes += change_bytes;
+                if self.read.selection.contains_key(key) && self.meter.add_bytes(change_bytes).is_continue() {
                     let row = row.map(Row::decode_record).transpose()?;
                     changes.push(Change {
                         key: Key(Bytes::copy_from_slice(key)),
@@ -118,6 +126,9 @@ impl Page<'_> {
                 changes.push(Change { key, value: Some(value), expires_at_ms: None });
             }
             self.size_bytes += ELEMENT_OVERHEAD_BYTES;
+            if self.meter.add_bytes(ELEMENT_OVERHEAD_BYTES).is_break() {
+                break;
+            }
             self.response.events.push(FeedEvent { versionstamp, time_ms: reader.time_ms, changes });
             self.response.next_after = versionstamp.sequence;
         }

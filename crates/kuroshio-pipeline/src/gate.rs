@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    ChangesRequest, DatabaseId, Forwarding, OperationResult, ReadRequest, ReplyAddress, RequestId,
+    ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, ReadRequest, ReplyAddress, RequestId,
     ShardReply, Unknown, UnknownReason, codec,
 };
 use slab::Slab;
@@ -33,10 +33,12 @@ pub(crate) enum QueryKind {
     Read {
         request: Arc<ReadRequest>,
         start_time_ms: Option<u64>,
+        is_small_only: bool,
     },
     Changes {
         request: ChangesRequest,
         deadline_us: u64,
+        is_small_only: bool,
     },
     Lookup(RequestId),
     Describe,
@@ -63,6 +65,10 @@ impl Gate {
 
     pub fn get_arrival_number(&self, waiter: &Waiter) -> u64 {
         self.waiters[waiter.0].0
+    }
+
+    pub fn get_requester(&self, waiter: &Waiter) -> NodeId {
+        self.waiters[waiter.0].1.node
     }
 
     /// Sends an encoded `OperationResult`.

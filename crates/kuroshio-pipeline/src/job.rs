@@ -78,9 +78,7 @@ impl Task {
             Self::Read { request, read, output, .. } => {
                 *output = read.execute_read(request, view)?;
             }
-            Self::ReadFeed { read, reply, .. } => {
-                *reply = encode_result(&Ok(Response::Changes(read.read_page(view)?)))
-            }
+            Self::ReadFeed { read, reply, .. } => *reply = read.read_page(view)?,
             Self::Lookup { id, initial_sequence, reply, .. } => {
                 let record = find_records(view, std::slice::from_ref(id))?.pop().flatten();
                 if let Some(record) = hide_deleted_record(id, record, *initial_sequence)? {

@@ -38,6 +38,7 @@ mod read;
 mod recent_ids;
 mod request_export;
 mod requests;
+mod result_meter;
 mod sequencer;
 #[cfg(test)]
 mod tests;
@@ -52,3 +53,4 @@ pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};
 pub use pipeline::Pipeline;
 pub use read::serve_eventual_read;
+pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};

@@ -9,8 +9,8 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
 use kuroshio_proto::{
-    DatabaseId, Entry, Key, KeyRange, RangeRead, RangeResult, RangeToken, ReadRequest, ReadResponse,
-    Response, ShardId, ShardReply, Versionstamp,
+    DatabaseId, ENTRY_OVERHEAD_BYTES, Entry, Key, KeyRange, RangeRead, RangeResult, RangeToken, ReadRequest,
+    ReadResponse, Response, ShardId, ShardReply, Versionstamp,
 };
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::xxh3_128;
@@ -19,10 +19,10 @@ use crate::fetch::ROWS_PER_READ;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::format::row::Row;
-use crate::gate::encode_result;
 use crate::job::convert_blocking_error;
 use crate::overlay::Overlay;
 use crate::request_export::read_request_ids;
+use crate::result_meter::{ResultLimit, ResultMeter};
 
 /// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database has not
 /// moved and is not active in that state, because only the leader can tell whether it exists.
@@ -31,13 +31,14 @@ pub fn serve_eventual_read(
     snapshot: &dyn StoreSnapshot,
     database: DatabaseId,
     request: &ReadRequest,
+    limit: ResultLimit,
 ) -> Result<Option<ShardReply>, StorageError> {
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
     let header = Descriptor::load_from(view).map_err(convert_blocking_error)?.header;
     if !header.is_active() || !request.is_permitted_during(header.settings.load_id) {
         return Ok(header.get_forwarding().map(ShardReply::Moved));
     }
-    let read = CapturedRead::capture_state(request, &mut Overlay::default(), &header, header.time_ms);
+    let read = CapturedRead::capture_state(request, &mut Overlay::default(), &header, header.time_ms, limit);
     let output = read.execute_read(request, view).map_err(convert_blocking_error)?;
     Ok(Some(ShardReply::Done(output.reply)))
 }
@@ -76,6 +77,7 @@ pub(crate) struct CapturedRead {
     /// One element per point key; `None` if the snapshot provides the row.
     key_rows: Vec<Option<Option<Row>>>,
     range_overlays: Vec<RangeOverlay>,
+    limit: ResultLimit,
 }
 
 /// The result of a read.
@@ -83,7 +85,7 @@ pub(crate) struct CapturedRead {
 pub(crate) struct ReadOutput {
     /// The encoded `OperationResult`.
     pub reply: Bytes,
-    /// The entries of the point keys, for the row cache.
+    /// The entries of the point keys, for the row cache. Only a read on the event loop returns them.
     pub entries: Vec<Option<Entry>>,
     /// Keys that are live in `reply` although their deadline has passed.
     pub overdue_keys: Vec<Key>,
@@ -95,6 +97,7 @@ impl CapturedRead {
         overlay: &mut Overlay,
         committed: &Header,
         current_time_ms: u64,
+        limit: ResultLimit,
     ) -> Self {
         let capture_key =
             |key: &Key| overlay.get_committed_row(key, committed.sequence).map(|row| row.cloned());
@@ -102,6 +105,7 @@ impl CapturedRead {
             sequence: committed.sequence,
             time_ms: committed.time_ms,
             current_time_ms,
+            limit,
             key_rows: request.keys.iter().map(capture_key).collect(),
             range_overlays: request
                 .ranges
@@ -109,6 +113,11 @@ impl CapturedRead {
                 .map(|read| overlay.capture_range(read, committed))
                 .collect(),
         }
+    }
+
+    /// Returns the memory of the captured rows of the ranges. They share their keys and values with the overlay.
+    pub fn get_range_memory_bytes(&self) -> usize {
+        self.range_overlays.iter().map(|overlay| size_of_val(&overlay.rows[..])).sum()
     }
 
     /// Estimates the cost in point reads.
@@ -120,34 +129,46 @@ impl CapturedRead {
     }
 
     pub fn execute_read(&self, request: &ReadRequest, view: StoreView<'_>) -> Result<ReadOutput, ReadError> {
+        let mut meter = ResultMeter::new(&self.limit, request.get_max_result_bytes());
         if let Some(response) = read_request_ids(request, view)? {
-            let reply = encode_result(&Ok(Response::Read(response)));
+            let _ =
+                response.ranges[0].entries.iter().try_for_each(|entry| meter.add_bytes(measure_entry(entry)));
+            let reply = meter.encode_response(Response::Read(response));
             return Ok(ReadOutput { reply, ..ReadOutput::default() });
         }
         let page_bytes = if request.is_unpaged { usize::MAX } else { READ_PAGE_BYTES };
-        let mut execution = Execution { read: self, remaining_bytes: page_bytes, overdue_keys: Vec::new() };
+        let mut execution =
+            Execution { read: self, remaining_bytes: page_bytes, overdue_keys: Vec::new(), meter };
         let mut entries = Vec::with_capacity(request.keys.len());
         for (key, captured) in request.keys.iter().zip(&self.key_rows) {
             let stored = if captured.is_none() { Row::load_from(view, key)? } else { None };
             let row = captured.as_ref().unwrap_or(&stored).as_ref();
-            entries
-                .push(row.filter(|row| execution.test_liveness(key, row)).and_then(|row| row.to_entry(key)));
+            let entry = row.filter(|row| execution.test_liveness(key, row)).and_then(|row| row.to_entry(key));
+            if execution.meter.add_bytes(entry.as_ref().map_or(0, measure_entry)).is_break() {
+                break;
+            }
+            entries.push(entry);
         }
         let ranges = request.ranges.iter().zip(&self.range_overlays);
         let ranges = ranges
             .map(|(read, overlay)| execution.read_range(read, overlay, view))
             .collect::<Result<_, _>>()?;
-        let response =
-            ReadResponse { sequence: self.sequence, time_ms: self.time_ms, entries: entries.clone(), ranges };
-        let reply = encode_result(&Ok(Response::Read(response)));
-        Ok(ReadOutput { reply, entries, overdue_keys: execution.overdue_keys })
+        let cacheable_entries = if view.mode == ReadMode::CachedOnly { entries.clone() } else { Vec::new() };
+        let response = ReadResponse { sequence: self.sequence, time_ms: self.time_ms, entries, ranges };
+        let reply = execution.meter.encode_response(Response::Read(response));
+        Ok(ReadOutput { reply, entries: cacheable_entries, overdue_keys: execution.overdue_keys })
     }
+}
+
+fn measure_entry(entry: &Entry) -> usize {
+    ENTRY_OVERHEAD_BYTES + entry.key.len() + entry.value.get_size_bytes()
 }
 
 struct Execution<'a> {
     read: &'a CapturedRead,
     remaining_bytes: usize,
     overdue_keys: Vec<Key>,
+    meter: ResultMeter<'a>,
 }
 
 impl Execution<'_> {
@@ -181,7 +202,9 @@ impl Execution<'_> {
             digest.add_key(key, row.versionstamp);
             last_key = Some(key.clone());
             if !read.count_only {
-                self.remaining_bytes = self.remaining_bytes.saturating_sub(key.len() + row.get_value_bytes());
+                let row_bytes = key.len() + row.get_value_bytes();
+                self.meter.add_bytes(ENTRY_OVERHEAD_BYTES + row_bytes)?;
+                self.remaining_bytes = self.remaining_bytes.saturating_sub(row_bytes);
                 entries.extend(row.to_entry(key));
             }
             ControlFlow::Continue(())

@@ -34,9 +34,13 @@ pub const MAX_READ_RANGE_COUNT: usize = 100;
 pub const MAX_READ_ENTRY_COUNT: u32 = 10_000;
 /// The size after which the ranges of a read end early and return a continuation.
 pub const READ_PAGE_BYTES: usize = 4 * 1024 * 1024;
+/// The size of the largest result of `Operation::SmallRead` and `Operation::SmallChanges`.
+pub const SMALL_RESULT_BYTES: usize = 128 * 1024;
 /// The events in one page of the change feed.
 pub const MAX_FEED_EVENT_COUNT: u32 = 100_000;
 /// The size after which a page of the change feed ends early.
 pub const FEED_PAGE_BYTES: usize = 4 * 1024 * 1024;
+/// The memory that is reserved for a large page of the change feed: the page and one more bundle.
+pub const RESERVED_FEED_PAGE_BYTES: usize = FEED_PAGE_BYTES + MAX_BUNDLE_BYTES;
 /// The time that a change feed request waits for an event.
 pub const MAX_FEED_WAIT_MS: u32 = 60_000;

@@ -61,6 +61,11 @@ pub enum Operation {
         /// The encoded operation, which is not itself `Forwarded`.
         operation: Bytes,
     },
+    /// A `Read` for which the sender has reserved no memory. A result above `SMALL_RESULT_BYTES` is replaced by
+    /// [`Response::ResultTooLarge`].
+    SmallRead(ReadRequest),
+    /// The same for `Changes`.
+    SmallChanges(ChangesRequest),
 }
 
 impl Operation {
@@ -166,6 +171,8 @@ pub enum Response {
     Shard(ShardStatus),
     /// Answers `Move`.
     Move(Box<MoveStatus>),
+    /// Answers `SmallRead` and `SmallChanges`. The sender reserves memory, and then sends `Read` or `Changes`.
+    ResultTooLarge,
 }
 
 /// The result of an [`Operation`].
@@ -209,9 +216,13 @@ impl ShardRequest {
 
     /// Encodes `operation` for the database at `route`.
     pub fn new(route: Route, operation: &Operation) -> Self {
-        let allows_follower =
-            matches!(operation, Operation::Read(read) if read.consistency == Consistency::Eventual);
-        let wait_ms = if let Operation::Changes(changes) = operation { changes.wait_ms } else { 0 };
+        let (allows_follower, wait_ms) = match operation {
+            Operation::Read(read) | Operation::SmallRead(read) => {
+                (read.consistency == Consistency::Eventual, 0)
+            }
+            Operation::Changes(changes) | Operation::SmallChanges(changes) => (false, changes.wait_ms),
+            _ => (false, 0),
+        };
         Self { route, allows_follower, wait_ms, operation: codec::encode(operation) }
     }
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES, READ_PAGE_BYTES};
 use crate::{Entry, Key, KeyRange};
 
 /// The freshness that a read requires.
@@ -27,6 +28,26 @@ pub struct ReadRequest {
     /// Disables `READ_PAGE_BYTES`, for KV Connect clients, which take a short result for the end of a range.
     pub is_unpaged: bool,
 }
+
+impl ReadRequest {
+    /// Returns the largest number of entries that the result can hold.
+    pub fn count_max_entries(&self) -> usize {
+        let listed_ranges = self.ranges.iter().filter(|read| !read.count_only);
+        self.keys.len() + listed_ranges.map(|read| read.limit as usize).sum::<usize>()
+    }
+
+    /// Returns an upper bound on the size of the entries of the result.
+    pub fn get_max_result_bytes(&self) -> usize {
+        const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
+        let entry_count = self.count_max_entries();
+        let page_bytes = if self.is_unpaged { usize::MAX } else { READ_PAGE_BYTES + MAX_ENTRY_BYTES };
+        let range_bytes = ((entry_count - self.keys.len()) * MAX_ENTRY_BYTES).min(page_bytes);
+        self.keys.len() * MAX_ENTRY_BYTES + range_bytes + entry_count * ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// An upper bound on the encoded size of an entry besides its key and value.
+pub const ENTRY_OVERHEAD_BYTES: usize = 32;
 
 /// One range of a read.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

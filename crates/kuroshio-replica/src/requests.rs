@@ -1,6 +1,6 @@
 //! Directs each request to the pipeline, to a bounded queue, to an eventual read or back to its router.
 
-use kuroshio_pipeline::serve_eventual_read;
+use kuroshio_pipeline::{ResultLimit, serve_eventual_read};
 use kuroshio_proto::{
     Consistency, DatabaseId, NodeId, Now, Operation, ReadRequest, ReplyAddress, ShardReply, ShardRequest,
     Unknown, UnknownReason, codec,
@@ -29,7 +29,7 @@ pub(crate) struct Requests {
     /// The last time at which the replica did not serve. Earlier waiting is no sign of overload.
     interrupted_us: u64,
     /// The eventual reads that are not yet in a job.
-    reads: Vec<(ReplyAddress, DatabaseId, ReadRequest)>,
+    reads: Vec<(ReplyAddress, DatabaseId, ReadRequest, ResultLimit)>,
     /// The eventual reads that are not yet answered.
     read_count: usize,
 }
@@ -48,11 +48,14 @@ impl Replica {
             self.hold_request(address, request);
         } else if request.allows_follower
             && self.requests.read_count < MAX_READ_COUNT
-            && let Ok(Operation::Read(read)) = codec::decode(&request.operation)
+            && let Ok(operation) = codec::decode(&request.operation)
+            && let is_small_only = matches!(operation, Operation::SmallRead(_))
+            && let Operation::Read(read) | Operation::SmallRead(read) = operation
             && read.consistency == Consistency::Eventual
         {
             self.requests.read_count += 1;
-            self.requests.reads.push((address, request.route.database, read));
+            let limit = self.budget.build_result_limit(address.node, is_small_only);
+            self.requests.reads.push((address, request.route.database, read, limit));
         } else {
             self.redirect_requests([address]);
         }
@@ -166,8 +169,8 @@ impl Replica {
         while !reads.is_empty() {
             let (reads, view) = (reads.split_off(reads.len().saturating_sub(READS_PER_JOB)), view.clone());
             self.outbox.start_job(JobKind::Read, move || {
-                let replies = reads.into_iter().map(|(address, database, read)| {
-                    serve_eventual_read(shard, &*view, database, &read).map(|reply| (address, reply))
+                let replies = reads.into_iter().map(|(address, database, read, limit)| {
+                    serve_eventual_read(shard, &*view, database, &read, limit).map(|reply| (address, reply))
                 });
                 replies.collect::<Result<_, _>>().map(Completion::ReadsServed)
             });

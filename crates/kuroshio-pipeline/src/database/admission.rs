@@ -37,6 +37,7 @@ impl Database {
         self.is_referenced = true;
         let cost_bytes = estimate_cost_bytes(&operation);
         let mut control = None;
+        let is_small_only = matches!(operation, Operation::SmallRead(_) | Operation::SmallChanges(_));
         let kind = match operation {
             Operation::Commit { request_id, bundle_hash, bundle } => {
                 let work = Work::Bundle(bundle);
@@ -46,15 +47,19 @@ impl Database {
                 return self.admit_work(waiter, request_id, None, Work::Cancellation, cost_bytes, context);
             }
             Operation::Lookup(request_id) => QueryKind::Lookup(request_id),
-            Operation::Read(_) if self.waiting_jobs.len() >= MAX_WAITING_JOB_COUNT => {
+            Operation::Read(_) | Operation::SmallRead(_)
+                if self.waiting_jobs.len() >= MAX_WAITING_JOB_COUNT =>
+            {
                 let message =
                     format!("the database has {MAX_WAITING_JOB_COUNT} jobs that wait for the store");
                 return refuse_as_overloaded(waiter, message, context);
             }
-            Operation::Read(request) => QueryKind::Read { request: Arc::new(request), start_time_ms: None },
-            Operation::Changes(request) => {
+            Operation::Read(request) | Operation::SmallRead(request) => {
+                QueryKind::Read { request: Arc::new(request), start_time_ms: None, is_small_only }
+            }
+            Operation::Changes(request) | Operation::SmallChanges(request) => {
                 let deadline_us = context.now.monotonic_us + u64::from(request.wait_ms) * 1000;
-                QueryKind::Changes { request, deadline_us }
+                QueryKind::Changes { request, deadline_us, is_small_only }
             }
             Operation::Describe => QueryKind::Describe,
             Operation::Configure { revision, settings } => {

@@ -85,7 +85,7 @@ impl Database {
             QueryKind::Changes { .. } if header.is_active() && header.settings.load_id.is_some() => {
                 encode_load_mismatch(true)
             }
-            QueryKind::Read { request, start_time_ms }
+            QueryKind::Read { request, start_time_ms, is_small_only }
                 if header.is_active()
                     && (query.is_confirmed || request.consistency == Consistency::Eventual) =>
             {
@@ -95,12 +95,17 @@ impl Database {
                     Consistency::Eventual => header.time_ms,
                 };
                 let request = Arc::clone(request);
-                let read = CapturedRead::capture_state(&request, &mut self.overlay, header, current_time_ms);
+                let requester = context.gate.get_requester(&query.waiter);
+                let limit = context.budget.node.build_result_limit(requester, *is_small_only);
+                let read =
+                    CapturedRead::capture_state(&request, &mut self.overlay, header, current_time_ms, limit);
+                query.cost_bytes += read.get_range_memory_bytes();
+                self.charge_memory(read.get_range_memory_bytes(), context);
                 let read_count = read.count_reads(&request);
                 let task = Task::Read { query, request, read, output: ReadOutput::default() };
                 return self.dispatch_task(task, Some(read_count), context);
             }
-            QueryKind::Changes { request, deadline_us } if header.is_active() => match request.after {
+            QueryKind::Changes { request, deadline_us, .. } if header.is_active() => match request.after {
                 Some(after) if (trimmed_sequence..header.sequence).contains(&after) => {
                     let (limit, selection) = (request.limit, Selection::new(request.prefix.as_ref()));
                     return self.read_feed(query, after, limit, selection, context);
@@ -157,7 +162,10 @@ impl Database {
         let stored_event_count = applied_sequence.min(last_sequence).saturating_sub(after) as usize;
         let read_count = stored_event_count
             + unapplied_records.iter().map(Bytes::len).sum::<usize>() / FEED_BYTES_PER_READ;
-        let read = FeedRead { after, last_sequence, selection, applied_sequence, unapplied_records };
+        let is_small_only = matches!(query.kind, QueryKind::Changes { is_small_only: true, .. });
+        let limit =
+            context.budget.node.build_result_limit(context.gate.get_requester(&query.waiter), is_small_only);
+        let read = FeedRead { after, last_sequence, selection, applied_sequence, unapplied_records, limit };
         self.dispatch_task(Task::ReadFeed { query, read, reply: Bytes::new() }, Some(read_count), context)
     }
 

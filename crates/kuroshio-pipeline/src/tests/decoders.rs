@@ -86,7 +86,8 @@ proptest! {
         let store = MemoryStore::new();
         store.write_batch(&batch).unwrap();
         let view = StoreView { snapshot: &*store.take_snapshot(), key_space, mode: ReadMode::Blocking };
-        let feed_read = FeedRead { after: 0, last_sequence: 3, selection: Selection::Export, applied_sequence: 3, unapplied_records: Vec::new() };
+        let limit = crate::NodeBudget::new(0).build_result_limit(kuroshio_proto::NodeId(0), false);
+        let feed_read = FeedRead { limit, after: 0, last_sequence: 3, selection: Selection::Export, applied_sequence: 3, unapplied_records: Vec::new() };
         let results = [
             Row::load_from(view, &get_key()).is_ok(),
             find_records(view, &list_ids()).is_ok(),

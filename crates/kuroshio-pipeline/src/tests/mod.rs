@@ -2,7 +2,7 @@
 
 mod decoders;
 mod generator;
-mod host;
+pub(crate) mod host;
 mod model;
 mod oracle;
-mod scenarios;
+pub(crate) mod scenarios;

@@ -306,8 +306,14 @@ impl Simulation {
 
     fn read_follower(&mut self) {
         let (database, request) = (self.choose_database(), self.generator.generate_read());
-        let reply =
-            serve_eventual_read(SHARD, &*self.follower.store.take_snapshot(), database, &request).unwrap();
+        let reply = serve_eventual_read(
+            SHARD,
+            &*self.follower.store.take_snapshot(),
+            database,
+            &request,
+            NodeBudget::new(1 << 30).build_result_limit(NodeId(0), false),
+        )
+        .unwrap();
         let model = self.models.get_mut(&database).unwrap();
         assert_eq!(reply.is_some(), model.descriptor.header.is_active());
         if let Some(ShardReply::Done(reply)) = reply {

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use kuroshio_pipeline::{Applier, serve_eventual_read};
-use kuroshio_proto::{Consistency, DatabaseId, ReadRequest, Response, ShardId, ShardReply};
+use kuroshio_pipeline::{Applier, NodeBudget, serve_eventual_read};
+use kuroshio_proto::{Consistency, DatabaseId, NodeId, ReadRequest, Response, ShardId, ShardReply};
 use kuroshio_routing::decode_result;
 use kuroshio_storage::{
     Direction, MemoryStore, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
@@ -78,7 +78,8 @@ impl ReferenceState {
     /// Returns the sequence number of `database`, or `None` unless it is active.
     pub fn read_sequence(&self, database: DatabaseId) -> Option<u64> {
         let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
-        let reply = serve_eventual_read(self.shard, &*self.store.take_snapshot(), database, &request);
+        let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), false);
+        let reply = serve_eventual_read(self.shard, &*self.store.take_snapshot(), database, &request, limit);
         let ShardReply::Done(result) = reply.expect("the reference store has no fault")? else { return None };
         match decode_result(&result) {
             Ok(Response::Read(read)) => Some(read.sequence),

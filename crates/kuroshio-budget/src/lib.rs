@@ -1,0 +1,245 @@
+//! A bound on the memory of buffers that pass between threads. It performs no I/O and takes no lock.
+//!
+//! A holder may reserve at most twice the memory that is still free. One holder can therefore use two thirds of the
+//! limit, and `n` overloaded holders leave `1 / (2n + 1)` of it to the others. Bulk reservations stop at three
+//! quarters of the limit, so they never exclude small ones, not even those of the same holder.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use kuroshio_proto::{Unknown, UnknownReason};
+
+/// Holders are hashed to a fixed number of counters.
+const SHARE_INDEX_BITS: u32 = 12;
+
+/// The bytes that are reserved, and their limit.
+#[derive(Debug)]
+pub struct ByteBudget {
+    /// Names the budget in refusals.
+    name: &'static str,
+    max_bytes: usize,
+    reserved_bytes: AtomicUsize,
+    /// The reserved bytes of the holders that hash to each index.
+    share_bytes: Box<[AtomicUsize]>,
+}
+
+impl ByteBudget {
+    /// Creates a budget of `max_bytes`.
+    pub fn new(name: &'static str, max_bytes: usize) -> Arc<Self> {
+        let share_bytes = (0..1 << SHARE_INDEX_BITS).map(|_| AtomicUsize::new(0)).collect();
+        Arc::new(Self { name, max_bytes, reserved_bytes: AtomicUsize::new(0), share_bytes })
+    }
+
+    /// Returns an empty reservation of `holder`. With `None`, only the limit of the whole budget applies.
+    pub fn create_reservation(self: &Arc<Self>, holder: Option<u64>) -> Reservation {
+        let hash_holder =
+            |holder: u64| holder.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARE_INDEX_BITS);
+        let share_index = holder.map(|holder| hash_holder(holder) as usize);
+        Reservation { budget: self.clone(), share_index, size_bytes: 0 }
+    }
+
+    /// Returns the sum of all reservations.
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes.load(Relaxed)
+    }
+
+    /// Returns the limit.
+    pub fn get_max_bytes(&self) -> usize {
+        self.max_bytes
+    }
+
+    fn get_max_bulk_bytes(&self) -> usize {
+        self.max_bytes / 4 * 3
+    }
+}
+
+/// A part of a [`ByteBudget`], which is released on drop.
+#[derive(Debug)]
+pub struct Reservation {
+    budget: Arc<ByteBudget>,
+    share_index: Option<usize>,
+    size_bytes: usize,
+}
+
+impl Reservation {
+    /// Returns the reserved size.
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Returns a number that all reservations of one holder have in common.
+    pub fn get_share_index(&self) -> Option<usize> {
+        self.share_index
+    }
+
+    /// Grows by `size_bytes`, or refuses with `Overloaded` and stays unchanged.
+    pub fn add_bytes(&mut self, size_bytes: usize) -> Result<(), Unknown> {
+        self.add_bytes_within(size_bytes, self.budget.max_bytes)
+    }
+
+    /// Like [`Self::add_bytes`], and leaves a quarter of the budget free.
+    pub fn add_bulk_bytes(&mut self, size_bytes: usize) -> Result<(), Unknown> {
+        self.add_bytes_within(size_bytes, self.budget.get_max_bulk_bytes())
+    }
+
+    /// Grows or shrinks to the size of one buffer, or refuses with `Overloaded` and stays unchanged. A buffer counts
+    /// as half of the budget at most, so that an idle node can hold one of any size.
+    pub fn resize_to(&mut self, buffer_bytes: usize) -> Result<(), Unknown> {
+        self.resize_within(buffer_bytes, self.budget.max_bytes)
+    }
+
+    /// Like [`Self::resize_to`], and leaves a quarter of the budget free.
+    pub fn resize_to_bulk(&mut self, buffer_bytes: usize) -> Result<(), Unknown> {
+        self.resize_within(buffer_bytes, self.budget.get_max_bulk_bytes())
+    }
+
+    /// Grows by `size_bytes` even beyond the limit, for memory that is already in use and cannot be discarded.
+    pub fn force_bytes(&mut self, size_bytes: usize) {
+        self.budget.reserved_bytes.fetch_add(size_bytes, Relaxed);
+        self.record_growth(size_bytes);
+    }
+
+    /// Shrinks by `size_bytes`, which the reservation must hold.
+    pub fn release_bytes(&mut self, size_bytes: usize) {
+        drop(self.split_off(size_bytes));
+    }
+
+    /// Moves `size_bytes`, which the reservation must hold, to a new reservation.
+    pub fn split_off(&mut self, size_bytes: usize) -> Self {
+        assert!(
+            size_bytes <= self.size_bytes,
+            "size_bytes {size_bytes} exceeds the reserved {}",
+            self.size_bytes
+        );
+        self.size_bytes -= size_bytes;
+        Self { budget: self.budget.clone(), share_index: self.share_index, size_bytes }
+    }
+
+    /// Takes over the bytes of `other`, which has the same budget and holder.
+    pub fn merge_from(&mut self, mut other: Self) {
+        assert!(
+            Arc::ptr_eq(&self.budget, &other.budget) && self.share_index == other.share_index,
+            "other has share_index {:?} of {}, expected {:?} of {}",
+            other.share_index,
+            other.budget.name,
+            self.share_index,
+            self.budget.name
+        );
+        self.size_bytes += std::mem::take(&mut other.size_bytes);
+    }
+
+    /// Returns `buffer` in a form that holds this reservation until its last clone or slice is dropped.
+    pub fn attach_to(self, buffer: impl AsRef<[u8]> + Send + 'static) -> Bytes {
+        Bytes::from_owner(ReservedBuffer { buffer, _reservation: self })
+    }
+
+    fn resize_within(&mut self, buffer_bytes: usize, limit_bytes: usize) -> Result<(), Unknown> {
+        let target_bytes = buffer_bytes.min(self.budget.max_bytes / 2);
+        if target_bytes > self.size_bytes {
+            return self.add_bytes_within(target_bytes - self.size_bytes, limit_bytes);
+        }
+        self.release_bytes(self.size_bytes - target_bytes);
+        Ok(())
+    }
+
+    fn add_bytes_within(&mut self, size_bytes: usize, limit_bytes: usize) -> Result<(), Unknown> {
+        let ByteBudget { name, max_bytes, reserved_bytes, .. } = &*self.budget;
+        let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
+        let add_within_limit = |total: usize| {
+            total.checked_add(size_bytes).filter(|total| total + holder_bytes / 2 <= limit_bytes)
+        };
+        reserved_bytes.fetch_update(Relaxed, Relaxed, add_within_limit).map_err(|total| {
+            let message = format!(
+                "{name} hold {total} of {max_bytes} bytes, and {size_bytes} more exceed the requester's share"
+            );
+            Unknown::new(UnknownReason::Overloaded, message)
+        })?;
+        self.record_growth(size_bytes);
+        Ok(())
+    }
+
+    fn record_growth(&mut self, size_bytes: usize) {
+        if let Some(share) = self.get_share() {
+            share.fetch_add(size_bytes, Relaxed);
+        }
+        self.size_bytes += size_bytes;
+    }
+
+    fn get_share(&self) -> Option<&AtomicUsize> {
+        self.share_index.map(|index| &self.budget.share_bytes[index])
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if self.size_bytes > 0 {
+            self.budget.reserved_bytes.fetch_sub(self.size_bytes, Relaxed);
+            if let Some(share) = self.get_share() {
+                share.fetch_sub(self.size_bytes, Relaxed);
+            }
+        }
+    }
+}
+
+struct ReservedBuffer<B> {
+    buffer: B,
+    _reservation: Reservation,
+}
+
+impl<B: AsRef<[u8]>> AsRef<[u8]> for ReservedBuffer<B> {
+    fn as_ref(&self) -> &[u8] {
+        self.buffer.as_ref()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reserve_all_bulk(budget: &Arc<ByteBudget>, holder: Option<u64>) -> Vec<Reservation> {
+        let reserve_bulk = || {
+            let mut reservation = budget.create_reservation(holder);
+            reservation.resize_to_bulk(10).ok().map(|()| reservation)
+        };
+        std::iter::from_fn(reserve_bulk).collect()
+    }
+
+    #[test]
+    fn bulk_reservations_leave_memory_to_other_holders_and_to_small_reservations() {
+        let budget = ByteBudget::new("tests", 1200);
+        let reservations = [Some(1), Some(2), None].map(|holder| reserve_all_bulk(&budget, holder));
+        assert_eq!(reservations.each_ref().map(Vec::len), [60, 20, 10]);
+        let mut small_reservation = budget.create_reservation(Some(2));
+        assert_eq!(small_reservation.add_bytes(201).unwrap_err().reason, UnknownReason::Overloaded);
+        assert_eq!(small_reservation.add_bytes(200), Ok(()));
+        drop((reservations, small_reservation));
+        assert_eq!(budget.get_reserved_bytes(), 0);
+    }
+
+    #[test]
+    fn idle_budget_holds_one_buffer_of_any_size() {
+        let budget = ByteBudget::new("tests", 1000);
+        let [mut first, mut second] = [None; 2].map(|holder| budget.create_reservation(holder));
+        assert_eq!(first.resize_to_bulk(5000), Ok(()));
+        assert!(second.resize_to_bulk(5000).is_err());
+        assert_eq!(first.resize_to(100), Ok(()));
+        assert_eq!(second.resize_to_bulk(5000), Ok(()));
+        assert_eq!(budget.get_reserved_bytes(), 600);
+    }
+
+    #[test]
+    fn reservation_lasts_as_long_as_any_slice_of_its_buffer() {
+        let budget = ByteBudget::new("tests", 10);
+        let mut reservation = budget.create_reservation(Some(1));
+        reservation.force_bytes(30);
+        let mut part = reservation.split_off(5);
+        part.merge_from(reservation.split_off(15));
+        let slice = part.attach_to(vec![7; 20]).slice(18..);
+        drop(reservation);
+        assert_eq!((&slice[..], budget.get_reserved_bytes()), (&[7, 7][..], 20));
+        drop(slice);
+        assert_eq!(budget.get_reserved_bytes(), 0);
+    }
+}

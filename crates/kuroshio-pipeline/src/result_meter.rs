@@ -1,0 +1,183 @@
+//! Reserves the memory of a read result while it is collected.
+//!
+//! The size of a result is unknown before the read runs, and its upper bound is far above the usual size. So the
+//! reservation grows in two steps: to [`SMALL_RESULT_BYTES`], and then to the upper bound. A refused read has
+//! therefore read that much at most. The reservation stays attached to the encoded result.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
+use kuroshio_proto::{NodeId, OperationResult, Response};
+
+use crate::gate::encode_result;
+
+/// A result up to this size needs no reservation, because the limits on requests also bound such results.
+pub const UNRESERVED_RESULT_BYTES: usize = 4096;
+/// A smaller budget, as in the simulator, meters smaller results too.
+const MIN_UNRESERVED_RESULT_COUNT: usize = 64;
+
+/// The memory that the result of one read may use.
+#[derive(Clone)]
+pub struct ResultLimit {
+    /// The node's budget for read results.
+    pub budget: Arc<ByteBudget>,
+    /// The node that waits for the result, whose share of `budget` it uses.
+    pub requester: NodeId,
+    /// Whether a result above `SMALL_RESULT_BYTES` is replaced by `Response::ResultTooLarge`.
+    pub is_small_only: bool,
+}
+
+pub(crate) struct ResultMeter<'a> {
+    limit: &'a ResultLimit,
+    max_result_bytes: usize,
+    size_bytes: usize,
+    /// The `size_bytes` above which the next step is due.
+    step_bytes: usize,
+    reservation: Option<Reservation>,
+    /// The answer in place of the result, once a step has failed.
+    refusal: Option<OperationResult>,
+}
+
+impl<'a> ResultMeter<'a> {
+    pub fn new(limit: &'a ResultLimit, max_result_bytes: usize) -> Self {
+        let step_bytes =
+            UNRESERVED_RESULT_BYTES.min(limit.budget.get_max_bytes() / MIN_UNRESERVED_RESULT_COUNT);
+        Self { limit, max_result_bytes, size_bytes: 0, step_bytes, reservation: None, refusal: None }
+    }
+
+    /// Counts an element of the result. After `Break` the read should stop, and its result is discarded.
+    pub fn add_bytes(&mut self, element_bytes: usize) -> ControlFlow<()> {
+        self.size_bytes += element_bytes;
+        if self.size_bytes > self.step_bytes && self.refusal.is_none() {
+            self.refusal = self.grow_reservation();
+        }
+        if self.is_refused() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.refusal.is_some()
+    }
+
+    /// Returns the refusal if the reservation cannot take its next step.
+    fn grow_reservation(&mut self) -> Option<OperationResult> {
+        let ResultLimit { budget, requester, is_small_only } = self.limit;
+        let reservation =
+            self.reservation.get_or_insert_with(|| budget.create_reservation(Some(requester.0.into())));
+        let result = if self.size_bytes <= SMALL_RESULT_BYTES {
+            self.step_bytes = SMALL_RESULT_BYTES;
+            reservation.resize_to(self.max_result_bytes.min(SMALL_RESULT_BYTES))
+        } else if *is_small_only {
+            return Some(Ok(Response::ResultTooLarge));
+        } else {
+            self.step_bytes = usize::MAX;
+            reservation.resize_to_bulk(self.max_result_bytes)
+        };
+        result.err().map(|refusal| Err(refusal.into()))
+    }
+
+    /// Returns the encoded `OperationResult`: `response` with its reservation, or the refusal.
+    pub fn encode_response(self, response: Response) -> Bytes {
+        let reply = encode_result(&self.refusal.unwrap_or(Ok(response)));
+        let Some(mut reservation) = self.reservation else { return reply };
+        reservation.release_bytes(reservation.get_size_bytes().saturating_sub(reply.len()));
+        reservation.attach_to(reply)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::*;
+
+    use super::*;
+    use crate::PipelineConfig;
+    use crate::tests::host::Host;
+    use crate::tests::scenarios::{DATABASE, start_host};
+
+    const VALUE_BYTES: usize = 60_000;
+
+    fn start_loaded_host() -> Host {
+        let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+        for index in 0..100 {
+            let value = Value::Bytes(vec![7; VALUE_BYTES].into());
+            host.send_mutations(
+                DATABASE,
+                vec![Mutation::Set { key: key!["row", index], value, expiry: None }],
+            );
+        }
+        host.run_until_idle();
+        host
+    }
+
+    fn build_scan(limit: u32) -> ReadRequest {
+        let range = KeyRange::from_prefix(&key!["row"]);
+        let ranges = vec![RangeRead { range, limit, reverse: false, count_only: false }];
+        ReadRequest { ranges, consistency: Consistency::Eventual, ..ReadRequest::default() }
+    }
+
+    fn build_changes(limit: u32) -> ChangesRequest {
+        ChangesRequest { after: Some(0), limit, wait_ms: 0, prefix: None }
+    }
+
+    /// Returns the encoded reply, which holds its reservation.
+    fn fetch_reply(host: &mut Host, node: u32, operation: Operation) -> Bytes {
+        let (pipeline, now) = (&mut host.pipeline, host.now);
+        pipeline.handle_request(now, ReplyAddress { node: NodeId(node), token: 0 }, DATABASE, operation);
+        pipeline.advance(now).unwrap();
+        while let Some(job) = pipeline.poll_job() {
+            pipeline.handle_job_result(now, job.run()).unwrap();
+        }
+        let Some((_, ShardReply::Done(reply))) = pipeline.take_replies().pop() else {
+            panic!("expected a reply")
+        };
+        reply
+    }
+
+    fn is_overloaded(reply: &[u8]) -> bool {
+        let result: OperationResult = codec::decode(reply).unwrap();
+        matches!(result, Err(RequestError::Unknown(unknown)) if unknown.reason == UnknownReason::Overloaded)
+    }
+
+    #[test]
+    fn unsent_results_stay_in_the_budget_and_leave_a_part_to_others() {
+        let mut host = start_loaded_host();
+        let budget = host.budget.get_result_budget().clone();
+        let point_read = ReadRequest { keys: vec![key!["row", 1]; 70], ranges: Vec::new(), ..build_scan(1) };
+        for operation in [
+            Operation::Read(build_scan(1000)),
+            Operation::Read(point_read),
+            Operation::Changes(build_changes(1000)),
+        ] {
+            let replies: Vec<_> = (0..30).map(|_| fetch_reply(&mut host, 1, operation.clone())).collect();
+            let (refusals, results): (Vec<_>, Vec<_>) =
+                replies.into_iter().partition(|reply| is_overloaded(reply));
+            assert!(results.len() >= 3 && !refusals.is_empty(), "{} results of {operation:?}", results.len());
+            drop(refusals);
+            assert_eq!(budget.get_reserved_bytes(), results.iter().map(Bytes::len).sum::<usize>());
+            assert!(budget.get_reserved_bytes() <= budget.get_max_bytes() / 4 * 3);
+
+            assert!(fetch_reply(&mut host, 1, Operation::Read(build_scan(2))).len() > 2 * VALUE_BYTES);
+            assert!(fetch_reply(&mut host, 2, operation).len() > 60 * VALUE_BYTES);
+            drop(results);
+            assert_eq!(budget.get_reserved_bytes(), 0);
+        }
+    }
+
+    #[test]
+    fn small_operation_returns_the_same_result_or_reports_a_larger_one() {
+        let mut host = start_loaded_host();
+        let too_large = encode_result(&Ok(Response::ResultTooLarge));
+        for (limit, is_small) in [(2, true), (3, false)] {
+            for (operation, small_operation) in [
+                (Operation::Read(build_scan(limit)), Operation::SmallRead(build_scan(limit))),
+                (Operation::Changes(build_changes(limit)), Operation::SmallChanges(build_changes(limit))),
+            ] {
+                let expected =
+                    if is_small { fetch_reply(&mut host, 1, operation) } else { too_large.clone() };
+                assert_eq!(fetch_reply(&mut host, 1, small_operation), expected);
+            }
+        }
+    }
+}
