@@ -50,12 +50,13 @@ impl Node {
     async fn sample_shard(&self, shard: ShardId) -> Option<ShardSample> {
         let (sender, receiver) = oneshot::channel();
         // The receiver is gone after its timeout.
-        let call = ShardInput::Call(Box::new(|replica, _| drop(sender.send(replica.get_database_loads()))));
+        let call = ShardInput::Call(Box::new(|replica, _| drop(sender.send(replica.take_database_loads()))));
         self.send_shard_input(shard, call);
-        let loads = tokio::time::timeout(SHARD_SAMPLE_TIMEOUT, receiver).await.ok()?.ok()?;
-        let databases = loads.into_iter().map(|DatabaseLoad { database, request_count, size_bytes }| {
-            DatabaseSample { database, request_count, size_bytes }
-        });
+        let loads = tokio::time::timeout(SHARD_SAMPLE_TIMEOUT, receiver).await.ok()?.ok()??;
+        let databases =
+            loads.into_iter().map(|DatabaseLoad { database, request_count, size_bytes, feed_bytes }| {
+                DatabaseSample { database, request_count, size_bytes, feed_bytes }
+            });
         let size_bytes =
             self.store.estimate_range_bytes(&shard.0.to_be_bytes(), &(shard.0 + 1).to_be_bytes());
         Some(ShardSample { shard, size_bytes, databases: databases.collect() })
@@ -73,7 +74,7 @@ impl PlacementHost for Node {
                 self.list_shard_reports().into_keys().filter(|&shard| self.is_shard_leader(shard));
             let shards = future::join_all(led_shards.map(|shard| self.sample_shard(shard))).await;
             let samples = shards.iter().flatten().flat_map(|shard| shard.databases.iter().copied());
-            self.activity.record_database_samples(samples);
+            self.activity.record_database_samples(samples.filter(|sample| sample.request_count > 0));
             // The fixed part of the reserve counts twice, so that replicas leave a filling disk before it refuses writes.
             let disk = *self.disk.lock();
             let spare_bytes = disk.free_bytes.saturating_sub(2 * disk.reserve_bytes - disk.compaction_bytes);

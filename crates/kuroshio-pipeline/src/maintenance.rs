@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::{Direction, ReadError};
 
+use crate::DatabaseLoad;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
 use crate::format::feed_record::FeedRecordReader;
@@ -200,10 +201,11 @@ impl MaintenanceScan {
     }
 }
 
-/// One page of the scan with which a new leader rebuilds its [`Schedule`].
+/// One page of the scan with which a new leader rebuilds its [`Schedule`], and learns the databases' sizes.
 #[derive(Default)]
 pub(crate) struct ScheduleScan {
     pub due_times: Vec<(DatabaseId, u64)>,
+    pub loads: Vec<DatabaseLoad>,
     pub next_database: Option<DatabaseId>,
 }
 
@@ -218,6 +220,7 @@ impl ScheduleScan {
             }
             descriptor_count += 1;
             let descriptor = Descriptor::decode_record(record)?;
+            self.loads.push(descriptor.get_load(database, 0));
             // Loading a moving database assigns its move to the new leader.
             let time_ms =
                 if descriptor.header.is_moving() { Some(0) } else { descriptor.get_maintenance_time_ms() };

@@ -74,4 +74,6 @@ pub struct DatabaseLoad {
     pub request_count: u64,
     /// The size that counts toward its quota.
     pub size_bytes: u64,
+    /// The size of its retained feed.
+    pub feed_bytes: u64,
 }

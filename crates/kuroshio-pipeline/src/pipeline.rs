@@ -39,6 +39,9 @@ pub struct Pipeline {
     ready_databases: VecDeque<DatabaseId>,
     /// The start of the next page of the descriptor scan that fills the maintenance schedule.
     next_schedule_page: Option<DatabaseId>,
+    is_schedule_complete: bool,
+    /// The last known load of each database. It is current for those that are not in `databases`.
+    loads: IndexMap<DatabaseId, DatabaseLoad, foldhash::fast::RandomState>,
     /// The time at which each uncommitted entry was polled.
     proposal_times_us: VecDeque<u64>,
     clock_index: usize,
@@ -79,6 +82,8 @@ impl Pipeline {
             databases: IndexMap::default(),
             ready_databases: VecDeque::new(),
             next_schedule_page: Some(DatabaseId(0)),
+            is_schedule_complete: false,
+            loads: IndexMap::default(),
             proposal_times_us: VecDeque::new(),
             clock_index: 0,
             previous_cache_bytes: 0,
@@ -153,6 +158,11 @@ impl Pipeline {
         match *result.task? {
             Task::ScanSchedule(scan) => {
                 self.next_schedule_page = scan.next_database;
+                self.is_schedule_complete = scan.next_database.is_none();
+                for load in scan.loads {
+                    // An existing entry may be newer than the scan's snapshot.
+                    self.loads.entry(load.database).or_insert(load);
+                }
                 for (database, time_ms) in scan.due_times {
                     self.context.schedule.schedule_database(database, time_ms);
                 }
@@ -239,13 +249,17 @@ impl Pipeline {
         }
     }
 
-    /// Returns the databases with requests since the previous call, busiest first.
-    pub fn get_database_loads(&mut self) -> Vec<DatabaseLoad> {
-        let loads = self.databases.values_mut().map(|database| database.take_load());
-        loads
-            .filter(|load| load.request_count > 0)
-            .sorted_unstable_by_key(|load| (std::cmp::Reverse(load.request_count), load.database))
-            .collect()
+    /// Returns the databases that have data, or requests since the previous call. Returns `None` until the sizes
+    /// of all databases are known.
+    pub fn take_database_loads(&mut self) -> Option<Vec<DatabaseLoad>> {
+        let loads = self.databases.values_mut().filter_map(|database| database.take_load());
+        self.loads.extend(loads.map(|load| (load.database, load)));
+        let loads = self
+            .loads
+            .values_mut()
+            .map(|load| DatabaseLoad { request_count: std::mem::take(&mut load.request_count), ..*load });
+        let loads = loads.filter(|load| load.request_count + load.size_bytes + load.feed_bytes > 0).collect();
+        self.is_schedule_complete.then_some(loads)
     }
 
     /// Returns a database, which it creates in memory if necessary, and queues it for the next `advance`.
@@ -298,6 +312,7 @@ impl Pipeline {
             };
             if !database.advance_clock(&mut self.context) {
                 if database.try_unload(&mut self.context) {
+                    self.loads.extend(database.take_load().map(|load| (load.database, load)));
                     self.databases.swap_remove_index(self.clock_index);
                 }
                 self.clock_index += 1;

@@ -177,10 +177,9 @@ impl Replica {
         }
     }
 
-    /// Returns the busiest databases since the last call, on a leader.
-    pub fn get_database_loads(&mut self) -> Vec<DatabaseLoad> {
-        let pipeline = self.leadership.as_mut().and_then(|leadership| leadership.pipeline.as_mut());
-        pipeline.map_or_else(Vec::new, |pipeline| pipeline.get_database_loads())
+    /// Returns the load of each database since the last call, on a leader that knows all their sizes.
+    pub fn take_database_loads(&mut self) -> Option<Vec<DatabaseLoad>> {
+        self.leadership.as_mut()?.pipeline.as_mut()?.take_database_loads()
     }
 
     /// Iterates over the other members, on a leader.

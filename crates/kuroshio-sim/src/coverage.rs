@@ -62,6 +62,9 @@ pub enum RarePath {
     SourceReleased,
     MoveAborted,
     ImportDiscarded,
+    MovedToDedicatedShard,
+    MovedFromDedicatedShard,
+    MovedBetweenSharedShards,
 }
 
 /// Something that the simulator counts.

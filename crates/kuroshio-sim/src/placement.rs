@@ -7,17 +7,19 @@ use std::time::Duration;
 
 use kuroshio_checker::Summary;
 use kuroshio_control::{
-    Catalog, ClusterSpec, DatabaseDefinition, MembershipChange, NodeDefinition, PlacementConfig, ShardState,
-    Survive, Topology,
+    Catalog, ClusterSpec, DatabaseDefinition, MembershipChange, NodeDefinition, PlacementConfig,
+    ShardPurpose, ShardState, Survive, Topology,
 };
-use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError};
+use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError, Route};
 use rand::Rng;
 
 use crate::node::Node;
 use crate::random::{Draw, Random};
-use crate::{DatabaseClient, Load, LoadOptions, Simulation, SimulationConfig};
+use crate::{DatabaseClient, Load, LoadOptions, RarePath, Simulation, SimulationConfig};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The least time for which an idle database keeps its dedicated shard, with [`build_fast_placement`].
+const RELEASE_DELAY_MS: u64 = 10_000;
 
 impl SimulationConfig {
     /// Replaces the shards with the production placement, and runs the catalog and the controllers.
@@ -153,6 +155,41 @@ impl Simulation {
         DatabaseClient::new(self, record.route, record.settings.clone())
     }
 
+    /// Creates a database on the shard of the database `name`, which has the given placement.
+    pub fn create_neighbor(&mut self, name: &str, home: RegionId, survive: Survive) -> DatabaseClient {
+        let shard = self.create_database(name, home, survive).get_route().shard;
+        let clients =
+            (0..).map(|index| self.create_database(&format!("{name}-neighbor-{index}"), home, survive));
+        clients.take(100).find(|client| client.get_route().shard == shard).expect("shards are used in turn")
+    }
+
+    /// Waits until no shard is dedicated and no database is on a vacant one, which liveness requires without load.
+    pub fn wait_until_released(&mut self) -> Arc<Topology> {
+        self.poll_until(|simulation| {
+            let topology = simulation.fetch_topology();
+            let mut last_shards = simulation.environment.auditor.moves.iter_last_activations();
+            let is_released = !has_dedicated_shard(&topology)
+                && last_shards.all(|shard| {
+                    topology.shards.get(&shard).is_some_and(|shard| shard.purpose == ShardPurpose::Shared)
+                });
+            is_released.then_some(()).ok_or("an idle database has a shard of its own".into())
+        });
+        self.wait_until_placed()
+    }
+
+    /// Counts the kinds of move that the database has made since it was created at `route`.
+    fn record_move_coverage(&mut self, topology: &Topology, route: Route) {
+        let targets = self.environment.auditor.moves.list_activations(route.database);
+        let is_shared = |shard| topology.shards[shard].purpose == ShardPurpose::Shared;
+        for (source, target) in [&route.shard].into_iter().chain(targets).zip(targets) {
+            self.environment.coverage.record_path(match (is_shared(source), is_shared(target)) {
+                (_, false) => RarePath::MovedToDedicatedShard,
+                (false, true) => RarePath::MovedFromDedicatedShard,
+                (true, true) => RarePath::MovedBetweenSharedShards,
+            });
+        }
+    }
+
     /// Waits until the controllers have finished, which liveness requires, and the replicas have equal states.
     pub fn wait_until_placed(&mut self) -> Arc<Topology> {
         self.poll_until(|simulation| {
@@ -216,6 +253,10 @@ impl Simulation {
     }
 }
 
+fn has_dedicated_shard(topology: &Topology) -> bool {
+    topology.shards.values().any(|shard| matches!(shard.purpose, ShardPurpose::Dedicated(_)))
+}
+
 /// Draws a cluster with controllers, and with the tuning of `config`.
 pub(crate) fn draw_managed_config(config: SimulationConfig, random: &mut Random) -> SimulationConfig {
     let layouts: [&[u16]; 5] = [&[3], &[4], &[6], &[4, 3], &[4, 3, 3]];
@@ -230,20 +271,32 @@ pub(crate) fn draw_managed_config(config: SimulationConfig, random: &mut Random)
     };
     // With a small bound on the log, a snapshot never catches up with the continuous load.
     config.replica.max_log_bytes = defaults.replica.max_log_bytes;
-    config.add_placement(build_fast_placement());
+    // The rates of the loads lie on both sides of the first two thresholds.
+    let hot_requests_per_s = random.choose_value(&[12, 12, 100, 20_000]);
+    config.add_placement(PlacementConfig { hot_requests_per_s, ..build_fast_placement() });
     config
 }
 
-/// Joins, drains and resumes nodes under load and faults. Then it removes the draining nodes, may destroy another,
-/// and checks the histories and the placement.
+/// Joins, drains and resumes nodes under load and faults, while the controllers move databases. Then it removes the
+/// draining nodes, may destroy another, ends the load, and checks the histories and the placement.
 pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut Random) -> Summary {
     let regions: Vec<_> = (0..simulation.environment.spec.regions.len() as u16).map(RegionId).collect();
     let survivals = [Survive::Zone, if regions.len() >= 3 { Survive::Region } else { Survive::Zone }];
-    let loads = survivals.into_iter().enumerate().map(|(index, survive)| {
-        let client = simulation.create_database(&format!("database-{index}"), RegionId(0), survive);
-        Load::start(simulation, client, LoadOptions { operations_per_s: 15, ..LoadOptions::default() })
-    });
-    let loads: Vec<_> = loads.collect();
+    let (mut loads, mut routes) = (Vec::new(), Vec::new());
+    for (index, survive) in survivals.into_iter().enumerate() {
+        let name = format!("database-{index}");
+        let client = simulation.create_database(&name, RegionId(0), survive);
+        routes.push(client.get_route());
+        let neighbor = simulation.create_neighbor(&name, RegionId(0), survive);
+        routes.push(neighbor.get_route());
+        for (client, operations_per_s) in [(client, 15), (neighbor, 4)] {
+            loads.push(Load::start(
+                simulation,
+                client,
+                LoadOptions { operations_per_s, ..LoadOptions::default() },
+            ));
+        }
+    }
 
     for _ in 0..random.random_range(1..=4) {
         let node = random.choose_value(&simulation.list_nodes());
@@ -273,6 +326,15 @@ pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut
     }
     simulation.wait_until_placed();
     loads.iter().for_each(Load::stop_operations);
+    if has_dedicated_shard(&simulation.fetch_topology()) {
+        // The idle databases return to shared shards during these faults, or after them.
+        simulation.run_for(Duration::from_millis(RELEASE_DELAY_MS));
+        simulation.start_fault_schedule();
+        simulation.run_for(Duration::from_millis(random.random_range(2_000..=5_000)));
+        simulation.end_faults();
+    }
+    let topology = simulation.wait_until_released();
+    routes.into_iter().for_each(|route| simulation.record_move_coverage(&topology, route));
     let mut history = Summary::default();
     for load in loads {
         history.merge_counts(&load.check_history(simulation));

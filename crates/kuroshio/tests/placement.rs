@@ -2,15 +2,15 @@
 
 mod common;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use common::{PROGRAM, TestCluster, expect_commit, reserve_base_port, wait_until};
 use kuroshio_client::{
-    Bundle, BundleBuilder, ClusterFile, CommitOutcome, Database, DatabaseDefinition, Mutation, ReadRequest,
-    Value, key,
+    Bundle, BundleBuilder, ClusterFile, CommitOutcome, Database, DatabaseDefinition, Mutation,
+    MutationResult, ReadRequest, Value, key,
 };
 use kuroshio_control::{ShardPurpose, ShardState, Survive, Topology};
 use kuroshio_node::NodeStatus;
@@ -32,15 +32,23 @@ struct Writer {
     task: JoinHandle<()>,
 }
 
-async fn commit_value(database: &Database, value: i64) {
-    let mutations =
-        vec![Mutation::Set { key: key!["value", value as f64], value: Value::Int(value), expiry: None }];
-    let commit = expect_commit(database.commit(Bundle { checks: Vec::new(), mutations }).await);
-    assert_eq!(commit.versionstamp.sequence, value as u64);
+async fn commit_value(database: &Database, value: i64, max_move_count: u64) {
+    let bundle = BundleBuilder::new()
+        .add_to_counter(key!["count"], 1)
+        .set_value(key!["value", value as f64], Value::Int(value));
+    let commit = expect_commit(database.commit(bundle).await);
+    assert_eq!(commit.results[0], MutationResult::Value(Value::Int(value)));
+    let expected = value as u64..=value as u64 + max_move_count;
+    assert!(expected.contains(&commit.versionstamp.sequence), "{commit:?}, expected {expected:?}");
 }
 
 impl Writer {
     fn start(databases: Vec<Database>) -> Self {
+        Self::start_with_moves(databases, 0)
+    }
+
+    /// Each database may move `max_move_count` times, and each move takes a sequence number.
+    fn start_with_moves(databases: Vec<Database>, max_move_count: u64) -> Self {
         let is_stopping = Arc::new(AtomicBool::new(false));
         let stop_flag = is_stopping.clone();
         let task = tokio::spawn(async move {
@@ -49,8 +57,10 @@ impl Writer {
             let mut is_last_round = false;
             while !std::mem::replace(&mut is_last_round, stop_flag.load(Ordering::Relaxed)) {
                 value += 1;
-                futures::future::join_all(databases.iter().map(|database| commit_value(database, value)))
-                    .await;
+                futures::future::join_all(
+                    databases.iter().map(|database| commit_value(database, value, max_move_count)),
+                )
+                .await;
                 tokio::time::sleep(Duration::from_millis(30)).await;
             }
             let keys: Vec<_> = (1..=value).map(|value| key!["value", value as f64]).collect();
@@ -425,7 +435,7 @@ async fn hot_and_large_databases_get_shards_of_their_own() {
     let cluster = TestCluster::start(&["--regions=1", FAST_PLACEMENT, thresholds]).await;
     let mut databases = cluster.create_databases("us-east", Survive::Zone, 5, "us-east").await;
     let (large, hot) = (databases.pop().unwrap(), databases.pop().unwrap());
-    let writer = Writer::start(databases);
+    let writer = Writer::start_with_moves(databases, 3);
     for index in 0..3 {
         assert!(matches!(large.commit(build_large_bundle(index)).await, CommitOutcome::Committed(_)));
     }
@@ -440,9 +450,12 @@ async fn hot_and_large_databases_get_shards_of_their_own() {
         assert!(list_dedicated_names(&topology).is_subset(&[hot.get_name(), large.get_name()].into()));
         // A move takes one sequence number.
         let has_moved = async |database: &Database, commit_count: u64| {
-            client.describe_database(database.get_name()).await.unwrap().sequence == Some(commit_count + 1)
+            client.describe_database(database.get_name()).await.unwrap().sequence > Some(commit_count)
         };
-        (has_moved(&hot, commit_count).await && has_moved(&large, 3).await).then_some(())
+        (list_dedicated_names(&topology).len() == 2
+            && has_moved(&hot, commit_count).await
+            && has_moved(&large, 3).await)
+            .then_some(())
     })
     .await;
     let read = hot.read(ReadRequest { keys: vec![key!["total"]], ..Default::default() }).await.unwrap();
@@ -451,6 +464,54 @@ async fn hot_and_large_databases_get_shards_of_their_own() {
     // The idle database returns to a shared shard, and the large one stays.
     let is_released = |topology: &Topology| list_dedicated_names(topology) == [large.get_name()].into();
     cluster.wait_for_placement("the hot database's shard is vacant", is_released).await;
+    writer.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_databases_spread_over_the_shards_of_added_nodes_by_size() {
+    let threshold = "--set=placement = { large_database_mib = 16 }";
+    let mut cluster = TestCluster::start(&["--regions=1", FAST_PLACEMENT, threshold]).await;
+    let databases = cluster.create_databases("us-east", Survive::Zone, 27, "us-east").await;
+    let (filled, written) = databases.split_at(24);
+    let writer = Writer::start_with_moves(written.to_vec(), 3);
+    for database in filled {
+        expect_commit(database.commit(build_large_bundle(0)).await);
+    }
+    // The new leaders must report databases that they have never served.
+    for name in ["us-east-1", "us-east-2", "us-east-3"] {
+        cluster.kill_node(name).await;
+        cluster.restart_node(name);
+        cluster.wait_until_ready().await;
+    }
+    let (port, _reservation) = reserve_base_port();
+    for (index, zone) in (0..).zip(["a", "b", "c"]) {
+        cluster.add_node(&format!("new-{zone}"), "us-east", zone, port + index).await;
+    }
+
+    // 8 databases on each of 3 shards become 3 to 5 on each of 6.
+    wait_until("the expected number of moves has completed", async || {
+        let mut move_count = 0.0;
+        for node in &cluster.file.nodes {
+            cluster.is_node_ready(&node.name).await.then_some(())?;
+            move_count += cluster.read_metric(&node.name, "kuroshio_moves_completed_total").await;
+        }
+        (move_count >= 9.0).then_some(())
+    })
+    .await;
+    let client = cluster.connect_client("us-east").await;
+    wait_until("every node holds between a third and two thirds of the databases", async || {
+        let mut counts = BTreeMap::new();
+        for database in filled {
+            for name in client.describe_database(database.get_name()).await.ok()?.replicas {
+                *counts.entry(name).or_insert(0) += 1;
+            }
+        }
+        (counts.len() == 6 && counts.values().all(|count| (8..=16).contains(count))).then_some(())
+    })
+    .await;
+    for database in filled {
+        assert!(database.get_entry(key!["large", 0, 15]).await.unwrap().is_some());
+    }
     writer.stop_and_verify().await;
 }
 

@@ -15,7 +15,7 @@ use super::liveness::Liveness;
 use super::planner::{Observation, Plan, plan_round, requires_remote_reports};
 use crate::fence::commit_fenced_records;
 use crate::regional::RegionalDatabase;
-use crate::{ShardPurpose, ShardState, Topology, get_control_shard};
+use crate::{ShardState, Topology, get_control_shard};
 
 /// The timeout of a request to a shard. It covers an election and a round trip to any region.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -96,10 +96,9 @@ impl Placement<'_> {
         let Some(reports) = observer.local.select_live_reports(self.read_time_ms(), local_reports) else {
             return Ok(None);
         };
-        let mut databases = Inventory::from_cache(&self.catalog.cache, topology, region, &reports);
-        databases.dedicated_sizes = self.measure_dedicated_databases(topology, &databases).await;
+        let databases = Inventory::from_cache(&self.catalog.cache, topology, region, &reports);
         let mut observation = Observation { reports, has_remote_reports: false, statuses, databases };
-        if requires_remote_reports(topology, region, &observation) {
+        if requires_remote_reports(topology, region, &self.config, &observation) {
             let other_regions = topology.regions.keys().filter(|&&other| other != region);
             let reads = other_regions.map(|&other| self.read_reports(other, SHARD_TIMEOUT));
             // The nodes of a region that does not answer are silent.
@@ -113,30 +112,6 @@ impl Placement<'_> {
             observer.remote = None;
         }
         Ok(Some(observation))
-    }
-
-    /// A report omits a database without requests, so its shard is asked.
-    async fn measure_dedicated_databases(
-        &self,
-        topology: &Topology,
-        databases: &Inventory,
-    ) -> BTreeMap<ShardId, u64> {
-        let records = databases.records.values().filter(|record| {
-            matches!(&topology.shards[&record.route.shard].purpose, ShardPurpose::Dedicated(name) if *name == record.name)
-        });
-        let calls = records.map(|record| async move {
-            match self
-                .catalog
-                .client
-                .cluster
-                .call_operation(record.route, &Operation::Describe, SHARD_TIMEOUT)
-                .await
-            {
-                Ok(Response::Database(status)) => Some((record.route.shard, status.size_bytes)),
-                _ => None,
-            }
-        });
-        future::join_all(calls).await.into_iter().flatten().collect()
     }
 
     /// Returns the status of each shard that performed its operation.

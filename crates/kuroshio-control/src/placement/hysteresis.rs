@@ -20,8 +20,12 @@ pub(super) enum Condition {
     LeaderSurplus(NodeId),
     /// The database is hot or large, and shares its shard.
     DominantDatabase(DatabaseId),
-    /// The shard is hot, and could give a database to a less loaded one.
+    /// The shard could give databases to a less loaded one.
     DatabaseSurplus(ShardId),
+    /// The shard has a report, and takes part in no move.
+    SettledShard(ShardId),
+    /// The shared shards that survive the region are too few for their load.
+    RegionShardShortage,
     /// The database of the dedicated shard is neither hot nor large.
     IdleDedicatedShard(ShardId),
 }

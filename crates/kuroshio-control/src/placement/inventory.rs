@@ -1,5 +1,5 @@
-//! The databases that a round may move. In a region without a hot shard, a large database or a dedicated shard,
-//! the inventory is empty and costs nothing.
+//! The databases that a round may move. In a region with negligible load and without a dedicated shard, the
+//! inventory is empty and costs nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,12 +18,9 @@ pub(super) struct Inventory {
     pub counts: BTreeMap<ShardId, usize>,
     /// The sources and targets of unfinished moves.
     pub moving_shards: BTreeSet<ShardId>,
-    /// The size of the database on each dedicated shard that has answered.
-    pub dedicated_sizes: BTreeMap<ShardId, u64>,
 }
 
 impl Inventory {
-    /// Collects everything but `dedicated_sizes`.
     pub fn from_cache(
         cache: &CatalogCache,
         topology: &Topology,

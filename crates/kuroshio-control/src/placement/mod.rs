@@ -24,6 +24,9 @@ use serde::{Deserialize, Serialize};
 use crate::Catalog;
 use crate::relay::run_relay;
 
+/// The fraction of a hot rate, or of a large size, that is not worth a move.
+const NEGLIGIBLE_LOAD_FRACTION: f64 = 1.0 / 24.0;
+
 /// The settings of placement. All nodes of a region should have the same ones.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -81,6 +84,12 @@ impl PlacementConfig {
     fn get_large_database_bytes(&self) -> u64 {
         u64::from(self.large_database_mib) << 20
     }
+
+    /// Returns the differences in request rate and in stored bytes between two shards that never move a database.
+    fn get_negligible_load(&self) -> [f64; 2] {
+        [self.hot_requests_per_s.into(), self.get_large_database_bytes() as f64]
+            .map(|threshold| threshold * NEGLIGIBLE_LOAD_FRACTION)
+    }
 }
 
 /// The use of one database since the previous sample.
@@ -92,6 +101,8 @@ pub struct DatabaseSample {
     pub request_count: u64,
     /// The size that counts toward its quota.
     pub size_bytes: u64,
+    /// The size of its retained feed.
+    pub feed_bytes: u64,
 }
 
 /// The use of a shard that the node leads.
@@ -101,7 +112,7 @@ pub struct ShardSample {
     pub shard: ShardId,
     /// The approximate size of the replica on disk.
     pub size_bytes: u64,
-    /// The databases that had requests since the previous sample.
+    /// The databases that have data, or had requests since the previous sample.
     pub databases: Vec<DatabaseSample>,
 }
 

@@ -13,7 +13,7 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{NodeSample, Placement, PlacementConfig};
+use super::{DatabaseSample, NodeSample, Placement, PlacementConfig};
 use crate::catalog_client::build_response_type_error;
 use crate::regional::RegionalDatabase;
 
@@ -21,7 +21,7 @@ const FORMAT_VERSION: u8 = 1;
 /// The time after which the report of a removed node disappears.
 const RETENTION_MS: u64 = 24 * 3_600_000;
 /// The databases per shard in a report.
-const MAX_DATABASE_COUNT: usize = 16;
+const MAX_DATABASE_COUNT: usize = 64;
 /// The databases in a report. With its shards, they fit in one value.
 const MAX_TOTAL_DATABASE_COUNT: usize = 512;
 /// The weight of the latest sample in a request rate.
@@ -31,14 +31,23 @@ const SMOOTHING_FACTOR: f64 = 0.25;
 pub(super) struct DatabaseReport {
     pub database: DatabaseId,
     pub requests_per_s: f64,
+    /// The size that counts toward its quota.
     pub size_bytes: u64,
+    /// `size_bytes` and the size of the feed.
+    pub stored_bytes: u64,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ShardReport {
+    /// The smoothed rate.
     pub requests_per_s: f64,
+    /// The rate in the last interval, which shows the effect of a move at once.
+    pub latest_requests_per_s: f64,
+    /// The size on disk. It includes the databases that have left until they are compacted.
     pub size_bytes: u64,
-    /// The large tenant databases and, if the shard is hot, the busiest.
+    /// The sum of `stored_bytes` over all tenant databases.
+    pub stored_bytes: u64,
+    /// The largest and the busiest tenant databases, unless the shard's load is negligible.
     pub databases: Vec<DatabaseReport>,
 }
 
@@ -52,8 +61,20 @@ pub(super) struct NodeReport {
 
 pub(super) type StoredReports = BTreeMap<NodeId, (Versionstamp, NodeReport)>;
 
+/// Returns up to `max_count` of `samples`: the largest for one half, and the busiest of the rest for the other.
+fn select_databases(samples: &mut [DatabaseSample], max_count: usize) -> &[DatabaseSample] {
+    if (1..samples.len()).contains(&max_count) {
+        let largest_count = max_count / 2;
+        samples.select_nth_unstable_by_key(largest_count, |load| Reverse(load.size_bytes + load.feed_bytes));
+        samples[largest_count..].select_nth_unstable_by_key(max_count - largest_count, |load| {
+            Reverse((load.request_count, load.size_bytes + load.feed_bytes))
+        });
+    }
+    &samples[..max_count.min(samples.len())]
+}
+
 /// Converts the request counts of `elapsed` into rates, and smooths those of shards with `previous`.
-fn build_report(
+pub(super) fn build_report(
     config: &PlacementConfig,
     sample: NodeSample,
     elapsed: Duration,
@@ -67,19 +88,27 @@ fn build_report(
         let previous = previous.and_then(|report| report.shards.get(&shard.shard));
         let previous_rate = previous.map_or(latest_rate, |report| report.requests_per_s);
         let requests_per_s = previous_rate + SMOOTHING_FACTOR * (latest_rate - previous_rate);
+        let stored_bytes = shard.databases.iter().map(|load| load.size_bytes + load.feed_bytes).sum();
 
-        let is_hot = latest_rate >= config.hot_requests_per_s.into();
-        let is_large = |size_bytes| size_bytes >= config.get_large_database_bytes();
-        shard.databases.retain(|load| is_hot || is_large(load.size_bytes));
-        shard.databases.sort_by_key(|load| Reverse((is_large(load.size_bytes), load.request_count)));
-        let databases = shard.databases.iter().take(max_database_count).map(|load| DatabaseReport {
+        let [negligible_rate, negligible_bytes] = config.get_negligible_load();
+        let is_negligible = requests_per_s <= negligible_rate && stored_bytes as f64 <= negligible_bytes;
+        let databases =
+            select_databases(&mut shard.databases, if is_negligible { 0 } else { max_database_count });
+        let databases = databases.iter().map(|load| DatabaseReport {
             database: load.database,
-            // The database's share of the latest sample, so that the databases never exceed their shard.
-            requests_per_s: requests_per_s * compute_rate(load.request_count) / latest_rate.max(f64::EPSILON),
+            // A burst is scaled down, so that the databases exceed neither rate of their shard.
+            requests_per_s: compute_rate(load.request_count) * (requests_per_s / latest_rate).min(1.0),
             size_bytes: load.size_bytes,
+            stored_bytes: load.size_bytes + load.feed_bytes,
         });
-        let databases = databases.collect();
-        (shard.shard, ShardReport { requests_per_s, size_bytes: shard.size_bytes, databases })
+        let report = ShardReport {
+            requests_per_s,
+            latest_requests_per_s: latest_rate,
+            size_bytes: shard.size_bytes,
+            stored_bytes,
+            databases: databases.collect(),
+        };
+        (shard.shard, report)
     });
     NodeReport { disk: sample.disk, spare_bytes: sample.spare_bytes, shards: shards.collect() }
 }
@@ -149,13 +178,18 @@ impl Placement<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DatabaseSample, ShardSample};
+    use crate::ShardSample;
 
     /// Returns the report on one shard with the given `(request_count, size_bytes)` in 2 s.
     fn report_databases(loads: &[(u64, u64)], previous: Option<&NodeReport>) -> NodeReport {
         let databases =
             (DatabaseId::FIRST_TENANT.0 - 1..).zip(loads).map(|(id, &(request_count, size_bytes))| {
-                DatabaseSample { database: DatabaseId(id), request_count, size_bytes }
+                DatabaseSample {
+                    database: DatabaseId(id),
+                    request_count,
+                    size_bytes,
+                    feed_bytes: size_bytes / 4,
+                }
             });
         let shard = ShardSample { shard: ShardId(1), size_bytes: 0, databases: databases.collect() };
         let sample = NodeSample { disk: DiskId(1), spare_bytes: 0, shards: vec![shard] };
@@ -163,14 +197,30 @@ mod tests {
     }
 
     #[test]
-    fn report_names_only_large_databases_and_those_of_a_hot_shard() {
-        let list_rates = |report: &NodeReport| -> Vec<f64> {
-            report.shards[&ShardId(1)].databases.iter().map(|load| load.requests_per_s).collect()
+    fn report_sums_tenant_databases_and_smooths_the_rate() {
+        let first = report_databases(&[(1 << 30, 1 << 30), (20_000, 400), (60_000, 800)], None);
+        let shard = &first.shards[&ShardId(1)];
+        let rates: Vec<_> = shard.databases.iter().map(|load| load.requests_per_s).collect();
+        assert_eq!(
+            (shard.requests_per_s, shard.stored_bytes, rates),
+            (40_000.0, 1_500, vec![10_000.0, 30_000.0])
+        );
+        let shard = &report_databases(&[], Some(&first)).shards[&ShardId(1)];
+        assert_eq!((shard.requests_per_s, shard.latest_requests_per_s), (30_000.0, 0.0));
+    }
+
+    #[test]
+    fn report_names_the_largest_and_the_busiest_databases_unless_the_load_is_negligible() {
+        let list_indexes = |loads: &[(u64, u64)]| {
+            let databases = &report_databases(loads, None).shards[&ShardId(1)].databases;
+            let mut indexes: Vec<_> =
+                databases.iter().map(|load| load.database.0 + 1 - DatabaseId::FIRST_TENANT.0).collect();
+            indexes.sort_unstable();
+            indexes
         };
-        let cold = report_databases(&[(1 << 30, 0), (600, 0), (200, 1 << 40)], None);
-        assert_eq!((cold.shards[&ShardId(1)].requests_per_s, list_rates(&cold)), (400.0, vec![100.0]));
-        let hot = report_databases(&[(0, 0), (20_000, 0), (60_000, 0)], None);
-        assert_eq!(list_rates(&hot), [30_000.0, 10_000.0]);
-        assert_eq!(report_databases(&[], Some(&hot)).shards[&ShardId(1)].requests_per_s, 30_000.0);
+        assert_eq!(list_indexes(&[(0, 0), (600, 1 << 20), (200, 1 << 20)]), [0u64; 0]);
+        assert_eq!(list_indexes(&[(0, 0), (0, 1 << 30), (2, 0)]), [1, 2]);
+        let loads: Vec<_> = (0..=200).map(|index| (200 - index, index << 20)).collect();
+        assert_eq!(list_indexes(&loads), Vec::from_iter((1..=32).chain(169..=200)));
     }
 }

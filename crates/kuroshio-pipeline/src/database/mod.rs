@@ -181,10 +181,10 @@ impl Database {
         is_unused
     }
 
-    /// Returns the load since the previous call.
-    pub fn take_load(&mut self) -> DatabaseLoad {
-        let request_count = std::mem::take(&mut self.request_count);
-        DatabaseLoad { database: self.id, request_count, size_bytes: self.committed.contents.size_bytes }
+    /// Returns the load since the previous call, or `None` until the descriptor is loaded.
+    pub fn take_load(&mut self) -> Option<DatabaseLoad> {
+        let is_loaded = self.load_state == LoadState::Loaded;
+        is_loaded.then(|| self.committed.get_load(self.id, std::mem::take(&mut self.request_count)))
     }
 
     /// Completes `task` now if `read_count` is small and its data is cached, and otherwise starts a job.

@@ -1,11 +1,14 @@
 //! The descriptor: the per-database state that every batch replaces atomically with its effects.
 
-use kuroshio_proto::{DatabaseSettings, DatabaseStatus, Forwarding, MoveStatus, RequestId, Residence, codec};
+use kuroshio_proto::{
+    DatabaseId, DatabaseSettings, DatabaseStatus, Forwarding, MoveStatus, RequestId, Residence, codec,
+};
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Section, StoreView};
 use super::{FORMAT_VERSION, Reader};
+use crate::DatabaseLoad;
 
 /// The life cycle of a database on a shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +135,15 @@ impl Descriptor {
             residence: self.header.residence.clone(),
             log_bytes: self.contents.move_log_bytes,
             chunk: None,
+        }
+    }
+
+    /// Returns the load of `database`, which is zero unless this shard serves it.
+    pub fn get_load(&self, database: DatabaseId, request_count: u64) -> DatabaseLoad {
+        let Contents { size_bytes, feed_bytes, .. } = self.contents;
+        match self.header.is_active() {
+            true => DatabaseLoad { database, request_count, size_bytes, feed_bytes },
+            false => DatabaseLoad { database, request_count: 0, size_bytes: 0, feed_bytes: 0 },
         }
     }
 

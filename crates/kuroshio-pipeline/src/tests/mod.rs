@@ -3,6 +3,7 @@
 mod decoders;
 mod generator;
 pub(crate) mod host;
+mod loads;
 mod model;
 mod oracle;
 pub(crate) mod scenarios;

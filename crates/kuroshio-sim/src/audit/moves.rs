@@ -32,6 +32,8 @@ pub(crate) struct MoveAudit {
     phases: BTreeMap<(DatabaseId, u64), MovePhase>,
     /// The committed steps, in order.
     pub steps: Vec<RarePath>,
+    /// The shards on which each database was activated, in order.
+    activations: BTreeMap<DatabaseId, Vec<ShardId>>,
 }
 
 impl MoveAudit {
@@ -71,6 +73,7 @@ impl MoveAudit {
                     (target, checksum),
                     "exact move: move {generation} activates {route:?} with a state other than the sealed one"
                 );
+                self.activations.entry(route.database).or_default().push(route.shard);
                 (RarePath::TargetActivated, MovePhase::Activated)
             }
             (Residence::Sealed { .. }, Residence::Departed { .. }, Some(phase @ MovePhase::Activated)) => {
@@ -110,6 +113,15 @@ impl MoveAudit {
         self.phases.insert((route.database, generation), next_phase);
         self.steps.push(step);
         Some(step)
+    }
+
+    pub fn list_activations(&self, database: DatabaseId) -> &[ShardId] {
+        self.activations.get(&database).map_or(&[], Vec::as_slice)
+    }
+
+    /// Iterates over the current shards of the databases that have moved.
+    pub fn iter_last_activations(&self) -> impl Iterator<Item = ShardId> {
+        self.activations.values().filter_map(|shards| shards.last().copied())
     }
 
     /// Fails if a shard still holds a move log or a partial copy.

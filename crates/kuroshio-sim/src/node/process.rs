@@ -457,13 +457,14 @@ impl Process {
 
     fn sample_node(&mut self) -> NodeSample {
         let leaders = self.replicas.iter_mut().filter(|(_, host)| host.status.role == Role::Leader);
-        let shards = leaders.map(|(&shard, host)| {
-            let databases = host.replica.get_database_loads().into_iter().map(|load| DatabaseSample {
+        let shards = leaders.filter_map(|(&shard, host)| {
+            let databases = host.replica.take_database_loads()?.into_iter().map(|load| DatabaseSample {
                 database: load.database,
                 request_count: load.request_count,
                 size_bytes: load.size_bytes,
+                feed_bytes: load.feed_bytes,
             });
-            ShardSample { shard, size_bytes: 0, databases: databases.collect() }
+            Some(ShardSample { shard, size_bytes: 0, databases: databases.collect() })
         });
         NodeSample { disk: self.disk, spare_bytes: u64::MAX, shards: shards.collect() }
     }

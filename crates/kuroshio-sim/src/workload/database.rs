@@ -67,6 +67,15 @@ impl DatabaseClient {
         self.0.routes.borrow_mut().push(route);
     }
 
+    /// Adds the routes of the moves that controllers have made.
+    pub(crate) fn follow_automatic_moves(&self, simulation: &Simulation) {
+        if simulation.environment.config.placement.is_some() {
+            let known_count = self.0.routes.borrow().len() - 1;
+            let shards = simulation.environment.auditor.moves.list_activations(self.get_route().database);
+            shards[known_count..].iter().for_each(|&shard| self.record_move(shard));
+        }
+    }
+
     pub(super) fn get_handle(&self) -> &ClusterHandle {
         &self.0.handle
     }
@@ -140,6 +149,7 @@ impl DatabaseClient {
     /// Resolves every open request id, reads the whole database and its feed, and checks the history. All other
     /// calls must have ended.
     pub fn check_history(&self, simulation: &mut Simulation) -> Summary {
+        self.follow_automatic_moves(simulation);
         let settings = &self.0.settings;
         let mut history = History::new(HistoryOptions {
             initial_sequence: settings.initial_sequence,
@@ -147,10 +157,10 @@ impl DatabaseClient {
             allows_feed_trimming: settings.feed_retention_ms < settings.request_retention_ms
                 || settings.max_feed_bytes < DatabaseSettings::default().max_feed_bytes,
             clock: Some(measure_clock_bounds(simulation, &self.0.routes.borrow())),
-            max_move_count: self.0.routes.borrow().len() - 1,
+            max_move_count: 0,
         });
         let client = self.clone();
-        let history = simulation.block_on(async move {
+        let mut history = simulation.block_on(async move {
             loop {
                 client.0.calls.take().into_iter().for_each(|call| history.record_call(call));
                 let operations = history.plan_closing_operations();
@@ -162,6 +172,8 @@ impl DatabaseClient {
                 join_all(operations.into_iter().map(retry_operation)).await;
             }
         });
+        self.follow_automatic_moves(simulation);
+        (1..self.0.routes.borrow().len()).for_each(|_| history.record_move());
         check_history(&history)
             .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.get_route()))
     }

@@ -91,6 +91,7 @@ impl LoadState {
         if self.is_stopped.get() {
             return;
         }
+        self.client.follow_automatic_moves(simulation);
         let burst_count = random.draw_logarithmic(1..=self.options.max_burst_count);
         for _ in 0..burst_count {
             let operation = self.generator.borrow_mut().generate_operation(self.handle.get_wall_ms());

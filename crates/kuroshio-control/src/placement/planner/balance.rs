@@ -40,6 +40,8 @@ impl Planner<'_> {
             let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight);
             let is_full =
                 |node| self.observation.reports.get(&node).is_some_and(|report| report.spare_bytes == 0);
+            // A full node gives one replica at a time, because that may free enough space.
+            sources.retain(|&node| !is_full(node) || !self.departing_nodes.contains(&node));
             sources.retain(|&node| is_full(node) || min_target_load < MAX_LOAD_RATIO * get_load(node));
             sources.sort_by(|&a, &b| {
                 get_load(b).total_cmp(&get_load(a)).then((a == status.leader).cmp(&(b == status.leader)))
@@ -58,6 +60,10 @@ impl Planner<'_> {
                         .confirm_condition(Condition::ReplicaSurplus(source), self.config.balance_delay_ms)
                     && self.start_transfer(shard, status, Some(source), &candidates.nodes)
                 {
+                    if is_full(source) {
+                        self.departing_nodes.insert(source);
+                        self.hysteresis.restart_condition(Condition::ReplicaSurplus(source));
+                    }
                     break;
                 }
             }

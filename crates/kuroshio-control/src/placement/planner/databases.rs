@@ -1,18 +1,17 @@
-//! The moves of databases among the shards of the region.
+//! The dedicated shards of the region.
 //!
 //! A hot or large database that shares its shard gets a dedicated one. It keeps that shard until it has been far
-//! below both thresholds for ten times as long; the vacant shard then waits for the next such database. A hot
-//! shared shard gives its busiest databases to the least loaded one. The purposes in the catalog say where each
-//! database belongs, so a later controller finishes what an earlier one began.
+//! below both thresholds for ten times as long; the vacant shard then waits for the next such database. The
+//! purposes in the catalog say where each database belongs, so a later controller finishes what an earlier one began.
 
 use std::collections::BTreeSet;
 
 use kuroshio_proto::ShardId;
 
-use super::Planner;
+use super::{Planner, iter_shared_shards};
 use crate::placement::hysteresis::Condition;
-use crate::placement::report::DatabaseReport;
-use crate::{DatabaseRecord, ShardPurpose, ShardRecord, ShardState};
+use crate::placement::report::{DatabaseReport, ShardReport};
+use crate::{DatabaseRecord, PlacementConfig, ShardPurpose, ShardRecord, ShardState};
 
 /// The ratio of the delay before a database loses its dedicated shard to the delay before it gets one.
 const RELEASE_DELAY_FACTOR: u32 = 10;
@@ -20,16 +19,17 @@ const RELEASE_DELAY_FACTOR: u32 = 10;
 const RELEASE_RATE_FRACTION: f64 = 0.25;
 const RELEASE_SIZE_FRACTION: f64 = 0.5;
 
+fn is_dominant(config: &PlacementConfig, load: &DatabaseReport) -> bool {
+    load.requests_per_s >= config.hot_requests_per_s.into()
+        || load.size_bytes >= config.get_large_database_bytes()
+}
+
+/// Returns whether a database of `report` is hot or large.
+pub(super) fn has_dominant_database(config: &PlacementConfig, report: &ShardReport) -> bool {
+    report.databases.iter().any(|load| is_dominant(config, load))
+}
+
 impl<'a> Planner<'a> {
-    fn get_request_rate(&self, shard: ShardId) -> f64 {
-        self.get_shard_report(shard).map_or(0.0, |report| report.requests_per_s)
-    }
-
-    fn is_dominant(&self, load: &DatabaseReport) -> bool {
-        load.requests_per_s >= self.config.hot_requests_per_s.into()
-            || load.size_bytes >= self.config.get_large_database_bytes()
-    }
-
     fn iter_shards(&self) -> impl Iterator<Item = &'a ShardRecord> + use<'a> {
         self.topology.iter_region_shards(self.region).filter(|shard| shard.state != ShardState::Abandoned)
     }
@@ -42,16 +42,14 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns whether `shard` may send or receive a database: it is at rest, and takes part in no other move.
-    fn is_ready_for_move(&self, shard: ShardId) -> bool {
+    pub(super) fn is_ready_for_move(&self, shard: ShardId) -> bool {
         self.changeable_shards.contains(&shard)
             && !self.observation.databases.moving_shards.contains(&shard)
             && Self::is_fully_healthy(&self.topology.shards[&shard], &self.observation.statuses[&shard])
     }
 
     fn find_lightest_shared_shard(&self, like: &ShardRecord) -> Option<ShardId> {
-        let shards = self
-            .iter_shards()
-            .filter(|shard| shard.purpose == ShardPurpose::Shared && shard.survive == like.survive);
+        let shards = iter_shared_shards(self.topology, self.region, like.survive);
         let ready_shards =
             shards.map(|shard| shard.id).filter(|&shard| shard != like.id && self.is_ready_for_move(shard));
         ready_shards.min_by(|&a, &b| {
@@ -59,10 +57,12 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn start_moves(&mut self, databases: &[&DatabaseRecord], target: ShardId) {
+    pub(super) fn start_moves(&mut self, databases: &[&DatabaseRecord], target: ShardId) {
         for database in databases {
-            self.changeable_shards.remove(&database.route.shard);
-            self.changeable_shards.remove(&target);
+            for shard in [database.route.shard, target] {
+                self.changeable_shards.remove(&shard);
+                self.hysteresis.restart_condition(Condition::SettledShard(shard));
+            }
             self.plan.moves.push((database.name.clone(), database.route.shard, target));
         }
     }
@@ -90,9 +90,6 @@ impl<'a> Planner<'a> {
                 self.start_moves(&[database], target);
             }
         }
-        for shard in self.iter_shards().filter(|shard| shard.purpose == ShardPurpose::Shared) {
-            self.offload_shard(shard);
-        }
     }
 
     /// Vacates a dedicated shard whose database has left the region, or has long been neither hot nor large.
@@ -100,13 +97,12 @@ impl<'a> Planner<'a> {
         let databases = &self.observation.databases;
         let is_in_region =
             databases.records.values().any(|record| record.name == name && record.survive == shard.survive);
-        let is_idle = self
-            .get_shard_report(shard.id)
-            .zip(databases.dedicated_sizes.get(&shard.id))
-            .is_some_and(|(report, &size_bytes)| {
+        let max_size_bytes = RELEASE_SIZE_FRACTION * self.config.get_large_database_bytes() as f64;
+        // A database that is yet to arrive is neither counted nor reported.
+        let is_idle = databases.counts.contains_key(&shard.id)
+            && self.observation.get_shard_report(shard.id).is_some_and(|report| {
                 report.requests_per_s < RELEASE_RATE_FRACTION * f64::from(self.config.hot_requests_per_s)
-                    && (size_bytes as f64)
-                        < RELEASE_SIZE_FRACTION * self.config.get_large_database_bytes() as f64
+                    && report.databases.iter().all(|load| (load.size_bytes as f64) < max_size_bytes)
             });
         let delay_ms = self.config.balance_delay_ms.saturating_mul(RELEASE_DELAY_FACTOR);
         let is_released =
@@ -116,22 +112,22 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Dedicates a vacant or a new shard to a database that dominates `shard`. A region has at most one
-    /// dedicated shard per node. `claimed_shards` are those for which this round has dedicated one.
+    /// Dedicates a vacant or a new shard to a database that dominates `shard`. `claimed_shards` are those
+    /// for which this round has dedicated one.
     fn isolate_dominant_database(&mut self, shard: &ShardRecord, claimed_shards: &mut BTreeSet<ShardId>) {
         let databases = &self.observation.databases;
         let is_shared = databases.counts.get(&shard.id).is_some_and(|&count| count > 1);
-        for load in self.get_shard_report(shard.id).iter().flat_map(|report| &report.databases) {
+        for load in self.observation.get_shard_report(shard.id).iter().flat_map(|report| &report.databases) {
             let Some(database) =
                 databases.records.get(&load.database).filter(|record| record.route.shard == shard.id)
             else {
                 continue;
             };
-            // A large database may have few requests, so it is not in every report. Its size does not fluctuate.
+            // A size does not fluctuate as a rate does.
             let is_large = load.size_bytes >= self.config.get_large_database_bytes();
             let delay_ms = if is_large { 0 } else { self.config.balance_delay_ms };
             if !is_shared
-                || !self.is_dominant(load)
+                || !is_dominant(self.config, load)
                 || self.find_dedicated_shard(database).is_some()
                 || !self.hysteresis.confirm_condition(Condition::DominantDatabase(load.database), delay_ms)
                 || !claimed_shards.insert(shard.id)
@@ -142,57 +138,31 @@ impl<'a> Planner<'a> {
             let is_vacant = |other: &&ShardRecord| {
                 other.purpose == ShardPurpose::Vacant && other.survive == shard.survive
             };
-            let reserved_count = self
-                .iter_shards()
-                .filter(|other| matches!(other.purpose, ShardPurpose::Dedicated(_)) || is_vacant(other))
-                .count();
             let mut vacant_shards = self.iter_shards().filter(is_vacant);
             if let Some(vacant) = vacant_shards
                 .find(|other| self.is_ready_for_move(other.id) && !databases.counts.contains_key(&other.id))
             {
                 self.write_shard(ShardRecord { purpose, ..vacant.clone() });
-            } else if reserved_count + claimed_shards.len()
-                <= self.topology.iter_region_nodes(self.region).count()
-            {
+            } else if claimed_shards.len() <= self.count_unreserved_shards() {
                 self.found_shard(shard.survive, purpose);
             }
         }
     }
 
-    /// Moves databases from a hot shard to one with less than half of its load, without reversing their order.
-    fn offload_shard(&mut self, source: &ShardRecord) {
-        let Some((report, target)) =
-            self.get_shard_report(source.id).zip(self.find_lightest_shared_shard(source))
-        else {
-            return;
-        };
-        let (source_rate, target_rate) = (report.requests_per_s, self.get_request_rate(target));
-        if source_rate < self.config.hot_requests_per_s.into()
-            || source_rate < 2.0 * target_rate
-            || report.databases.iter().any(|load| self.is_dominant(load))
-        {
-            return;
-        }
-        let (mut databases, mut moved_rate) = (Vec::new(), 0.0);
-        for load in &report.databases {
-            if 2.0 * (moved_rate + load.requests_per_s) <= source_rate - target_rate
-                && let Some(database) = self.observation.databases.records.get(&load.database)
-                && database.route.shard == source.id
-            {
-                moved_rate += load.requests_per_s;
-                databases.push(&**database);
-            }
-        }
-        let condition = Condition::DatabaseSurplus(source.id);
-        if !databases.is_empty()
-            && self.hysteresis.confirm_condition(condition, self.config.balance_delay_ms)
-            && self.is_ready_for_move(source.id)
-        {
-            self.start_moves(&databases, target);
-            // The rates follow a move with a delay, so only a small step may be repeated at once.
-            if moved_rate > source_rate / 16.0 {
-                self.hysteresis.restart_condition(condition);
-            }
-        }
+    /// Returns the number of shards that the region may still dedicate: it has at most one per node.
+    fn count_unreserved_shards(&self) -> usize {
+        let is_reserved =
+            |shard: &&ShardRecord| matches!(shard.purpose, ShardPurpose::Dedicated(_) | ShardPurpose::Vacant);
+        let node_count = self.topology.iter_region_nodes(self.region).count();
+        node_count.saturating_sub(self.iter_shards().filter(is_reserved).count())
+    }
+
+    /// Returns whether a database of `report` is hot or large, and has or can get a shard of its own.
+    pub(super) fn has_isolable_database(&self, report: &ShardReport) -> bool {
+        report.databases.iter().filter(|load| is_dominant(self.config, load)).any(|load| {
+            let record = self.observation.databases.records.get(&load.database);
+            self.count_unreserved_shards() > 0
+                || record.is_some_and(|record| self.find_dedicated_shard(record).is_some())
+        })
     }
 }

@@ -9,23 +9,23 @@
 mod balance;
 mod databases;
 mod replicas;
+mod shared_shards;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use kuroshio_proto::{NodeId, RegionId, ShardId, ShardOperation, ShardStatus};
 
+use self::databases::has_dominant_database;
+use self::shared_shards::has_region_shard_shortage;
 use super::PlacementConfig;
 use super::hysteresis::{Condition, Hysteresis};
 use super::inventory::Inventory;
 use super::report::{NodeReport, ShardReport};
 use crate::plan::{REPLICA_COUNT, list_nearest_regions};
 use crate::record::Record;
-use crate::{
-    DatabaseRecord, NodeRecord, ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
-};
+use crate::{NodeRecord, ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard};
 
 /// The records of one round. They fit in one bundle; the next round plans the others again.
 const MAX_RECORD_COUNT: usize = 256;
@@ -44,6 +44,13 @@ pub(super) struct Observation {
     pub databases: Inventory,
 }
 
+impl Observation {
+    /// Returns the report of the shard's leader.
+    fn get_shard_report(&self, shard: ShardId) -> Option<&ShardReport> {
+        self.reports.get(&self.statuses.get(&shard)?.leader)?.shards.get(&shard)
+    }
+}
+
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Plan {
     /// The records to write to the catalog.
@@ -59,6 +66,7 @@ pub(super) struct Plan {
 pub(super) fn requires_remote_reports(
     topology: &Topology,
     region: RegionId,
+    config: &PlacementConfig,
     observation: &Observation,
 ) -> bool {
     let Observation { statuses, databases, .. } = observation;
@@ -75,23 +83,34 @@ pub(super) fn requires_remote_reports(
             && regions.into_iter().all(|other| get_rtt_ms(other) <= max_rtt_ms)
     };
     let mut wide_shards = topology.iter_region_shards(region).filter(|shard| shard.spans_regions());
-    let may_need_own_shard = |record: &Arc<DatabaseRecord>| {
-        record.survive == Survive::Region
-            && topology.shards[&record.route.shard].purpose == ShardPurpose::Shared
-            && databases.counts[&record.route.shard] > 1
+    let may_isolate_database = |shard: &ShardRecord| {
+        databases.counts.get(&shard.id).is_some_and(|&count| count > 1)
+            && observation
+                .get_shard_report(shard.id)
+                .is_some_and(|report| has_dominant_database(config, report))
     };
     lacks_region_shard(topology, region)
-        || databases.records.values().any(may_need_own_shard)
+        || has_region_shard_shortage(topology, region, config, observation)
+        || iter_shared_shards(topology, region, Survive::Region).any(may_isolate_database)
         || wide_shards.any(|shard| statuses.get(&shard.id).is_some_and(|status| !is_ideal(shard, status)))
 }
 
-fn lacks_region_shard(topology: &Topology, region: RegionId) -> bool {
-    let is_usable = |shard: &ShardRecord| {
-        shard.survive == Survive::Region
+/// Iterates over the shared shards of `region` with `survive`, including those that are being founded.
+fn iter_shared_shards(
+    topology: &Topology,
+    region: RegionId,
+    survive: Survive,
+) -> impl Iterator<Item = &ShardRecord> {
+    topology.iter_region_shards(region).filter(move |shard| {
+        shard.survive == survive
             && shard.purpose == ShardPurpose::Shared
             && shard.state != ShardState::Abandoned
-    };
-    topology.regions.len() >= REPLICA_COUNT && !topology.iter_region_shards(region).any(is_usable)
+    })
+}
+
+fn lacks_region_shard(topology: &Topology, region: RegionId) -> bool {
+    topology.regions.len() >= REPLICA_COUNT
+        && iter_shared_shards(topology, region, Survive::Region).next().is_none()
 }
 
 /// Plans one round for `region`.
@@ -112,6 +131,8 @@ pub(super) fn plan_round(
     planner.found_shards(shards_per_node);
     planner.improve_spread();
     planner.place_databases();
+    planner.balance_databases(Survive::Zone);
+    planner.balance_databases(Survive::Region);
     planner.balance_replicas();
     planner.balance_leaders();
     planner.return_leaderships();
@@ -139,6 +160,8 @@ struct Planner<'a> {
     /// The nodes that send, and that receive, a snapshot.
     senders: BTreeSet<NodeId>,
     receivers: BTreeSet<NodeId>,
+    /// The nodes that are leaving a shard.
+    departing_nodes: BTreeSet<NodeId>,
     /// The shards that have a leader, no pending work and no change in this round.
     changeable_shards: BTreeSet<ShardId>,
     /// The index of the region's last shard.
@@ -164,6 +187,11 @@ impl<'a> Planner<'a> {
             dead_nodes: BTreeSet::new(),
             senders: BTreeSet::new(),
             receivers: BTreeSet::new(),
+            departing_nodes: topology
+                .shards
+                .values()
+                .flat_map(|shard| shard.departing_nodes.clone())
+                .collect(),
             changeable_shards: BTreeSet::new(),
             last_shard_index: topology
                 .iter_region_shards(region)
@@ -177,16 +205,11 @@ impl<'a> Planner<'a> {
         planner
     }
 
-    /// Returns the report of the shard's leader.
-    fn get_shard_report(&self, shard: ShardId) -> Option<&'a ShardReport> {
-        let leader = self.observation.statuses.get(&shard)?.leader;
-        self.observation.reports.get(&leader)?.shards.get(&shard)
-    }
-
     /// Returns what a shard adds to the load of its nodes. An idle, empty shard has weight 1. A hot rate adds 2,
     /// and the size of a large database adds 1 to a replica.
     fn get_weights(&self, shard: ShardId) -> NodeLoad {
         let (requests_per_s, size_bytes) = self
+            .observation
             .get_shard_report(shard)
             .map_or((0.0, 0), |report| (report.requests_per_s, report.size_bytes));
         let leader_weight = 1.0 + 2.0 * requests_per_s / f64::from(self.config.hot_requests_per_s);

@@ -4,7 +4,7 @@
 
 use kuroshio_proto::{NodeId, ShardId, ShardStatus};
 
-use super::{Planner, lacks_region_shard};
+use super::{Planner, has_region_shard_shortage, iter_shared_shards, lacks_region_shard};
 use crate::placement::hysteresis::Condition;
 use crate::plan::REPLICA_COUNT;
 use crate::{ShardPurpose, ShardRecord, ShardState, Survive};
@@ -42,7 +42,7 @@ impl Planner<'_> {
     ) -> Option<Candidates> {
         let allows_other_region =
             shard.spans_regions() && other_members.iter().any(|node| node.get_region() == self.region);
-        let size_bytes = self.get_shard_report(shard.id).map_or(0, |report| report.size_bytes);
+        let size_bytes = self.observation.get_shard_report(shard.id).map_or(0, |report| report.size_bytes);
         let eligible_nodes = self.observation.reports.iter().filter(|&(&node, report)| {
             (allows_other_region || node.get_region() == self.region)
                 && report.spare_bytes > size_bytes
@@ -138,20 +138,21 @@ impl Planner<'_> {
         }
     }
 
-    /// Founds shards until the region has `shards_per_node` for each available node, and one that survives
-    /// the region.
+    /// Founds shards until the region has `shards_per_node` for each available node, and enough that
+    /// survive the region.
     pub(super) fn found_shards(&mut self, shards_per_node: usize) {
         let nodes = self.topology.iter_region_nodes(self.region);
         let node_count = nodes.filter(|node| self.is_available(node.spec.id)).count();
-        let shards = self.topology.iter_region_shards(self.region).filter(|shard| {
-            shard.purpose == ShardPurpose::Shared
-                && shard.survive == Survive::Zone
-                && shard.state != ShardState::Abandoned
-        });
+        let shards = iter_shared_shards(self.topology, self.region, Survive::Zone);
         for _ in shards.count()..node_count * shards_per_node {
             self.found_shard(Survive::Zone, ShardPurpose::Shared);
         }
-        if lacks_region_shard(self.topology, self.region) {
+        let has_shortage =
+            has_region_shard_shortage(self.topology, self.region, self.config, self.observation)
+                && self
+                    .hysteresis
+                    .confirm_condition(Condition::RegionShardShortage, self.config.balance_delay_ms);
+        if has_shortage || lacks_region_shard(self.topology, self.region) {
             self.found_shard(Survive::Region, ShardPurpose::Shared);
         }
     }

@@ -1,12 +1,19 @@
 //! Runs the planner against a model of a cluster, in which every operation takes one round.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use kuroshio_proto::{DatabaseId, DiskId, Route};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::database::tests::build_record;
 use crate::membership::tests::build_topology;
-use crate::placement::report::DatabaseReport;
-use crate::{DatabaseState, MembershipChange, NodeDefinition};
+use crate::placement::report::build_report;
+use crate::{
+    DatabaseRecord, DatabaseSample, DatabaseState, MembershipChange, NodeDefinition, NodeSample, ShardSample,
+};
 
 const HOME: RegionId = RegionId(0);
 const ROUND_MS: u64 = 2_000;
@@ -22,6 +29,9 @@ struct Model {
     shard_reports: BTreeMap<ShardId, ShardReport>,
     /// Each database with its request rate and its size.
     databases: Vec<(DatabaseRecord, f64, u64)>,
+    /// The highest relative deviation of a sample from a database's request rate.
+    rate_noise: f64,
+    random: StdRng,
     move_count: usize,
     /// The number of replicas that have been copied.
     transfer_count: usize,
@@ -39,6 +49,8 @@ impl Model {
             full_nodes: BTreeSet::new(),
             shard_reports: BTreeMap::new(),
             databases: Vec::new(),
+            rate_noise: 0.0,
+            random: StdRng::seed_from_u64(0),
             move_count: 0,
             transfer_count: 0,
         };
@@ -70,7 +82,7 @@ impl Model {
         let (shard, index) = (ShardId::new(HOME, shard_index), self.databases.len() as u64);
         let record = DatabaseRecord {
             name: format!("database-{index}"),
-            route: Route { shard, database: DatabaseId(index) },
+            route: Route { shard, database: DatabaseId(DatabaseId::FIRST_TENANT.0 + index) },
             survive: self.topology.shards[&shard].survive,
             ..build_record(1, DatabaseState::Active)
         };
@@ -81,19 +93,40 @@ impl Model {
         &self.topology.shards[&self.databases[database_index].0.route.shard]
     }
 
+    /// Reports through the production code, so rates are smoothed and only some databases are named.
     fn observe_databases(&mut self, inventory: &mut Inventory) {
-        if !self.databases.is_empty() {
-            self.shard_reports.clear();
+        if self.databases.is_empty() {
+            return;
         }
+        let mut samples: BTreeMap<_, _> = self.topology.shards.keys().map(|&id| (id, Vec::new())).collect();
         for &(ref record, requests_per_s, size_bytes) in &self.databases {
             let Route { shard, database } = record.route;
-            let report = self.shard_reports.entry(shard).or_default();
-            report.requests_per_s += requests_per_s;
-            report.databases.push(DatabaseReport { database, requests_per_s, size_bytes });
+            let noise = 1.0 + self.rate_noise * self.random.random_range(-1.0..=1.0);
+            let request_count = (noise * requests_per_s * ROUND_MS as f64 / 1000.0) as u64;
+            let sample = DatabaseSample { database, request_count, size_bytes, feed_bytes: 0 };
+            samples.get_mut(&shard).unwrap().push(sample);
             *inventory.counts.entry(shard).or_default() += 1;
             inventory.records.insert(database, Arc::new(record.clone()));
-            inventory.dedicated_sizes.insert(shard, size_bytes);
         }
+        for (shard, databases) in samples {
+            let size_bytes = databases.iter().map(|sample| sample.size_bytes).sum();
+            let shards = vec![ShardSample { shard, size_bytes, databases }];
+            let sample = NodeSample { disk: DiskId(0), spare_bytes: 0, shards };
+            let shards = self.shard_reports.remove_entry(&shard).into_iter().collect();
+            let previous = NodeReport { disk: DiskId(0), spare_bytes: 0, shards };
+            let report = build_report(&self.config, sample, Duration::from_millis(ROUND_MS), Some(&previous));
+            self.shard_reports.extend(report.shards);
+        }
+    }
+
+    /// Returns the lowest and the highest ratio of a shared shard's sum of `select` to the mean.
+    fn measure_spread(&self, survive: Survive, select: fn(&(DatabaseRecord, f64, u64)) -> f64) -> (f64, f64) {
+        let sum_shard = |shard: &ShardRecord| -> f64 {
+            self.databases.iter().filter(|(record, ..)| record.route.shard == shard.id).map(select).sum()
+        };
+        let sums: Vec<_> = iter_shared_shards(&self.topology, HOME, survive).map(sum_shard).collect();
+        let mean = sums.iter().sum::<f64>() / sums.len() as f64;
+        sums.iter().fold((f64::INFINITY, 0.0), |(min, max), sum| (min.min(sum / mean), max.max(sum / mean)))
     }
 
     fn observe_cluster(&mut self) -> Observation {
@@ -119,10 +152,21 @@ impl Model {
             }
         }
         self.observe_databases(&mut observation.databases);
-        observation.has_remote_reports = requires_remote_reports(&self.topology, HOME, &observation);
-        let is_visible = |node: &&NodeId| node.get_region() == HOME || observation.has_remote_reports;
-        for &node in
-            self.topology.nodes.keys().filter(is_visible).filter(|node| !self.stopped_nodes.contains(node))
+        self.add_reports(&mut observation, |node| node.get_region() == HOME);
+        observation.has_remote_reports =
+            requires_remote_reports(&self.topology, HOME, &self.config, &observation);
+        if observation.has_remote_reports {
+            self.add_reports(&mut observation, |node| node.get_region() != HOME);
+        }
+        observation
+    }
+
+    fn add_reports(&self, observation: &mut Observation, is_visible: impl Fn(NodeId) -> bool) {
+        for &node in self
+            .topology
+            .nodes
+            .keys()
+            .filter(|&&node| is_visible(node) && !self.stopped_nodes.contains(&node))
         {
             let led_shards = observation.statuses.iter().filter(|(_, status)| status.leader == node);
             let shards = led_shards
@@ -133,7 +177,6 @@ impl Model {
                 .reports
                 .insert(node, NodeReport { disk: DiskId(u64::from(node.0) + 1000), spare_bytes, shards });
         }
-        observation
     }
 
     /// Plans and performs one round, and returns whether it did anything.
@@ -305,6 +348,15 @@ fn draining_and_full_nodes_lose_their_replicas() {
 }
 
 #[test]
+fn full_node_keeps_its_other_replicas_if_one_frees_enough_space() {
+    let mut model = Model::new(&[9]);
+    let replica_count = model.count_replicas(NodeId(1));
+    model.full_nodes.insert(NodeId(1));
+    model.run_for(100_000);
+    assert_eq!(model.count_replicas(NodeId(1)), replica_count - 1);
+}
+
+#[test]
 fn two_hot_or_large_shards_end_on_different_nodes() {
     let hot = ShardReport { requests_per_s: 100_000.0, ..Default::default() };
     for report in [hot, ShardReport { size_bytes: 50 << 30, ..Default::default() }] {
@@ -385,7 +437,7 @@ fn bursts_move_nothing_and_a_vacant_shard_is_used_again() {
     assert_eq!(run_at_rate(&mut model, 0, 10.0, 590_000), 1);
     assert_eq!(run_at_rate(&mut model, 0, 10.0, 30_000), 2);
     assert_eq!(model.get_shard(0).purpose, ShardPurpose::Shared);
-    assert_eq!(run_at_rate(&mut model, 1, 21_000.0, 80_000), 3);
+    assert_eq!(run_at_rate(&mut model, 1, 21_000.0, 100_000), 3);
     assert_eq!(model.get_shard(1).id, dedicated_shard);
 }
 
@@ -399,11 +451,87 @@ fn dedicated_shards_are_limited_to_one_per_node() {
 }
 
 #[test]
-fn hot_shard_gives_databases_to_idle_shards() {
+fn busy_or_large_shard_gives_databases_to_the_others() {
+    for (requests_per_s, size_bytes) in [(1_000.0, 0), (100.0, 0), (0.0, 100 << 20)] {
+        let mut model = Model::new(&[3]);
+        (0..60).for_each(|_| model.add_database(1, requests_per_s, size_bytes));
+        assert!(!model.run_for(58_000));
+        model.run_until_quiet();
+        let (min, max) = model.measure_spread(Survive::Zone, |_| 1.0);
+        assert!(max - min <= 0.45 && model.move_count <= 42, "{min}, {max}, {} moves", model.move_count);
+    }
+}
+
+#[test]
+fn negligible_or_indivisible_load_moves_nothing() {
+    for loads in [&[(10.0, 1 << 20); 60][..], &[(15_000.0, 3 << 30), (1.0, 1 << 10), (1.0, 1 << 10)]] {
+        let mut model = Model::new(&[3]);
+        loads
+            .iter()
+            .for_each(|&(requests_per_s, size_bytes)| model.add_database(1, requests_per_s, size_bytes));
+        model.run_until_quiet();
+        assert_eq!(model.move_count, 0);
+    }
+}
+
+#[test]
+fn full_shards_receive_no_databases() {
     let mut model = Model::new(&[3]);
-    (0..60).for_each(|_| model.add_database(1, 1_000.0, 0));
+    model.full_nodes.insert(NodeId(2));
+    (0..60).for_each(|_| model.add_database(1, 0.0, 100 << 20));
     model.run_until_quiet();
-    let rates: Vec<_> = model.shard_reports.values().map(|report| report.requests_per_s).collect();
-    assert!(rates.len() == 3 && rates.iter().all(|&rate| rate <= 30_000.0), "{rates:?}");
-    assert!(model.move_count <= 60, "{} moves", model.move_count);
+    assert_eq!(model.move_count, 0);
+}
+
+#[test]
+fn added_nodes_take_their_share_of_a_moderate_load() {
+    let mut model = Model::new(&[6]);
+    (0..1_800).for_each(|index| model.add_database(1 + index % 6, 10.0, 1 << 20));
+    model.rate_noise = 0.5;
+    model.run_until_quiet();
+    assert_eq!(model.move_count, 0);
+    let nodes = ["zone-0", "zone-1", "zone-2"].map(|zone| model.add_node(zone, 1));
+    model.run_for(120_000);
+    let (min, max) = model.measure_spread(Survive::Zone, |&(_, requests_per_s, _)| requests_per_s);
+    assert!(min >= 0.75 && max <= 1.25, "{min}, {max}");
+    model.run_until_quiet();
+    assert!(model.move_count <= 750, "{} moves for a share of 600 databases", model.move_count);
+    assert!(nodes.iter().all(|&node| model.count_leaders(node) >= 1 && model.count_replicas(node) >= 3));
+}
+
+#[test]
+fn skewed_sizes_and_noisy_rates_converge_and_stay() {
+    for seed in 0..5 {
+        let mut model = Model::new(&[12]);
+        (model.random, model.rate_noise) = (StdRng::seed_from_u64(seed), 0.3);
+        for index in 0..600 {
+            let [rate_rank, size_rank] = [(); 2].map(|()| model.random.random_range(4..604));
+            model.add_database(1 + index % 8, 8_000.0 / f64::from(rate_rank), (4 << 30) / size_rank as u64);
+        }
+        model.run_until_quiet();
+        let (_, max_rate) = model.measure_spread(Survive::Zone, |&(_, requests_per_s, _)| requests_per_s);
+        let (_, max_size) = model.measure_spread(Survive::Zone, |&(_, _, size_bytes)| size_bytes as f64);
+        assert!(max_rate <= 1.35 && max_size <= 1.35, "seed {seed}: {max_rate}, {max_size}");
+        assert!(model.move_count <= 150, "seed {seed}: {} moves", model.move_count);
+        // A difference that is close to the tolerance may still exceed it by chance.
+        model.move_count = 0;
+        model.run_for(3_600_000);
+        assert!(model.move_count <= 6, "seed {seed}: {} moves in an hour", model.move_count);
+    }
+}
+
+#[test]
+fn region_survivable_databases_get_more_shards_as_they_grow() {
+    let mut model = Model::new(&[6, 3, 3]);
+    (0..8).for_each(|_| model.add_database(7, 100.0, 100 << 20));
+    model.run_until_quiet();
+    assert_eq!(model.move_count, 0);
+    assert!(!model.observe_cluster().has_remote_reports);
+    (0..27).for_each(|_| model.add_database(7, 100.0, 100 << 20));
+    model.run_until_quiet();
+    assert_eq!(iter_shared_shards(&model.topology, HOME, Survive::Region).count(), 4);
+    let (min, max) = model.measure_spread(Survive::Region, |_| 1.0);
+    assert!(max - min <= 0.35, "{min}, {max}");
+    assert!((0..35).all(|index| model.get_shard(index).survive == Survive::Region));
+    assert!(!model.observe_cluster().has_remote_reports);
 }
