@@ -39,12 +39,10 @@ impl Location {
         })
     }
 
-    /// Like [`Location::open`], but creates a missing directory, which only its owner can read.
+    /// Like [`Location::open`], but creates a missing directory.
     pub fn create(text: &str) -> Result<Self> {
-        use std::os::unix::fs::DirBuilderExt;
         if !text.contains("://") {
-            let result = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(text);
-            result.with_context(|| format!("cannot create the directory {text}"))?;
+            std::fs::create_dir_all(text).with_context(|| format!("cannot create the directory {text}"))?;
         }
         Self::open(text)
     }

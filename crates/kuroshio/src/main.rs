@@ -18,6 +18,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use rustix::fs::Mode;
 
 /// Atomic, ordered key-value transactions across regions in one round trip.
 #[derive(Parser)]
@@ -58,6 +59,10 @@ enum Command {
 fn run_command(command: Command) -> Result<ExitCode> {
     if matches!(command, Command::Node { .. } | Command::Bench(_)) {
         allocator::keep_memory_resident();
+    }
+    // Data directories and backups hold tenants' data. The reports of the other two commands do not.
+    if !matches!(command, Command::Bench(_) | Command::Verify(_)) {
+        rustix::process::umask(Mode::RWXG | Mode::RWXO);
     }
     match command {
         Command::Dev(arguments) => dev::run_dev(arguments)?,

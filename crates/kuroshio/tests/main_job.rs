@@ -90,3 +90,15 @@ async fn conflicting_starts_are_refused() {
     let status_url = format!("{}/v1/node/status", cluster.get_node("us-east-2").url);
     assert_eq!(cluster.http.get(status_url).send().await.unwrap().status(), 401);
 }
+
+#[tokio::test]
+async fn other_users_can_read_no_file_of_a_node_or_of_a_backup() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    cluster.create_database("game", "us-east").await;
+    let directory = cluster.directory.path().to_str().unwrap();
+    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
+    assert!(run_program(&["backup", "game", "--to", directory, &cluster_flag]).status.success());
+    let mut command = std::process::Command::new("find");
+    let output = command.args([directory, "-mindepth", "1", "-perm", "/077"]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "");
+}
