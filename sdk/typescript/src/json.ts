@@ -29,6 +29,19 @@ export function parseJson(text: string): unknown {
   );
 }
 
+/** Throws for a part of `document` that `JSON.stringify` would lose, such as NaN or a `Map`. */
+export function validateDocument(document: unknown): void {
+  if (typeof document === "number" && !Number.isFinite(document)) {
+    throw new TypeError(`json contains ${document}, expected finite numbers`);
+  }
+  if (typeof document !== "object" || document === null || "toJSON" in document) return;
+  const tag = Object.prototype.toString.call(document);
+  if (tag !== "[object Object]" && tag !== "[object Array]") {
+    throw new TypeError(`json contains ${tag}, expected plain objects and arrays`);
+  }
+  Object.values(document).forEach(validateDocument);
+}
+
 /** Like `JSON.stringify`, but writes a bigint as a number with all its digits. */
 export function formatJson(document: unknown): string {
   try {

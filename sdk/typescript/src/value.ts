@@ -1,7 +1,7 @@
 /** Values and entries, and their JSON forms. */
 
 import { decodeBase64, encodeBase64 } from "./bytes.js";
-import type { JsonValue } from "./json.js";
+import { type JsonValue, validateDocument } from "./json.js";
 import { decodeKey, type Key, type WireKey } from "./key.js";
 
 /** A signed 64-bit counter, text, bytes, a document, or a serialized value that a Deno KV client wrote. */
@@ -46,7 +46,10 @@ export function encodeValue(value: Value): WireValue {
   if (typeof value === "string") return { string: value };
   if (value instanceof Uint8Array) return { bytes: encodeBase64(value) };
   if (typeof value === "object" && value !== null && Object.keys(value).length === 1) {
-    if ("json" in value && value.json !== undefined) return { json: value.json };
+    if ("json" in value && value.json !== undefined) {
+      validateDocument(value.json);
+      return { json: value.json };
+    }
     if ("v8" in value && value.v8 instanceof Uint8Array) return { v8: encodeBase64(value.v8) };
   }
   throw new TypeError(`value has the type ${typeof value}, expected a bigint, string, Uint8Array, { json } or { v8 }`);

@@ -55,6 +55,8 @@ test("the builder refuses arguments that would change their meaning in JSON", ()
   assert.throws(() => bundle.setValue(["key"], "", { ttlMs: NaN }), /ttlMs is NaN/);
   assert.throws(() => bundle.setValue(["key"], 5 as never), /value has the type number/);
   assert.throws(() => bundle.addToCounter(["gold"], 1, { maximum: 5 } as never), /unknown field maximum/);
+  assert.throws(() => bundle.setValue(["key"], { json: { scores: [1, NaN] } }), /json contains NaN/);
+  assert.throws(() => bundle.setValue(["key"], { json: { items: new Map() } } as never), /contains \[object Map\]/);
 });
 
 test("each mutation returns its typed result, and each failed check its entry", async () => {
