@@ -1,9 +1,11 @@
 //! The I/O around the [`Dispatcher`]: one task per gateway, which keeps its stream open, and one timer task.
 //!
 //! Callers put requests into the dispatcher directly. The HTTP/2 connection takes whatever is queued whenever
-//! it can write, so batches grow with load and no request waits for a batching timer.
+//! it can write, so batches grow with load. Only a busy client that follows gateway preferences pauses
+//! between the batches of a stream.
 
 use std::sync::Arc;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use futures::stream;
@@ -29,6 +31,8 @@ const MAX_FRAME_BYTES: u32 = 256 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A stream that lasted this long resets the backoff between connection attempts.
 const STABLE_STREAM_DURATION: Duration = Duration::from_secs(1);
+/// The pause of a busy stream. The timer rounds it up, by half a millisecond on average.
+const STREAM_PAUSE: Duration = Duration::from_millis(2);
 
 /// The generated client of one gateway. It connects on first use, and again after a failure.
 pub(crate) type GatewayStub = KuroshioClient<InterceptedService<Channel, TokenInterceptor>>;
@@ -149,9 +153,20 @@ impl Connection {
         let (shared, index) = (&self.shared, self.gateway_index);
         let stream_number = shared.dispatcher.lock().get_stream_number(index);
         let sender_state = shared.clone();
+        let (mut pause, mut is_paused) = (Box::pin(sleep(Duration::ZERO)), false);
         let requests = stream::poll_fn(move |context| {
+            if is_paused {
+                ready!(pause.as_mut().poll(context));
+                is_paused = false;
+            }
             let now_ms = sender_state.read_clock_ms();
-            sender_state.dispatcher.lock().poll_batch(now_ms, index, stream_number, context.waker())
+            let mut dispatcher = sender_state.dispatcher.lock();
+            let batch = ready!(dispatcher.poll_batch(now_ms, index, stream_number, context.waker()));
+            is_paused = dispatcher.should_pause_stream(index);
+            if is_paused {
+                pause.as_mut().reset(Instant::now() + STREAM_PAUSE);
+            }
+            Poll::Ready(batch)
         });
         let start_ms = shared.read_clock_ms();
         let response = timeout(self.connect_timeout, self.stub.exchange(requests)).await.map_err(|_| {
@@ -166,7 +181,7 @@ impl Connection {
         shared.connection_signal.notify_one();
         while let Some(batch) = batches.message().await? {
             let now_ms = shared.read_clock_ms();
-            let completions = shared.dispatcher.lock().handle_replies(now_ms, index, batch.replies);
+            let completions = shared.dispatcher.lock().handle_replies(now_ms, index, batch);
             for (sender, reply) in completions {
                 // The caller may have dropped its future.
                 let _ = sender.send(Ok(reply));

@@ -16,12 +16,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use kuroshio_grpc::RequestBatch;
-use kuroshio_grpc::v1::{StreamReply, stream_reply};
+use kuroshio_grpc::v1::{ReplyBatch, StreamReply, stream_reply};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 
 use crate::ClientConfig;
+use crate::affinity::Affinity;
 use crate::retry::{RetryBudget, draw_backoff};
 use crate::throttle::{Throttle, ThrottleKey};
 
@@ -30,6 +31,8 @@ const MAX_BATCH_BYTES: usize = 256 * 1024;
 const MAX_BATCH_REQUEST_COUNT: usize = 1024;
 /// New calls go to one gateway until its queue is sent or has this length, which keeps batches large.
 const ROTATION_QUEUE_LENGTH: usize = 256;
+/// The unanswered requests from which a gateway's stream pauses between batches.
+const MIN_PACED_REQUEST_COUNT: usize = 16;
 /// The interval of the test for silent gateways, and the shortest backoff.
 const MAX_TIMER_DELAY_MS: u64 = 10;
 
@@ -114,7 +117,8 @@ pub(crate) struct Dispatcher {
     config: ClientConfig,
     calls: HashMap<u64, Call>,
     gateways: Vec<Gateway>,
-    /// The first choice for the next new call.
+    affinity: Affinity,
+    /// The first choice for the next new call that has no preferred gateway.
     next_gateway: usize,
     timers: BTreeMap<u64, Vec<u64>>,
     retry_budget: RetryBudget,
@@ -133,6 +137,7 @@ impl Dispatcher {
         Self {
             calls: HashMap::default(),
             gateways: config.gateway_urls.iter().map(|_| Gateway::default()).collect(),
+            affinity: Affinity::new(config.gateway_urls.len()),
             next_gateway: rand::random_range(0..config.gateway_urls.len()),
             timers: BTreeMap::new(),
             retry_budget: RetryBudget::new(config.min_retries_per_s),
@@ -195,8 +200,11 @@ impl Dispatcher {
             self.calls.insert(tag, call);
             return Ok(was_idle);
         }
+        let preferred_index = self.affinity.choose_gateway(now_ms, &call.throttle_key.database);
         self.calls.insert(tag, call);
-        if let Some(index) = self.assign_call(now_ms, tag, self.next_gateway) {
+        if let Some(index) = preferred_index.filter(|&index| self.gateways[index].is_responsive()) {
+            self.assign_call(now_ms, tag, index);
+        } else if let Some(index) = self.assign_call(now_ms, tag, self.next_gateway) {
             self.next_gateway =
                 index + usize::from(self.gateways[index].queue.len() >= ROTATION_QUEUE_LENGTH);
         }
@@ -282,6 +290,13 @@ impl Dispatcher {
         Poll::Ready(Some(RequestBatch { requests }))
     }
 
+    /// Returns whether the stream of gateway `index` should pause after the batch that it has just taken. Preferences
+    /// spread the calls of a busy client over all gateways, so that each call would otherwise have its own packet.
+    pub(crate) fn should_pause_stream(&self, index: usize) -> bool {
+        let Gateway { queue, unanswered_count, .. } = &self.gateways[index];
+        self.affinity.has_preferences() && queue.is_empty() && *unanswered_count >= MIN_PACED_REQUEST_COUNT
+    }
+
     /// Records that the stream of gateway `index` opened after `opening_ms`, which bounds its round-trip time.
     pub(crate) fn handle_connected(&mut self, now_ms: u64, index: usize, opening_ms: u64) {
         let gateway = &mut self.gateways[index];
@@ -306,13 +321,17 @@ impl Dispatcher {
         }
     }
 
-    /// Returns the calls that `replies` complete. The caller delivers them after releasing its lock.
+    /// Returns the calls that `batch` completes. The caller delivers them after releasing its lock.
     pub(crate) fn handle_replies(
         &mut self,
         now_ms: u64,
         index: usize,
-        replies: Vec<StreamReply>,
+        batch: ReplyBatch,
     ) -> Vec<(CallSender, StreamReply)> {
+        let ReplyBatch { replies, gateway_id } = batch;
+        if let Some(gateway_id) = gateway_id {
+            self.affinity.record_gateway(index, gateway_id);
+        }
         let gateway = &mut self.gateways[index];
         gateway.is_silent = false;
         gateway.silence_start_ms = now_ms;
@@ -322,6 +341,7 @@ impl Dispatcher {
             if let Some(refusal) = get_refusal(&reply) {
                 self.handle_refusal(now_ms, index, reply.tag, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
+                self.affinity.record_reply(&call.throttle_key.database, &reply);
                 let release_count = self
                     .throttles
                     .get_mut(&call.throttle_key)

@@ -22,6 +22,7 @@
 //! ```
 
 mod admin;
+mod affinity;
 mod builder;
 mod client;
 mod cluster_file;

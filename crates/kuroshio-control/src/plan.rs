@@ -2,9 +2,11 @@
 //!
 //! Each node is the first leader of `shards_per_node` zone-survivable shards. Every further replica goes to
 //! the node that shares a failure domain with the fewest earlier replicas of its shard, and among those to
-//! the node with the fewest replicas. The result depends only on the arguments.
+//! the node with the fewest replicas. A node that already exchanges Raft messages with the leader comes first
+//! while it has less than its share, because messages to the same node share packets (`journal/node-count.md`).
+//! The result depends only on the arguments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{NodeId, RegionId, ShardId};
 
@@ -29,7 +31,13 @@ impl ClusterSpec {
         require!(shards_per_node > 0, "shards_per_node is 0, expected at least 1");
         require!(!admin_token.is_empty(), "admin_token is empty, expected at least 1 character");
 
-        let mut planner = Planner { nodes: &nodes, replica_counts: BTreeMap::new(), shards: Vec::new() };
+        let mut planner = Planner {
+            nodes: &nodes,
+            replica_counts: BTreeMap::new(),
+            even_replica_count: shards_per_node.saturating_mul(REPLICA_COUNT - 1),
+            peers: BTreeSet::new(),
+            shards: Vec::new(),
+        };
         let mut next_shard_ids = Vec::new();
         for (region, RegionSpec { name, .. }) in (0..).map(RegionId).zip(&regions) {
             let leaders: Vec<_> = nodes.iter().filter(|node| node.id.get_region() == region).collect();
@@ -85,6 +93,10 @@ struct Planner<'a> {
     /// Counts the replicas that each node holds, except those of the zone-survivable shards that it leads,
     /// whose number is the same on all nodes.
     replica_counts: BTreeMap<NodeId, usize>,
+    /// The value of `replica_counts` on every node after an even placement of the zone-survivable shards.
+    even_replica_count: usize,
+    /// The pairs of a leader and one of its followers, in both orders.
+    peers: BTreeSet<(NodeId, NodeId)>,
     shards: Vec<ShardSpec>,
 }
 
@@ -99,6 +111,9 @@ impl<'a> Planner<'a> {
         for node in &founders[usize::from(survive == Survive::Zone)..] {
             *self.replica_counts.entry(node.id).or_default() += 1;
         }
+        for node in &founders[1..] {
+            self.peers.extend([(leader.id, node.id), (node.id, leader.id)]);
+        }
         self.shards.push(ShardSpec { id, survive, founders: founders.iter().map(|node| node.id).collect() });
     }
 
@@ -110,11 +125,14 @@ impl<'a> Planner<'a> {
         candidates.min_by_key(|node| {
             let region = node.id.get_region();
             let same_region = founders.iter().filter(|founder| founder.id.get_region() == region);
+            let replica_count = self.replica_counts.get(&node.id).copied().unwrap_or(0);
+            let is_peer = founders.first().is_some_and(|leader| self.peers.contains(&(leader.id, node.id)));
             (
                 same_region.clone().count(),
                 same_region.filter(|founder| founder.zone == node.zone).count(),
                 regions.iter().position(|&candidate| candidate == region),
-                self.replica_counts.get(&node.id).copied().unwrap_or(0),
+                !is_peer || replica_count >= self.even_replica_count,
+                replica_count,
                 // Ties go to the nodes after the leader, so that the last shards still have a choice.
                 founders.first().is_some_and(|leader| node.id < leader.id),
             )

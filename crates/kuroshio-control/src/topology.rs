@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, ShardId};
-use kuroshio_routing::Router;
+use kuroshio_routing::{GatewayAffinity, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
@@ -124,6 +124,10 @@ pub struct Topology {
     /// The number of changes that the controllers of each region have made.
     pub placement_versions: BTreeMap<RegionId, u64>,
 }
+
+/// In a smaller region, forwarded requests share packets, and spreading each database over all gateways keeps their
+/// load even.
+const MIN_AFFINITY_NODE_COUNT: usize = 9;
 
 /// Returns the shard that holds a region's own system databases. Its leader runs the region's controller.
 pub const fn get_control_shard(region: RegionId) -> ShardId {
@@ -264,6 +268,23 @@ impl Topology {
             }
         }
         warm_peers
+    }
+
+    /// Returns the gateways that the clients of `node` should prefer. A dedicated shard has none, because its
+    /// database may be too hot for one gateway.
+    pub fn build_gateway_affinity(&self, node: NodeId) -> GatewayAffinity {
+        let mut affinity = GatewayAffinity::new(node);
+        let local_nodes = self.list_ingress_nodes(node.get_region());
+        for &region in self.regions.keys() {
+            let home_nodes = self.list_ingress_nodes(region);
+            if home_nodes.len() >= MIN_AFFINITY_NODE_COUNT {
+                let shards = self.iter_region_shards(region);
+                let shards = shards.filter(|shard| shard.purpose == ShardPurpose::Shared);
+                let leaders = shards.filter_map(|shard| Some((shard.id, *shard.members.first()?)));
+                affinity.add_shards(leaders, &home_nodes, &local_nodes);
+            }
+        }
+        affinity
     }
 }
 

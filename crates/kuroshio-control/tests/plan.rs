@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, Survive};
-use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
+use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, Survive, Topology};
+use kuroshio_proto::{DatabaseId, DiskId, NodeId, Now, Operation, RegionId, Route, ShardId, ShardRequest};
+use kuroshio_routing::{Router, RouterConfig, RouterOutput};
 
 /// Plans regions that lie on a line, at the squares of their indexes.
 fn plan_test_cluster(region_count: u16, nodes_per_region: u16, zone_count: u16) -> ClusterSpec {
@@ -59,6 +60,53 @@ fn zone_shards_span_zones_and_balance_nodes() {
             );
         }
     }
+}
+
+#[test]
+fn nodes_of_a_large_region_average_fewer_than_three_raft_peers() {
+    for node_count in [30, 31, 111] {
+        let spec = plan_test_cluster(1, node_count, 3);
+        let pairs = spec.shards.iter().flat_map(|shard| {
+            let leader = shard.founders[0];
+            shard.founders[1..].iter().map(move |&follower| (leader.min(follower), leader.max(follower)))
+        });
+        let pair_count = pairs.collect::<BTreeSet<_>>().len();
+        assert!(2 * pair_count < 3 * usize::from(node_count), "{pair_count} pairs among {node_count} nodes");
+    }
+}
+
+#[test]
+fn preferred_gateway_is_the_leader_or_sends_directly_to_it() {
+    let mut spec = plan_test_cluster(3, 12, 3);
+    // Region 1 is smaller than the others, so several gateways share each of its nodes as an ingress.
+    spec.nodes.retain(|node| node.id.get_region().0 != 1 || node.id.get_index() < 9);
+    let topology =
+        Topology::from_spec(&ClusterSpec::plan_cluster(spec.regions, spec.nodes, 1, "secret").unwrap());
+    let affinity = topology.build_gateway_affinity(NodeId::new(RegionId(0), 5));
+    let mut gateways_by_region = BTreeMap::<_, BTreeSet<_>>::new();
+    for shard in topology.shards.values().filter(|shard| shard.id != ShardId::CATALOG) {
+        for database in (100..120).map(DatabaseId) {
+            let route = Route { shard: shard.id, database };
+            let gateway = affinity.choose_gateway(route).unwrap();
+            gateways_by_region.entry(shard.id.get_region()).or_default().insert(gateway);
+            assert_eq!(gateway.get_region(), RegionId(0));
+            if gateway != shard.members[0] {
+                assert_ne!(shard.id.get_region(), RegionId(0));
+                let mut router = Router::new(gateway, RouterConfig::default(), 0);
+                topology.configure_router(gateway, &mut router);
+                router.submit_request(Now::default(), (), ShardRequest::new(route, &Operation::Describe), 1);
+                let outputs = router.take_outputs();
+                assert!(matches!(outputs[..], [RouterOutput::Send(node, _)] if node == shard.members[0]));
+            }
+        }
+    }
+    assert_eq!(gateways_by_region.values().map(BTreeSet::len).collect::<Vec<_>>(), [12; 3]);
+}
+
+#[test]
+fn small_regions_have_no_preferred_gateway() {
+    let topology = Topology::from_spec(&plan_test_cluster(3, 8, 3));
+    assert_eq!(topology.build_gateway_affinity(NodeId::new(RegionId(0), 0)).get_local_gateway(), None);
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl From<OperationResult> for stream_reply::Result {
 impl v1::StreamReply {
     /// Answers the request with `tag`.
     pub fn new(tag: u64, result: OperationResult) -> Self {
-        Self { tag, result: Some(result.into()) }
+        Self { tag, result: Some(result.into()), preferred_gateway_id: None }
     }
 
     /// Returns the result. A malformed reply says nothing about the request, so it leaves the outcome unknown.

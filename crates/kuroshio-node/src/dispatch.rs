@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use kuroshio_proto::{NodeId, Now};
-use kuroshio_routing::{ClusterClient, ResultSink, Router, RouterOutput, Submission, is_bulk_request};
+use kuroshio_routing::{
+    ClusterClient, GatewayAffinity, ResultSink, Router, RouterOutput, Submission, is_bulk_request,
+};
 use kuroshio_transport::{MessageHandler, Priority};
 use rand::RngCore;
 
@@ -117,6 +119,15 @@ impl ClusterClient for Node {
                 router.submit_request(now, caller, request, timeout.as_micros() as u64);
             }
         });
+    }
+
+    fn get_gateway_affinity(&self) -> Option<Arc<GatewayAffinity>> {
+        let topology = self.get_catalog().get_topology();
+        let mut cached = self.gateway_affinity.lock();
+        cached.take_if(|(source, _)| !Arc::ptr_eq(source, &topology));
+        let (_, affinity) =
+            cached.get_or_insert_with(|| (topology.clone(), topology.build_gateway_affinity(self.id).into()));
+        Some(affinity.clone())
     }
 
     fn read_clock(&self) -> Now {

@@ -13,7 +13,7 @@ use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::{Replica, ReplicaConfig, Timing, should_open_replica};
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
-use kuroshio_routing::{Router, RouterConfig};
+use kuroshio_routing::{GatewayAffinity, Router, RouterConfig};
 use kuroshio_storage::{
     Log, LogOptions, LogWriter, LogWriterOptions, OsFileSystem, RecoveredShard, StorageError,
 };
@@ -55,6 +55,8 @@ pub(crate) struct Node {
     pub router_state: Mutex<RouterState>,
     /// Wakes the router's timer task for an earlier deadline.
     pub router_timer: Notify,
+    /// The latest table, with the topology from which it was built.
+    pub gateway_affinity: Mutex<Option<(Arc<Topology>, Arc<GatewayAffinity>)>>,
     pub shards: RwLock<foldhash::HashMap<ShardId, ShardHandle>>,
     pub is_stopping: AtomicBool,
     pub credentials: Arc<Credentials>,
@@ -131,6 +133,7 @@ impl Node {
             budget: NodeBudget::new(config.get_memory_share(PIPELINE_MEMORY_PERCENT)),
             router_state: Mutex::new(RouterState { router, timer_deadline_us: u64::MAX }),
             router_timer: Notify::new(),
+            gateway_affinity: Mutex::default(),
             shards: RwLock::default(),
             is_stopping: AtomicBool::new(false),
             credentials,

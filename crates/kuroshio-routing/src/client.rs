@@ -9,6 +9,8 @@ use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use kuroshio_proto::{Now, Operation, OperationResult, Route, ShardRequest, Unknown, UnknownReason, codec};
 
+use crate::GatewayAffinity;
+
 /// A request with the caller's number for it.
 #[derive(Debug, Clone)]
 pub struct Submission {
@@ -29,6 +31,11 @@ pub trait ClusterClient: Send + Sync + 'static {
     /// Routes `submissions`, with retransmission and through failovers. `sink` receives exactly one result
     /// for each, at the latest `timeout` (plus the request's `wait_ms`) later.
     fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>);
+
+    /// Returns the gateways that clients should prefer, if this node serves clients and knows the topology.
+    fn get_gateway_affinity(&self) -> Option<Arc<GatewayAffinity>> {
+        None
+    }
 
     /// Reads the node's clocks.
     fn read_clock(&self) -> Now;

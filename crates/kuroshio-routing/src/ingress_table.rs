@@ -41,6 +41,11 @@ pub(crate) struct IngressTable {
     neighbor_choice_count: usize,
 }
 
+/// Returns the index, among the `node_count` nodes of another region, of the ingress that `gateway` uses first.
+pub(crate) fn get_first_ingress_index(gateway: NodeId, node_count: usize) -> usize {
+    usize::from(gateway.get_index()) % node_count.max(1)
+}
+
 impl IngressTable {
     /// Picks `ingress_count` consecutive `nodes`. The first depends on `local_node`, so that the gateways of
     /// one region spread over all nodes of the other, and each node has few links however large it is.
@@ -52,7 +57,7 @@ impl IngressTable {
         nodes: &[NodeId],
         ingress_count: usize,
     ) -> Vec<NodeId> {
-        let first_index = usize::from(local_node.get_index()) % nodes.len().max(1);
+        let first_index = get_first_ingress_index(local_node, nodes.len());
         let rotated_nodes = nodes[first_index..].iter().chain(&nodes[..first_index]);
         if region == local_node.get_region() {
             self.neighbors = rotated_nodes.clone().copied().filter(|&node| node != local_node).collect();

@@ -9,6 +9,7 @@
 //! Routing affects only latency. Every operation is idempotent, so a router may repeat any request, and the
 //! only answers that it originates are `unknown`.
 
+mod affinity;
 mod client;
 mod ingress_table;
 mod leader_table;
@@ -18,6 +19,7 @@ mod router;
 mod timer_queue;
 mod token_map;
 
+pub use affinity::GatewayAffinity;
 pub use client::*;
 pub use message::{encode_replica_message, is_bulk_request};
 pub use router::*;

@@ -27,6 +27,28 @@ fn get_unknown_reason(outcome: CommitOutcome) -> UnknownReason {
 }
 
 #[tokio::test]
+async fn calls_use_the_preferred_gateway_until_it_fails() {
+    let mut cluster = MockCluster::start(4, None);
+    let client = cluster.connect_client(|_| {}).await;
+    let run_calls = async |cluster: &mut MockCluster| {
+        let mut gateway_indexes = BTreeSet::new();
+        for _ in 0..8 {
+            let call = spawn_commit(&client);
+            let attempt = cluster.receive_attempt().await;
+            attempt.send_commit_with_preference(2);
+            assert_eq!(call.await.unwrap(), CommitOutcome::Committed(build_commit(1)));
+            gateway_indexes.insert(attempt.gateway_index);
+        }
+        gateway_indexes
+    };
+    run_calls(&mut cluster).await;
+    assert_eq!(run_calls(&mut cluster).await, [2].into());
+    cluster.kill_gateway(2);
+    wait_until(|| client.get_metrics().connected_gateway_count == 3).await;
+    assert_eq!(run_calls(&mut cluster).await, [0, 1, 3].into());
+}
+
+#[tokio::test]
 async fn late_reply_to_the_first_attempt_completes_the_call() {
     let mut cluster = MockCluster::start(2, None);
     let client = cluster.connect_client(|config| config.attempt_timeout = Duration::from_millis(20)).await;

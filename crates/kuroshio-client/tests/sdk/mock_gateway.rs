@@ -31,8 +31,18 @@ pub struct Attempt {
 
 impl Attempt {
     pub fn send_result(&self, result: OperationResult) {
-        let _ =
-            self.batches.unbounded_send(Ok(ReplyBatch { replies: vec![StreamReply::new(self.tag, result)] }));
+        self.send_reply(StreamReply::new(self.tag, result));
+    }
+
+    /// The id of each gateway is its index.
+    fn send_reply(&self, reply: StreamReply) {
+        let batch = ReplyBatch { replies: vec![reply], gateway_id: Some(self.gateway_index as u32) };
+        let _ = self.batches.unbounded_send(Ok(batch));
+    }
+
+    pub fn send_commit_with_preference(&self, gateway_index: usize) {
+        let reply = StreamReply::new(self.tag, Ok(Response::Outcome(Outcome::Committed(build_commit(1)))));
+        self.send_reply(StreamReply { preferred_gateway_id: Some(gateway_index as u32), ..reply });
     }
 
     pub fn send_commit(&self, sequence: u64) {
@@ -44,9 +54,7 @@ impl Attempt {
     }
 
     pub fn send_malformed_reply(&self) {
-        let _ = self
-            .batches
-            .unbounded_send(Ok(ReplyBatch { replies: vec![StreamReply { tag: self.tag, result: None }] }));
+        self.send_reply(StreamReply { tag: self.tag, ..Default::default() });
     }
 
     pub fn end_stream(&self, status: Status) {

@@ -18,7 +18,8 @@ use kuroshio_grpc::{
     DatabaseOperation, HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_stream_request,
 };
 use kuroshio_proto::{
-    ChangesRequest, InvalidRequest, Operation, RequestError, Response, ShardRequest, Unknown, UnknownReason,
+    ChangesRequest, InvalidRequest, NodeId, Operation, RequestError, Response, ShardRequest, Unknown,
+    UnknownReason,
 };
 use kuroshio_routing::{Submission, decode_result};
 use tokio::task::JoinSet;
@@ -56,6 +57,8 @@ pub struct Exchange {
     /// `None` once the node is shutting down.
     shutdown_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     work_count: usize,
+    /// This node, while its replies name preferred gateways.
+    local_gateway: Option<NodeId>,
 }
 
 impl Exchange {
@@ -73,6 +76,7 @@ impl Exchange {
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
             shutdown_signal: Some(Box::pin(service.shutdown.clone().cancelled_owned())),
             work_count: 0,
+            local_gateway: None,
             service,
         })
     }
@@ -97,6 +101,8 @@ impl Exchange {
         if self.queue.count_unanswered() == 0 {
             self.restart_heartbeat_timer();
         }
+        let affinity = self.service.cluster.get_gateway_affinity();
+        self.local_gateway = affinity.as_ref().and_then(|affinity| affinity.get_local_gateway());
         let mut pending_requests = Vec::with_capacity(batch.requests.len());
         let mut dispatches = Vec::with_capacity(batch.requests.len());
         for encoded_request in batch.requests {
@@ -104,10 +110,15 @@ impl Exchange {
             let (client_tag, request) = decode_stream_request(encoded_request)?;
             match request.map_err(RequestError::from).and_then(|request| self.plan_dispatch(request)) {
                 Ok(dispatch) => {
-                    let is_routed = matches!(dispatch, Dispatch::Routed(_));
-                    let size_bytes =
-                        encoded_bytes + if is_routed { ROUTED_OVERHEAD_BYTES } else { CALL_OVERHEAD_BYTES };
-                    pending_requests.push(PendingRequest { client_tag, size_bytes });
+                    let (overhead_bytes, preferred_gateway) = match &dispatch {
+                        Dispatch::Routed(request) => (
+                            ROUTED_OVERHEAD_BYTES,
+                            affinity.as_ref().and_then(|affinity| affinity.choose_gateway(request.route)),
+                        ),
+                        Dispatch::Unresolved(_) | Dispatch::Feed(_) => (CALL_OVERHEAD_BYTES, None),
+                    };
+                    let size_bytes = encoded_bytes + overhead_bytes;
+                    pending_requests.push(PendingRequest { client_tag, size_bytes, preferred_gateway });
                     dispatches.push(dispatch);
                 }
                 Err(error) => self.refusals.push(StreamReply::new(client_tag, Err(error))),
@@ -192,8 +203,10 @@ impl Exchange {
     fn take_replies(&mut self, context: &Context<'_>) -> Vec<StreamReply> {
         let mut replies = std::mem::take(&mut self.refusals);
         let results = self.queue.take_results(context.waker());
-        replies
-            .extend(results.into_iter().map(|(tag, result)| StreamReply::new(tag, decode_result(&result))));
+        replies.extend(results.into_iter().map(|(request, result)| StreamReply {
+            preferred_gateway_id: request.preferred_gateway.map(|node| node.0),
+            ..StreamReply::new(request.client_tag, decode_result(&result))
+        }));
         replies
     }
 
@@ -234,6 +247,6 @@ impl Stream for Exchange {
         };
         this.work_count += replies.len();
         this.restart_heartbeat_timer();
-        Poll::Ready(Some(Ok(ReplyBatch { replies })))
+        Poll::Ready(Some(Ok(ReplyBatch { replies, gateway_id: this.local_gateway.map(|node| node.0) })))
     }
 }

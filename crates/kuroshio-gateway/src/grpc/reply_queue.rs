@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::task::Waker;
 
 use bytes::Bytes;
-use kuroshio_proto::{OperationResult, Unknown, UnknownReason, codec};
+use kuroshio_proto::{NodeId, OperationResult, Unknown, UnknownReason, codec};
 use kuroshio_routing::ResultSink;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -32,6 +32,8 @@ pub struct PendingRequest {
     pub client_tag: u64,
     /// Its share of the node's byte budget.
     pub size_bytes: usize,
+    /// The hint that its reply carries.
+    pub preferred_gateway: Option<NodeId>,
 }
 
 pub struct ReplyQueue(Mutex<QueueState>);
@@ -42,8 +44,8 @@ struct QueueState {
     /// Holds `request_bytes`, which is the size of `pending_requests`.
     reservation: Reservation,
     request_bytes: usize,
-    /// Client tags with their encoded results.
-    results: VecDeque<(u64, Bytes)>,
+    /// Requests with their encoded results.
+    results: VecDeque<(PendingRequest, Bytes)>,
     result_bytes: usize,
     waker: Option<Waker>,
 }
@@ -84,7 +86,7 @@ impl ReplyQueue {
     }
 
     /// Takes the results for one batch. If there are none, the next delivery wakes `waker`.
-    pub fn take_results(&self, waker: &Waker) -> Vec<(u64, Bytes)> {
+    pub fn take_results(&self, waker: &Waker) -> Vec<(PendingRequest, Bytes)> {
         let mut state = self.0.lock();
         let (mut result_count, mut batch_bytes) = (0, 0);
         for (_, result) in &state.results {
@@ -124,7 +126,7 @@ impl ResultSink for ReplyQueue {
                     ));
             }
             state.result_bytes += result.len();
-            state.results.push_back((request.client_tag, result));
+            state.results.push_back((request, result));
         }
         state.request_bytes -= released_bytes;
         state.reservation.release_bytes(released_bytes);
