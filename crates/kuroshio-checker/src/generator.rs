@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use kuroshio_proto::limits::MAX_VALUE_BYTES;
 use kuroshio_proto::{
     Bounds, Bundle, ChangesRequest, Check, Consistency, CounterOperation, Entry, Expiry, Key, KeyRange,
     Mutation, Operation, OperationResult, Outcome, RangeRead, RangeToken, ReadRequest, RequestId, Response,
@@ -25,11 +26,23 @@ pub struct GeneratorOptions {
     pub key_count: u32,
     /// The longest time to live. With `None` no key expires, so every sequence number must belong to a request.
     pub max_ttl_ms: Option<u64>,
+    /// The sequence number at which the database was created.
+    pub initial_sequence: u64,
+    /// Whether one request id in ten is a string. A late copy of one executes in a recreated database.
+    pub uses_permanent_ids: bool,
+    /// Whether one value in 100 has up to 64 KiB, so that messages span many datagrams.
+    pub uses_large_values: bool,
 }
 
 impl Default for GeneratorOptions {
     fn default() -> Self {
-        Self { key_count: 8, max_ttl_ms: Some(500) }
+        Self {
+            key_count: 8,
+            max_ttl_ms: Some(500),
+            initial_sequence: 0,
+            uses_permanent_ids: true,
+            uses_large_values: false,
+        }
     }
 }
 
@@ -48,14 +61,14 @@ pub struct Generator {
 }
 
 impl Generator {
-    /// Starts a workload for a database whose `initial_sequence` is 0.
+    /// Starts a workload for an empty database.
     pub fn new(seed: u64, options: GeneratorOptions) -> Self {
         Self {
+            last_sequence: options.initial_sequence,
             options,
             random: SmallRng::seed_from_u64(seed),
             unix_time_ms: 0,
             request_count: 0,
-            last_sequence: 0,
             recent_requests: VecDeque::new(),
             old_requests: Vec::new(),
             recent_entries: VecDeque::new(),
@@ -106,7 +119,7 @@ impl Generator {
 
     fn generate_request(&mut self) -> (RequestId, Bundle) {
         self.request_count += 1;
-        let request_id = match self.random.random_ratio(1, 10) {
+        let request_id = match self.options.uses_permanent_ids && self.random.random_ratio(1, 10) {
             true => RequestId::Permanent(format!("request-{:x}", self.random.random::<u64>()).into()),
             false => RequestId::from_time(self.unix_time_ms, &self.random.random()),
         };
@@ -234,10 +247,13 @@ impl Generator {
     }
 
     fn generate_changes_request(&mut self) -> ChangesRequest {
+        let initial_sequence = self.options.initial_sequence;
         let after = match self.random.random_range(0..10) {
             0 => None,
-            1..5 => Some(self.random.random_range(0..=self.last_sequence)),
-            _ => Some(self.last_sequence.saturating_sub(self.random.random_range(0..4))),
+            1..5 => Some(self.random.random_range(initial_sequence..=self.last_sequence)),
+            _ => {
+                Some(self.last_sequence.saturating_sub(self.random.random_range(0..4)).max(initial_sequence))
+            }
         };
         ChangesRequest {
             after,
@@ -272,6 +288,11 @@ impl Generator {
     }
 
     fn generate_value(&mut self) -> Value {
+        if self.options.uses_large_values && self.random.random_ratio(1, 100) {
+            let mut content = vec![0; MAX_VALUE_BYTES >> self.random.random_range(0..8)];
+            self.random.fill(&mut content[..]);
+            return Value::from(content);
+        }
         let number = self.request_count;
         match self.random.random_range(0..6) {
             0 => Value::Int(self.random.random_range(-5..5)),

@@ -39,7 +39,7 @@ impl Call {
     }
 
     /// Returns the highest sequence number that the answer shows to be durable.
-    pub(crate) fn get_observed_sequence(&self) -> Option<u64> {
+    pub fn get_observed_sequence(&self) -> Option<u64> {
         match self.result.as_ref().ok()? {
             Response::Outcome(outcome) => Some(outcome.get_sequence()),
             Response::Read(response) => Some(response.sequence),
@@ -148,7 +148,7 @@ impl History {
             return retries;
         }
         if !self.has_final_read() {
-            return vec![build_final_read()];
+            return vec![build_full_read()];
         }
         let build_request = |after| {
             let limit = MAX_FEED_EVENT_COUNT;
@@ -198,12 +198,13 @@ impl History {
     pub(crate) fn has_final_read(&self) -> bool {
         let writes = self.calls.iter().filter(|call| call.can_take_sequence());
         let last_end_us = writes.map(|call| call.end_us).max().unwrap_or(0);
-        let final_read = build_final_read();
+        let final_read = build_full_read();
         let mut later_calls = self.calls.iter().filter(|call| call.start_us >= last_end_us);
         later_calls.any(|call| call.result.is_ok() && call.operation == final_read)
     }
 
-    pub(crate) fn find_last_sequence(&self) -> u64 {
+    /// Returns the highest sequence number that an answer has shown.
+    pub fn find_last_sequence(&self) -> u64 {
         self.calls
             .iter()
             .filter_map(Call::get_observed_sequence)
@@ -234,7 +235,8 @@ impl History {
     }
 }
 
-fn build_final_read() -> Operation {
+/// Returns a strong read of the whole database.
+pub fn build_full_read() -> Operation {
     let range = KeyRange::from_prefix(&Key::default());
     let read = RangeRead { range, limit: MAX_READ_ENTRY_COUNT, reverse: false, count_only: false };
     Operation::Read(ReadRequest { ranges: vec![read], ..ReadRequest::default() })

@@ -24,11 +24,13 @@ mod reads;
 mod replay;
 mod report;
 mod requests;
+mod restore;
 #[cfg(test)]
 mod tests;
 mod timeline;
 
 pub use generator::{Generator, GeneratorOptions};
-pub use history::{Call, ClockBounds, History, HistoryOptions};
+pub use history::{Call, ClockBounds, History, HistoryOptions, build_full_read};
 pub use replay::check_history;
 pub use report::{Summary, Violation, ViolationKind};
+pub use restore::check_restored_state;

@@ -25,6 +25,8 @@ pub enum ViolationKind {
     CommitTime,
     /// An answer has the wrong type, or contradicts the validity of its request.
     WrongResponse,
+    /// A restored database differs from the model's state at the restored sequence number.
+    WrongRestore,
     /// The history lacks its final read. See [`History::plan_closing_operations`](crate::History).
     IncompleteHistory,
 }

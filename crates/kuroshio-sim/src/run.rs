@@ -131,6 +131,7 @@ fn draw_load_options(operations_per_s: u64, random: &mut Random) -> LoadOptions 
         generator: GeneratorOptions {
             key_count: random.choose_value(&[1, 4, 16]),
             max_ttl_ms: random.choose_value(&[None, Some(500), Some(5_000)]),
+            ..GeneratorOptions::default()
         },
         operations_per_s,
         max_burst_count: random.choose_value(&[1, 8, 32]),

@@ -42,7 +42,6 @@ pub(crate) struct Injector {
     active_faults: BTreeMap<usize, Json>,
     stopped_nodes: Vec<usize>,
     moves: Vec<Move>,
-    pub(crate) completed_move_count: usize,
     /// The node with flipped bits, and the number of times that it has exited since.
     corrupt_node: Option<(usize, u32)>,
     replacement: Option<Replacement>,
@@ -73,7 +72,6 @@ impl Injector {
             active_faults: BTreeMap::new(),
             stopped_nodes: Vec::new(),
             moves: Vec::new(),
-            completed_move_count: 0,
             corrupt_node: None,
             replacement: None,
             fault_counts: BTreeMap::new(),
@@ -189,7 +187,7 @@ impl Injector {
 
     async fn wait_for_moves(&mut self) -> Result<()> {
         for started in std::mem::take(&mut self.moves) {
-            self.completed_move_count += usize::from(started.wait_for_completion(&self.run).await?);
+            started.wait_for_completion(&self.run).await?;
         }
         Ok(())
     }

@@ -1,17 +1,22 @@
-//! `kuroshio verify`: SDK clients load a real cluster while faults are injected, and every answer is checked.
+//! `kuroshio verify`: SDK and HTTP clients load a real cluster while faults are injected, and every answer is checked.
 //!
 //! The `workload` runs in rounds, each on fresh databases. The `recorder` keeps the history of each database,
 //! and `kuroshio-checker` checks it while the next round runs, so memory does not grow with the duration. The
-//! `injector` runs one episode of faults at a time, and requires the cluster to recover after each.
+//! `injector` runs one episode of faults at a time, and requires the cluster to recover after each. Some databases of each
+//! round also go through `moves`, `backups` or a `recreation`.
 
 mod arguments;
+mod backups;
 mod dev_cluster;
 mod disk;
 mod fault_kind;
+mod http_client;
 mod injector;
+mod json_forms;
 mod moves;
 mod nodes;
 mod recorder;
+mod recreation;
 mod replacement;
 mod run;
 mod workload;

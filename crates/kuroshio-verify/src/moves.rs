@@ -50,8 +50,8 @@ impl Move {
         start.await.with_context(|| format!("cannot move database {database} to {home_region}"))
     }
 
-    /// Returns false if the move was aborted, or the database was deleted first.
-    pub(crate) async fn wait_for_completion(&self, run: &Run) -> Result<bool> {
+    /// Also succeeds if the move was aborted, or the database was deleted first.
+    pub(crate) async fn wait_for_completion(&self, run: &Run) -> Result<()> {
         let Self { database, home_region, survive } = self;
         let timeout = run.get_recovery_timeout();
         let wait =
@@ -59,8 +59,11 @@ impl Move {
         let description = tokio::time::timeout(timeout, wait).await.with_context(|| {
             format!("the move of {database} to {home_region} did not end within {timeout:?}")
         })??;
-        Ok(description.is_some_and(|moved| {
-            (&moved.record.home_region, &moved.record.survive) == (home_region, survive)
-        }))
+        if description
+            .is_some_and(|moved| (&moved.record.home_region, &moved.record.survive) == (home_region, survive))
+        {
+            run.count_event("completed moves");
+        }
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Sends operations through the SDK, and records them for the checker.
+//! Records the calls to one database for the checker, and sends them through the SDK.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -10,10 +10,15 @@ use futures::stream::{self, StreamExt};
 use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, Violation, check_history};
 use kuroshio_client::{Client, CommitOutcome, Database, NotCommitted};
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
-use kuroshio_proto::{ChangesRequest, Operation, OperationResult, Outcome, RequestError, Response, Unknown};
-use parking_lot::Mutex;
+use kuroshio_proto::{
+    ChangesRequest, Consistency, Operation, OperationResult, Outcome, RequestError, Response, Unknown,
+    UnknownReason,
+};
+use parking_lot::{Mutex, MutexGuard};
+use rand::seq::IteratorRandom;
 
 const CLOSING_CONCURRENCY: usize = 10_000;
+const SAMPLED_COMMIT_COUNT: usize = 100;
 /// The pause between feed pages, and between repetitions of a closing operation.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -52,19 +57,44 @@ impl RunClock {
 /// A new database and the history of all calls to it.
 pub struct RecordedDatabase {
     name: String,
-    clock: RunClock,
+    pub(crate) clock: RunClock,
+    initial_sequence: u64,
     history: Mutex<History>,
 }
 
 impl RecordedDatabase {
     /// Starts the history of the empty database `name`.
     pub fn new(name: impl Into<String>, clock: RunClock, options: HistoryOptions) -> Self {
-        Self { name: name.into(), clock, history: Mutex::new(History::new(options)) }
+        Self {
+            name: name.into(),
+            clock,
+            initial_sequence: options.initial_sequence,
+            history: Mutex::new(History::new(options)),
+        }
     }
 
     /// Returns the name of the database.
     pub fn get_name(&self) -> &str {
         &self.name
+    }
+
+    pub(crate) fn get_initial_sequence(&self) -> u64 {
+        self.initial_sequence
+    }
+
+    pub(crate) fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.history.lock()
+    }
+
+    /// Returns some of the commits that have an outcome at or before `max_sequence`.
+    pub(crate) fn sample_recorded_commits(&self, max_sequence: u64) -> Vec<Operation> {
+        let history = self.history.lock();
+        let commits = history.get_calls().iter().filter(|call| {
+            matches!(call.operation, Operation::Commit { .. })
+                && call.get_observed_sequence().is_some_and(|sequence| sequence <= max_sequence)
+        });
+        let sample = commits.choose_multiple(&mut rand::rng(), SAMPLED_COMMIT_COUNT);
+        sample.into_iter().map(|call| call.operation.clone()).collect()
     }
 
     /// Permits one more sequence number for the seal of a move.
@@ -76,6 +106,25 @@ impl RecordedDatabase {
     pub async fn run_operation(&self, client: &Client, operation: Operation) -> OperationResult {
         let start_us = self.clock.read_elapsed_us();
         let result = send_operation(client.get_database(&self.name), operation.clone()).await;
+        self.record_call(operation, start_us, result)
+    }
+
+    /// Records a call that has just ended, and returns the recorded result.
+    pub(crate) fn record_call(
+        &self,
+        operation: Operation,
+        start_us: u64,
+        mut result: OperationResult,
+    ) -> OperationResult {
+        // A replica that lags may still serve the deleted database of the same name, which this history omits.
+        if let (Operation::Read(request), Ok(Response::Read(response))) = (&operation, &result)
+            && request.consistency == Consistency::Eventual
+            && response.sequence < self.initial_sequence
+        {
+            let message =
+                format!("an eventual read saw sequence {} of the deleted database", response.sequence);
+            result = Err(Unknown::new(UnknownReason::Unavailable, message).into());
+        }
         let call = Call { operation, start_us, end_us: self.clock.read_elapsed_us(), result: result.clone() };
         self.history.lock().record_call(call);
         result
@@ -83,8 +132,12 @@ impl RecordedDatabase {
 
     /// Records each feed event as soon as it is visible, through each of `clients` in turn. It never returns.
     pub async fn follow_feed(&self, clients: &[Client]) {
-        let mut request =
-            ChangesRequest { after: Some(0), limit: MAX_FEED_EVENT_COUNT, wait_ms: 1000, prefix: None };
+        let mut request = ChangesRequest {
+            after: Some(self.initial_sequence),
+            limit: MAX_FEED_EVENT_COUNT,
+            wait_ms: 1000,
+            prefix: None,
+        };
         for client in clients.iter().cycle() {
             match self.run_operation(client, Operation::Changes(request.clone())).await {
                 Ok(Response::Changes(page)) => request.after = Some(page.next_after),
@@ -132,7 +185,7 @@ impl RecordedDatabase {
     }
 }
 
-async fn send_operation(database: Database, operation: Operation) -> OperationResult {
+pub(crate) async fn send_operation(database: Database, operation: Operation) -> OperationResult {
     let outcome = match operation {
         Operation::Commit { request_id, bundle, .. } => database.commit_with_id(request_id, bundle).await,
         Operation::Cancel(request_id) => database.cancel(request_id).await,

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::VerifyArguments;
 use crate::dev_cluster::DevCluster;
 use crate::fault_kind::FaultKind;
+use crate::http_client::HttpClient;
 use crate::injector::Injector;
 use crate::moves::allow_deleted;
 use crate::nodes::NodeControl;
@@ -50,11 +51,14 @@ pub(crate) struct Run {
     pub(crate) clients: Vec<Client>,
     /// One client per region that repeats requests before they can be answered, and has a short timeout.
     pub(crate) short_timeout_clients: Vec<Client>,
+    pub(crate) http_client: HttpClient,
     /// Ends the load and the faults.
     pub(crate) stop: CancellationToken,
     /// The databases that receive load now, by name.
     pub(crate) loaded_databases: Mutex<BTreeMap<String, Arc<RecordedDatabase>>>,
     pub(crate) summary: Mutex<Summary>,
+    /// What the run has checked besides the histories, by its label in the report.
+    event_counts: Mutex<BTreeMap<&'static str, u64>>,
     failures: Mutex<Vec<anyhow::Error>>,
 }
 
@@ -89,7 +93,9 @@ async fn verify_cluster(arguments: VerifyArguments, cluster_path: &Path, directo
     let run_workload = async |name, rate, round_duration, seed_offset| {
         let random = SmallRng::seed_from_u64(run.seed.wrapping_add(seed_offset));
         run.record_result(
-            Workload { run: run.clone(), name, rate, round_duration, random }.run_rounds().await,
+            Workload { run: run.clone(), name, rate, round_duration, random, deleted: None }
+                .run_rounds()
+                .await,
         );
     };
     let run_injector = async {
@@ -108,7 +114,6 @@ async fn verify_cluster(arguments: VerifyArguments, cluster_path: &Path, directo
     }
     if let Some(injector) = &injector {
         println!("faults               {:?}", injector.fault_counts);
-        println!("completed moves      {}", injector.completed_move_count);
         if run.arguments.cluster.is_none() {
             injector.kill_all_nodes().await?;
         }
@@ -144,9 +149,11 @@ impl Run {
             regions: file.regions.clone(),
             clients: connect_clients(2000, 10_000).await?,
             short_timeout_clients: connect_clients(70, 400).await?,
+            http_client: HttpClient::new(file)?,
             stop: CancellationToken::new(),
             loaded_databases: Mutex::default(),
             summary: Mutex::default(),
+            event_counts: Mutex::default(),
             failures: Mutex::default(),
             arguments,
         })
@@ -158,6 +165,10 @@ impl Run {
 
     pub(crate) fn can_survive_region(&self) -> bool {
         self.regions.len() >= MIN_SURVIVING_REGION_COUNT
+    }
+
+    pub(crate) fn count_event(&self, label: &'static str) {
+        *self.event_counts.lock().entry(label).or_default() += 1;
     }
 
     /// Prints an error, and ends the load because of it.
@@ -276,6 +287,9 @@ impl Run {
         println!("feed events          {}", summary.feed_event_count);
         println!("system bundles       {}", summary.system_bundle_count);
         println!("term changes         {}", summary.term_change_count);
+        for (label, count) in self.event_counts.lock().iter() {
+            println!("{label:20} {count}");
+        }
         println!("violations           {}", self.failures.lock().len());
     }
 }

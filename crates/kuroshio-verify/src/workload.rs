@@ -1,5 +1,7 @@
 //! The load, in rounds. A round offers generated operations to fresh databases, open loop and from every
 //! region. Its histories are closed and checked, and its databases deleted, while the next round runs.
+//!
+//! In each round one database is backed up and restored, one reuses a deleted name, and some move.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,7 +17,10 @@ use rand::{Rng, SeedableRng};
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
+use crate::backups::{back_up_database, check_restore};
+use crate::moves::Move;
 use crate::recorder::RecordedDatabase;
+use crate::recreation::DeletedDatabase;
 use crate::run::Run;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(5);
@@ -26,6 +31,9 @@ const MAX_UNCHECKED_ROUND_COUNT: usize = 4;
 /// The moves that the placement controller may make in one round. Clients cannot observe them.
 const AUTOMATIC_MOVE_COUNT: usize = 2;
 const SHORT_RETENTION_MS: u64 = 5000;
+/// The indexes within a round of the databases that have these roles.
+const BACKED_UP_INDEX: usize = 0;
+const RECREATED_INDEX: usize = 1;
 
 /// One sequence of rounds.
 pub(crate) struct Workload {
@@ -35,6 +43,8 @@ pub(crate) struct Workload {
     pub(crate) rate: f64,
     pub(crate) round_duration: Duration,
     pub(crate) random: SmallRng,
+    /// The database whose name the next round reuses.
+    pub(crate) deleted: Option<DeletedDatabase>,
 }
 
 /// The load on one database.
@@ -42,8 +52,13 @@ struct DatabaseLoad {
     run: Arc<Run>,
     database: Arc<RecordedDatabase>,
     generator: Mutex<Generator>,
+    index: usize,
     seed: u64,
     rate: f64,
+    has_event_stream: bool,
+    /// The times after the start of the round at which the backup and the move begin.
+    backup_delay: Option<Duration>,
+    move_delay: Option<Duration>,
 }
 
 impl Workload {
@@ -59,13 +74,16 @@ impl Workload {
                 tasks.spawn(load.run_round(round_end.clone()));
             }
             let round_timer = tokio::time::sleep(self.round_duration);
+            while let Some(result) = tasks.try_join_next() {
+                self.deleted = result?.or(self.deleted);
+            }
             loads = self.create_databases(round_index).await?;
             run.stop.run_until_cancelled(round_timer).await;
             round_end.cancel();
             let max_task_count =
                 if run.stop.is_cancelled() { 0 } else { (MAX_UNCHECKED_ROUND_COUNT - 1) * database_count };
             while tasks.len() > max_task_count {
-                tasks.join_next().await.expect("the set is not empty")?;
+                self.deleted = tasks.join_next().await.expect("the set is not empty")?.or(self.deleted);
             }
             if max_task_count == 0 {
                 break;
@@ -81,10 +99,15 @@ impl Workload {
         let mut weights: Vec<_> = (1..=run.arguments.databases).map(|rank| 1.0 / f64::from(rank)).collect();
         weights.shuffle(random);
         let total_weight: f64 = weights.iter().sum();
-        let (mut definitions, mut loads) = (Vec::new(), Vec::new());
-        for (index, (weight, region)) in weights.iter().zip(run.regions.iter().cycle()).enumerate() {
+        let (mut definitions, mut history_options) = (Vec::new(), Vec::new());
+        for (index, region) in run.regions.iter().cycle().take(weights.len()).enumerate() {
             let name = format!("{}-{}-{round_index}-{index}", run.database_prefix, self.name);
-            let mut definition = DatabaseDefinition::new(&name, region);
+            let mut definition = match self.deleted.as_ref().filter(|_| index == RECREATED_INDEX) {
+                Some(deleted) => {
+                    DatabaseDefinition::new(&deleted.name, run.regions.choose(random).unwrap_or(region))
+                }
+                None => DatabaseDefinition::new(name, region),
+            };
             let mut options = HistoryOptions {
                 clock: Some(run.clock_bounds),
                 max_move_count: AUTOMATIC_MOVE_COUNT,
@@ -96,7 +119,7 @@ impl Workload {
                     options.request_retention_ms = SHORT_RETENTION_MS;
                     definition.settings.request_retention_ms = Some(SHORT_RETENTION_MS);
                 }
-                1 => {
+                1 if index != BACKED_UP_INDEX => {
                     options.allows_feed_trimming = true;
                     definition.settings.feed_retention_ms = Some(SHORT_RETENTION_MS);
                 }
@@ -105,35 +128,83 @@ impl Workload {
             if run.can_survive_region() && random.random_ratio(1, 6) {
                 definition.survive = Some(Survive::Region);
             }
+            definitions.push(definition);
+            history_options.push(options);
+        }
+        run.create_databases(definitions.clone()).await?;
+        if let Some(deleted) = self.deleted.take() {
+            history_options[RECREATED_INDEX].initial_sequence = deleted.check_successor(run).await?;
+        }
+        let mut loads = Vec::new();
+        for (index, (definition, options)) in definitions.into_iter().zip(history_options).enumerate() {
             let generator_options = GeneratorOptions {
                 key_count: [2, 8, 200][random.random_range(0..3)],
                 max_ttl_ms: random.random_bool(0.5).then_some(3000),
+                initial_sequence: options.initial_sequence,
+                uses_permanent_ids: index != RECREATED_INDEX,
+                uses_large_values: random.random_ratio(1, 3),
             };
-            definitions.push(definition);
+            let is_moved = run.regions.len() > 1 && random.random_ratio(1, 6);
             loads.push(Arc::new(DatabaseLoad {
                 run: run.clone(),
-                database: Arc::new(RecordedDatabase::new(name, run.clock, options)),
+                has_event_stream: !options.allows_feed_trimming && random.random_ratio(1, 4),
+                backup_delay: (index == BACKED_UP_INDEX)
+                    .then(|| self.round_duration.mul_f64(random.random())),
+                move_delay: is_moved.then(|| self.round_duration.mul_f64(random.random())),
+                index,
+                database: Arc::new(RecordedDatabase::new(definition.name, run.clock, options)),
                 generator: Mutex::new(Generator::new(random.random(), generator_options)),
                 seed: random.random(),
-                rate: self.rate * weight / total_weight,
+                rate: self.rate * weights[index] / total_weight,
             }));
         }
-        run.create_databases(definitions).await?;
         Ok(loads)
     }
 }
 
 impl DatabaseLoad {
-    /// Offers load until `round_end`, checks the history, and reports a failure to the run.
-    async fn run_round(self: Arc<Self>, round_end: CancellationToken) {
+    /// Offers load until `round_end`, checks the history, and reports a failure to the run. Returns the deleted
+    /// database if a later round should reuse its name.
+    async fn run_round(self: Arc<Self>, round_end: CancellationToken) -> Option<DeletedDatabase> {
+        let (run, database) = (&*self.run, &*self.database);
         let result = async {
+            let offer_load = async {
+                tokio::try_join!(
+                    self.offer_load(&round_end),
+                    self.run_backup(&round_end),
+                    self.run_move(&round_end)
+                )
+            };
             tokio::select! {
-                result = self.offer_load(&round_end) => result?,
-                () = self.database.follow_feed(&self.run.clients) => {}
+                result = offer_load => drop(result?),
+                () = database.follow_feed(&run.clients) => {}
+                result = run.http_client.follow_event_stream(database), if self.has_event_stream => result?,
             }
-            self.check_database().await
+            self.check_database().await?;
+            if self.backup_delay.is_some() {
+                check_restore(run, database).await?;
+            }
+            let deleted = DeletedDatabase::delete_database(run, database).await?;
+            Ok(deleted.filter(|_| self.index == RECREATED_INDEX))
         };
-        self.run.record_result(result.await);
+        result.await.unwrap_or_else(|error| {
+            run.record_result(Err(error));
+            None
+        })
+    }
+
+    async fn run_backup(&self, round_end: &CancellationToken) -> Result<()> {
+        let Some(delay) = self.backup_delay else { return Ok(()) };
+        round_end.run_until_cancelled(tokio::time::sleep(delay)).await;
+        back_up_database(&self.run, &self.database).await.map(drop)
+    }
+
+    async fn run_move(&self, round_end: &CancellationToken) -> Result<()> {
+        let Some(delay) = self.move_delay else { return Ok(()) };
+        round_end.run_until_cancelled(tokio::time::sleep(delay)).await;
+        let planned = Move::plan_move(&self.run, &self.database, &mut SmallRng::seed_from_u64(!self.seed));
+        planned.start_move(&self.run).await?;
+        planned.wait_for_completion(&self.run).await
     }
 
     async fn offer_load(self: &Arc<Self>, round_end: &CancellationToken) -> Result<()> {
@@ -154,8 +225,8 @@ impl DatabaseLoad {
                     &self.run.clients
                 };
                 let client = clients.choose(&mut random).expect("a cluster has a region").clone();
-                let load = self.clone();
-                calls.spawn(async move { load.run_call(&client).await });
+                let (load, prefers_http) = (self.clone(), random.random_ratio(1, 10));
+                calls.spawn(async move { load.run_call(&client, prefers_http).await });
             }
             scheduled_count = due_count;
         }
@@ -163,9 +234,19 @@ impl DatabaseLoad {
         calls.join_all().await.into_iter().collect()
     }
 
-    async fn run_call(&self, client: &kuroshio_client::Client) -> Result<()> {
+    async fn run_call(&self, client: &kuroshio_client::Client, prefers_http: bool) -> Result<()> {
         let operation = self.generator.lock().generate_operation(self.run.clock.read_unix_ms());
-        let result = self.database.run_operation(client, operation).await;
+        let http_call =
+            prefers_http.then(|| self.run.http_client.prepare_call(self.database.get_name(), &operation));
+        let result = match http_call.flatten() {
+            Some(call) => {
+                let start_us = self.run.clock.read_elapsed_us();
+                let result = call.send_request(&operation).await?;
+                self.run.count_event("HTTP calls");
+                self.database.record_call(operation, start_us, result)
+            }
+            None => self.database.run_operation(client, operation).await,
+        };
         self.generator.lock().observe_result(&result);
         use UnknownReason::{DatabaseNotFound, PermissionDenied, Unauthenticated};
         match result {
@@ -187,7 +268,7 @@ impl DatabaseLoad {
         let violation = match block_in_place(|| self.database.check_history()) {
             Ok(summary) => {
                 run.summary.lock().merge_counts(&summary);
-                return run.delete_database(name).await;
+                return Ok(());
             }
             Err(violation) => violation,
         };

@@ -4,7 +4,7 @@ use kuroshio_proto::*;
 
 use super::server::*;
 use crate::ViolationKind::{self, *};
-use crate::{Call, Generator, GeneratorOptions, History, check_history};
+use crate::{Call, Generator, GeneratorOptions, History, check_history, check_restored_state};
 
 #[track_caller]
 fn assert_violation(history: &History, expected: ViolationKind) {
@@ -239,4 +239,21 @@ fn trimmed_events_are_replayed_from_their_outcomes() {
     assert_eq!(check_history(&history).unwrap().committed_count, 3);
     get_commit(&mut history.calls[3]).results.clear();
     assert_violation(&history, WrongOutcome);
+}
+
+#[test]
+fn restore_must_hold_exactly_the_keys_of_its_sequence_with_new_versionstamps() {
+    let mut history = build_corrupt_history(|_| {});
+    let source_state = get_read(&mut history.calls[5]).clone();
+    let mut restored = source_state.clone();
+    restored.ranges[0].entries.iter_mut().for_each(|entry| entry.versionstamp.sequence += 100);
+    let get_violation = |sequence, restored: &ReadResponse| {
+        check_restored_state(&history, sequence, restored).err().map(|violation| violation.kind)
+    };
+    assert_eq!(get_violation(3, &restored), None);
+    assert_eq!(get_violation(2, &restored), Some(WrongRestore));
+    assert_eq!(get_violation(3, &source_state), Some(WrongRestore));
+    assert_eq!(get_violation(3, &ReadResponse { time_ms: 0, ..restored.clone() }), Some(WrongRestore));
+    restored.ranges[0].entries.pop();
+    assert_eq!(get_violation(3, &restored), Some(WrongRestore));
 }

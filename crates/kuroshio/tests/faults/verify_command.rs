@@ -28,7 +28,9 @@ async fn mixed_faults_break_no_promise() {
     let (exit_code, output) =
         run_verify(&["--duration-s=30", "--round-s=10", "--", "--regions=1", &port_flag]).await;
     assert_eq!(exit_code, Some(0), "{output}");
-    assert!(output.contains("recovered") && output.contains("PASSED"), "{output}");
+    for expected in ["recovered", "HTTP calls", "restores", "PASSED"] {
+        assert!(output.contains(expected), "expected {expected:?} in {output}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

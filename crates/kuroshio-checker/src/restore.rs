@@ -1,0 +1,43 @@
+//! Compares a restored database with the history of its source.
+
+use kuroshio_proto::{Entry, Key, KeyRange, ReadResponse};
+
+use crate::feed::merge_feed_pages;
+use crate::model::Model;
+use crate::report::require;
+use crate::{History, Summary, Violation};
+
+/// Checks `restored`, the answer to [`build_full_read`](crate::build_full_read) on a database that was restored to
+/// `sequence`. `history` must have passed [`check_history`](crate::check_history) with an untrimmed feed.
+pub fn check_restored_state(
+    history: &History,
+    sequence: u64,
+    restored: &ReadResponse,
+) -> Result<(), Violation> {
+    let mut model = Model::default();
+    for (_, event) in merge_feed_pages(history, &mut Summary::default())?.range(..=sequence) {
+        model.apply_changes(&event.changes, event.versionstamp);
+        model.time_ms = event.time_ms;
+    }
+    require!(
+        restored.time_ms >= model.time_ms,
+        WrongRestore,
+        "the restored time_ms is {}, expected at least {}",
+        restored.time_ms,
+        model.time_ms
+    );
+    model.time_ms = restored.time_ms;
+    let expected = model.list_entries(&KeyRange::from_prefix(&Key::default()));
+    let actual: Vec<_> = restored.ranges.iter().flat_map(|range| &range.entries).collect();
+    let get_content = |entry: &&Entry| (entry.key.clone(), entry.value.clone(), entry.expires_at_ms);
+    for index in 0..expected.len().max(actual.len()) {
+        let (expected, actual) = (expected.get(index), actual.get(index));
+        require!(
+            expected.map(get_content) == actual.map(get_content)
+                && actual.is_none_or(|entry| entry.versionstamp.sequence > history.find_last_sequence()),
+            WrongRestore,
+            "the restore to sequence {sequence} has {actual:?}, expected {expected:?} with a new versionstamp"
+        );
+    }
+    Ok(())
+}

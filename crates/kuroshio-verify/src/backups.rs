@@ -1,0 +1,87 @@
+//! The backup of a database under load, and its restore to a random point of the checked history.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use kuroshio_backup::{Backup, Location, Manifest, RestorePoint, restore_database};
+use kuroshio_checker::{build_full_read, check_restored_state};
+use kuroshio_client::Client;
+use kuroshio_proto::Response;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::recorder::{RecordedDatabase, send_operation};
+use crate::recreation::check_retries_are_refused;
+use crate::run::Run;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+fn get_backup_directory(run: &Run, source: &RecordedDatabase) -> PathBuf {
+    run.directory.join("backups").join(source.get_name())
+}
+
+fn open_location(run: &Run, source: &RecordedDatabase) -> Result<Location> {
+    Location::create(&get_backup_directory(run, source).to_string_lossy())
+}
+
+/// Repeats a command after any error, as an operator would, until the recovery timeout.
+async fn repeat_command<'a, T, Attempt: Future<Output = Result<T>>>(
+    run: &'a Run,
+    attempt: impl Fn(&'a Client, usize) -> Attempt,
+) -> Result<T> {
+    let (deadline, mut attempt_index) = (Instant::now() + run.get_recovery_timeout(), 0);
+    loop {
+        let client = run.clients.choose(&mut rand::rng()).expect("a cluster has a region");
+        match attempt(client, attempt_index).await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_DELAY).await,
+            result => {
+                return result.with_context(|| format!("no success within {:?}", run.get_recovery_timeout()));
+            }
+        }
+        attempt_index += 1;
+    }
+}
+
+/// Creates or extends the backup of `source`, which must then hold every number that an answer has shown.
+pub(crate) async fn back_up_database(run: &Run, source: &RecordedDatabase) -> Result<Manifest> {
+    let (name, shown_sequence) = (source.get_name(), source.lock_history().find_last_sequence());
+    let backup = repeat_command(run, |client, _| async move {
+        let description = client.describe_database(name).await?;
+        Backup::create_or_extend(client.get_database(name), description, open_location(run, source)?).await
+    });
+    let manifest =
+        backup.await.with_context(|| format!("cannot back up database {name}"))?.get_manifest().clone();
+    let last_sequence = manifest.last_point.sequence;
+    ensure!(
+        last_sequence >= shown_sequence,
+        "the backup of {name} ends at sequence {last_sequence}, expected at least {shown_sequence}"
+    );
+    Ok(manifest)
+}
+
+/// Extends the backup of `source`, whose history has passed, restores it, and compares the result with that history.
+pub(crate) async fn check_restore(run: &Run, source: &RecordedDatabase) -> Result<()> {
+    let manifest = &back_up_database(run, source).await?;
+    let last_sequence = source.lock_history().find_last_sequence();
+    let sequence = rand::rng().random_range(manifest.first_point.sequence..=last_sequence);
+    // Each attempt has its own name, so that a delayed deletion cannot remove a later attempt's database.
+    let restore = repeat_command(run, |client, attempt_index| async move {
+        let name = format!("{}-restored-{attempt_index}", source.get_name());
+        let (location, target) = (open_location(run, source)?, Some(RestorePoint::Sequence(sequence)));
+        match restore_database(client, &location, manifest, target, manifest.build_definition(&name)).await {
+            Ok(_) => Ok(name),
+            Err(error) => run.delete_database(&name).await.and(Err(error)),
+        }
+    });
+    let name = &restore.await.with_context(|| format!("cannot restore database {}", source.get_name()))?;
+    check_retries_are_refused(run, name, source.sample_recorded_commits(sequence)).await?;
+    let read =
+        run.retry_until_recovered(|client| send_operation(client.get_database(name), build_full_read()));
+    let Response::Read(state) = read.await? else { unreachable!("the SDK checks the type of a reply") };
+    check_restored_state(&source.lock_history(), sequence, &state)
+        .with_context(|| format!("database {name}"))?;
+    run.count_event("restores");
+    std::fs::remove_dir_all(get_backup_directory(run, source))?;
+    run.delete_database(name).await
+}

@@ -1,0 +1,203 @@
+//! The client's side of the HTTP/JSON API, written from `docs/api.md`. Only keys, values and integers use the
+//! server's conversions. A `format_*` function returns `None` for what the API cannot express without an opaque token.
+
+use anyhow::{Context, Result, bail};
+use kuroshio_json::{FromJson, ToJson, format_json, parse_json};
+use kuroshio_proto::{
+    Bounds, Bundle, Change, ChangesResponse, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck,
+    FeedEvent, InvalidRequest, Key, KeyRange, Mutation, MutationResult, Outcome, ReadRequest, ReadResponse,
+    Rejection, RequestError, RequestId, Unknown,
+};
+use serde_json::{Value as Json, json};
+
+pub(crate) fn convert_to_json(value: &impl ToJson) -> Json {
+    serde_json::from_slice(&format_json(value)).expect("format_json returns JSON")
+}
+
+/// Returns the object of those `fields` that are present.
+fn build_object<const N: usize>(fields: [(&str, Option<Json>); N]) -> Json {
+    Json::Object(fields.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect())
+}
+
+pub(crate) fn format_commit(request_id: &RequestId, bundle: &Bundle) -> Option<Json> {
+    let checks: Vec<_> = bundle.checks.iter().map(format_check).collect::<Option<_>>()?;
+    let mutations: Vec<_> = bundle.mutations.iter().map(format_mutation).collect::<Option<_>>()?;
+    Some(json!({"request_id": request_id.to_string(), "checks": checks, "mutations": mutations}))
+}
+
+pub(crate) fn format_read(request: &ReadRequest) -> Option<Json> {
+    let keys = convert_to_json(&request.keys);
+    request.ranges.is_empty().then(|| json!({"keys": keys, "consistency": request.consistency}))
+}
+
+fn format_range(range: &KeyRange) -> Json {
+    let prefix = Key(range.start.0.slice(..range.start.len().saturating_sub(1)));
+    if KeyRange::from_prefix(&prefix) == *range {
+        return json!({"prefix": convert_to_json(&prefix)});
+    }
+    json!({"start": convert_to_json(&range.start), "end": convert_to_json(&range.end)})
+}
+
+fn format_check(check: &Check) -> Option<Json> {
+    Some(match check {
+        Check::Versionstamp { key, expected } => {
+            json!({"key": convert_to_json(key), "versionstamp": convert_to_json(expected)})
+        }
+        Check::Equals { key, expected } => {
+            json!({"key": convert_to_json(key), "equals": convert_to_json(expected)})
+        }
+        Check::Counter { key, at_least, at_most } => build_object([
+            ("key", Some(convert_to_json(key))),
+            ("at_least", at_least.map(Json::from)),
+            ("at_most", at_most.map(Json::from)),
+        ]),
+        Check::CountAtMost { range, count } => json!({"range": format_range(range), "count_at_most": count}),
+        Check::RangeUnchanged(_) => return None,
+    })
+}
+
+fn format_mutation(mutation: &Mutation) -> Option<Json> {
+    let (mut object, expiry) = match mutation {
+        Mutation::Set { key, value, expiry } => {
+            (json!({"op": "set", "key": convert_to_json(key), "value": convert_to_json(value)}), *expiry)
+        }
+        Mutation::Delete { key } => (json!({"op": "delete", "key": convert_to_json(key)}), None),
+        Mutation::DeleteRange { range } => {
+            (json!({"op": "delete_range", "range": format_range(range)}), None)
+        }
+        Mutation::Counter { key, operation, expiry } => {
+            let (name, amount, bounds) = match *operation {
+                CounterOperation::Add(amount, bounds) => ("add", amount, bounds),
+                CounterOperation::Min(amount) => ("min", amount, Bounds::default()),
+                CounterOperation::Max(amount) => ("max", amount, Bounds::default()),
+                _ => return None,
+            };
+            let object = build_object([
+                ("op", Some(name.into())),
+                ("key", Some(convert_to_json(key))),
+                ("amount", Some(convert_to_json(&amount))),
+                ("min", bounds.min.map(Json::from)),
+                ("max", bounds.max.map(Json::from)),
+                ("clamp", bounds.clamp.then_some(true.into())),
+            ]);
+            (object, *expiry)
+        }
+        Mutation::Push { prefix, value, expiry } => (
+            json!({"op": "push", "prefix": convert_to_json(prefix), "value": convert_to_json(value)}),
+            *expiry,
+        ),
+        Mutation::Pop { prefix, count, min_count, into } => {
+            let (prefix, into) = (convert_to_json(prefix), convert_to_json(into));
+            (
+                json!({"op": "pop", "prefix": prefix, "count": count, "min_count": min_count, "into": into}),
+                None,
+            )
+        }
+        Mutation::SetVersionstamped { .. } => return None,
+    };
+    match expiry {
+        Some(Expiry::AfterMs(ttl_ms)) => object["ttl_ms"] = ttl_ms.into(),
+        Some(Expiry::AtMs(_)) => return None,
+        None => {}
+    }
+    Some(object)
+}
+
+fn parse_field<T: FromJson>(object: &Json, name: &str) -> Result<T> {
+    parse_json(&serde_json::to_vec(&object[name])?).with_context(|| format!("the field {name} is malformed"))
+}
+
+fn parse_optional_field<T: FromJson>(object: &Json, name: &str) -> Result<Option<T>> {
+    (!object[name].is_null()).then(|| parse_field(object, name)).transpose()
+}
+
+fn parse_list<T>(object: &Json, name: &str, parse_element: fn(&Json) -> Result<T>) -> Result<Vec<T>> {
+    let elements = object[name].as_array().with_context(|| format!("the field {name} is not an array"))?;
+    elements.iter().map(parse_element).collect()
+}
+
+fn parse_entry(entry: &Json) -> Result<Entry> {
+    Ok(Entry {
+        key: parse_field(entry, "key")?,
+        value: parse_field(entry, "value")?,
+        versionstamp: parse_field(entry, "versionstamp")?,
+        expires_at_ms: parse_optional_field(entry, "expires_at_ms")?,
+    })
+}
+
+fn parse_optional_entry(entry: &Json) -> Result<Option<Entry>> {
+    (!entry.is_null()).then(|| parse_entry(entry)).transpose()
+}
+
+fn parse_mutation_result(result: &Json) -> Result<MutationResult> {
+    Ok(match result.as_object().context("a result is not an object")?.keys().next().map(String::as_str) {
+        None => MutationResult::Empty,
+        Some("value") => MutationResult::Value(parse_field(result, "value")?),
+        Some("key") => MutationResult::Key(parse_field(result, "key")?),
+        Some(_) => MutationResult::Entries(parse_list(result, "entries", parse_entry)?),
+    })
+}
+
+pub(crate) fn parse_outcome(reply: &Json) -> Result<Outcome> {
+    let time_ms = parse_field(reply, "time_ms")?;
+    Ok(match reply["status"].as_str() {
+        Some("committed") => Outcome::Committed(Commit {
+            versionstamp: parse_field(reply, "versionstamp")?,
+            time_ms,
+            results: parse_list(reply, "results", parse_mutation_result)?,
+        }),
+        Some("not_committed") => Outcome::NotCommitted(Rejection {
+            sequence: parse_field(reply, "sequence")?,
+            time_ms,
+            reason: serde_json::from_value(reply["reason"].clone())?,
+            mutation_index: parse_optional_field(reply, "mutation_index")?,
+            failed_checks: parse_list(reply, "failed_checks", |check| {
+                Ok(FailedCheck {
+                    index: parse_field(check, "index")?,
+                    entry: parse_optional_entry(&check["entry"])?,
+                })
+            })?,
+        }),
+        status => bail!("status is {status:?}, expected committed or not_committed"),
+    })
+}
+
+pub(crate) fn parse_read(reply: &Json) -> Result<ReadResponse> {
+    Ok(ReadResponse {
+        sequence: parse_field(reply, "sequence")?,
+        time_ms: parse_field(reply, "time_ms")?,
+        entries: parse_list(reply, "entries", parse_optional_entry)?,
+        ranges: Vec::new(),
+    })
+}
+
+pub(crate) fn parse_event(event: &Json) -> Result<FeedEvent> {
+    let changes = parse_list(event, "changes", |change| {
+        Ok(Change {
+            key: parse_field(change, "key")?,
+            value: parse_optional_field(change, "value")?,
+            expires_at_ms: parse_optional_field(change, "expires_at_ms")?,
+        })
+    })?;
+    Ok(FeedEvent {
+        versionstamp: parse_field(event, "versionstamp")?,
+        time_ms: parse_field(event, "time_ms")?,
+        changes,
+    })
+}
+
+pub(crate) fn parse_page(reply: &Json) -> Result<ChangesResponse> {
+    Ok(ChangesResponse {
+        events: parse_list(reply, "events", parse_event)?,
+        next_after: parse_field(reply, "next_after")?,
+    })
+}
+
+pub(crate) fn parse_error(reply: &Json) -> Result<RequestError> {
+    let message: String = parse_field(reply, "message")?;
+    if reply["status"] == "not_committed" {
+        return Ok(InvalidRequest::new(message).into());
+    }
+    let reason = serde_json::from_value(reply["reason"].clone())?;
+    Ok(Unknown { reason, message, oldest_sequence: parse_optional_field(reply, "oldest_sequence")? }.into())
+}

@@ -1,0 +1,72 @@
+//! The creation of a database under the name of one that an earlier round has deleted.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
+use kuroshio_proto::{Operation, ReadRequest, RequestError, UnknownReason};
+
+use crate::recorder::{RecordedDatabase, send_operation};
+use crate::run::Run;
+
+/// A slower deletion may have left an attempt on a paused node, which would delete the next database of that name.
+const MAX_DELETION_DURATION: Duration = Duration::from_secs(3);
+
+/// What remains known of a deleted database.
+pub(crate) struct DeletedDatabase {
+    pub(crate) name: String,
+    last_sequence: u64,
+    recorded_commits: Vec<Operation>,
+}
+
+impl DeletedDatabase {
+    /// Deletes `database`. Returns `None` if its name must not be used again.
+    pub(crate) async fn delete_database(run: &Run, database: &RecordedDatabase) -> Result<Option<Self>> {
+        let (name, start_time) = (database.get_name().to_owned(), Instant::now());
+        run.delete_database(&name).await?;
+        let last_sequence = database.lock_history().find_last_sequence();
+        let deleted =
+            Self { name, last_sequence, recorded_commits: database.sample_recorded_commits(last_sequence) };
+        Ok((start_time.elapsed() < MAX_DELETION_DURATION).then_some(deleted))
+    }
+
+    /// Checks the database that was just created under this name, and returns its initial sequence number.
+    pub(crate) async fn check_successor(self, run: &Run) -> Result<u64> {
+        let Self { name, last_sequence, recorded_commits } = &self;
+        check_retries_are_refused(run, name, recorded_commits.clone()).await?;
+        let read = run.retry_until_recovered(|client| async {
+            client.get_database(name).read(ReadRequest::default()).await
+        });
+        let sequence = read.await?.sequence;
+        ensure!(
+            sequence > *last_sequence,
+            "the recreated database {name} starts at sequence {sequence}, expected more than {last_sequence}"
+        );
+        run.count_event("recreations");
+        Ok(sequence)
+    }
+}
+
+/// Retries `commits`, which a deleted database or the source of a restore has recorded, on the database `name`.
+pub(crate) async fn check_retries_are_refused(run: &Run, name: &str, commits: Vec<Operation>) -> Result<()> {
+    let check_retry = async |commit: &Operation| {
+        let retry = run.retry_until_recovered(|client| async {
+            use UnknownReason::{RequestIdConflict, RequestIdExpired};
+            match send_operation(client.get_database(name), commit.clone()).await {
+                Err(RequestError::Unknown(cause))
+                    if matches!(cause.reason, RequestIdConflict | RequestIdExpired) =>
+                {
+                    Ok(None)
+                }
+                result => result.map(Some),
+            }
+        });
+        match retry.await? {
+            Some(response) => {
+                bail!("database {name} answered the old {commit:?} with {response:?}, expected a refusal")
+            }
+            None => Ok(()),
+        }
+    };
+    try_join_all(commits.iter().map(check_retry)).await.map(drop)
+}
