@@ -203,6 +203,14 @@ impl PeerState {
         self.channels[channel as usize].connections.last().is_some_and(|last| Arc::ptr_eq(last, signal))
     }
 
+    /// Selects the connection with `signal`, and wakes it for the queued messages unless it was selected before.
+    pub fn select_connection(&mut self, channel: Channel, signal: &Arc<ConnectionSignal>) {
+        if !self.is_selected(channel, signal) {
+            self.get_channel(channel).connections.sort_by_key(|other| Arc::ptr_eq(other, signal));
+            signal.raise_signal();
+        }
+    }
+
     /// Moves about `target_bytes` of messages from the queue `kind` to the empty vector `batch`.
     pub fn take_batch(&mut self, kind: QueueKind, target_bytes: usize, batch: &mut Vec<Bytes>) {
         self.get_queue(kind).pop_batch(target_bytes, batch);

@@ -4,6 +4,9 @@
 //! with one byte. Both directions then carry messages. The writer coalesces everything that was queued
 //! since its last write, and adds no delay.
 //!
+//! After a simultaneous open, the node with the higher id sends on the connection on which it receives. TCP
+//! acknowledgments then travel with data, and the other connection closes when it is idle.
+//!
 //! The kernel detects a silently dead connection (keep-alive probes and `TCP_USER_TIMEOUT`), so an idle
 //! connection causes no wake-ups. An orderly close sends TLS `close_notify` in both directions and
 //! loses no message. Any other end of the stream is a failure.
@@ -15,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use kuroshio_proto::NodeId;
 use rustls::AlertDescription;
 use socket2::{SockRef, TcpKeepalive};
@@ -211,8 +215,7 @@ impl Connection {
             let mut messages = Vec::new();
             decoder.decode_chunk(&buffer, &mut messages)?;
             if !messages.is_empty() {
-                self.peer.state.lock().status.received_message_count += messages.len() as u64;
-                self.context.handler.handle_messages(self.peer.node, messages);
+                self.deliver_messages(messages);
             }
             bytes_since_yield += buffer.len();
             buffer.clear();
@@ -224,6 +227,16 @@ impl Connection {
         self.is_peer_closed.store(true, Ordering::Relaxed);
         self.signal.raise_signal();
         Ok(())
+    }
+
+    fn deliver_messages(&self, messages: Vec<Bytes>) {
+        let mut state = self.peer.state.lock();
+        state.status.received_message_count += messages.len() as u64;
+        if self.context.node > self.peer.node {
+            state.select_connection(self.channel, &self.signal);
+        }
+        drop(state);
+        self.context.handler.handle_messages(self.peer.node, messages);
     }
 
     /// Returns `Ok`, between two messages, when the connection is to be closed in an orderly way.

@@ -141,10 +141,8 @@ impl Session {
         let mut state = self.peer.state.lock();
         state.status.received_message_count += messages.len() as u64;
         let is_preferred = connection.side().is_client() == (context.node < self.peer.node);
-        if !state.is_selected(Channel::Primary, &self.signal) && (is_preferred || !state.status.is_connected)
-        {
-            let connections = &mut state.get_channel(Channel::Primary).connections;
-            connections.sort_by_key(|signal| Arc::ptr_eq(signal, &self.signal));
+        if is_preferred || !state.status.is_connected {
+            state.select_connection(Channel::Primary, &self.signal);
         }
         if !state.status.is_connected {
             state.mark_connected();
