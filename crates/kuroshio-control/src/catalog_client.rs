@@ -73,6 +73,13 @@ impl CatalogClient {
         u64::from_le_bytes(self.generate_random_bytes()) % bound
     }
 
+    /// Returns the time until the wall clock plus `lead_ms` is a multiple of `interval_ms`, but at least a quarter of
+    /// the interval. Nodes that wait this long act together, so their requests share wake-ups and fsyncs.
+    pub(crate) fn compute_aligned_delay_ms(&self, interval_ms: u32, lead_ms: u64) -> u32 {
+        let phase_ms = (self.cluster.read_clock().wall_ms + lead_ms) % u64::from(interval_ms);
+        (interval_ms - phase_ms as u32).max(interval_ms / 4)
+    }
+
     /// Sleeps for a random time that doubles with `attempt_index`, from 25..50 ms up to 400..800 ms.
     pub(crate) async fn sleep_backoff(&self, attempt_index: u32) {
         let minimum_ms = 25 << attempt_index.min(4);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, MAX_VALUE_BYTES};
 use kuroshio_proto::{
-    Bundle, ChangesRequest, Mutation, Operation, RegionId, RequestError, Response, Value, codec, key,
+    Bundle, ChangesRequest, Mutation, Operation, RegionId, RequestError, Response, ShardId, Value, codec, key,
 };
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +75,7 @@ pub(crate) async fn run_relay(catalog: &Catalog, region: RegionId, host: &dyn Pl
         catalog.client.cluster.sleep_for(LEADERSHIP_POLL_INTERVAL).await;
         if host.is_shard_leader(get_control_shard(region))
             && let Some(sequence) = catalog.get_replicated_sequence()
-            && let Err(error) = relay_events(&catalog.client, region, host, sequence).await
+            && let Err(error) = relay_events(catalog, region, host, sequence).await
         {
             tracing::debug!(%error, "cannot relay the catalog");
         }
@@ -83,15 +83,18 @@ pub(crate) async fn run_relay(catalog: &Catalog, region: RegionId, host: &dyn Pl
 }
 
 async fn relay_events(
-    client: &CatalogClient,
+    catalog: &Catalog,
     region: RegionId,
     host: &dyn PlacementHost,
     mut after: u64,
 ) -> Result<(), RequestError> {
-    let route = RegionalDatabase::Relay.get_route(region);
+    let (client, route) = (&catalog.client, RegionalDatabase::Relay.get_route(region));
     RegionalDatabase::Relay.create_database(client, region, LOOKUP_TIMEOUT).await?;
     while host.is_shard_leader(route.shard) {
-        let events = fetch_events(client, after, FEED_WAIT_MS).await?;
+        // The polls of all regions expire together, so that one read barrier of the catalog confirms them.
+        let one_way_ms = catalog.get_topology().get_rtt_ms(region, ShardId::CATALOG.get_region()) / 2.0;
+        let wait_ms = client.compute_aligned_delay_ms(FEED_WAIT_MS, one_way_ms as u64);
+        let events = fetch_events(client, after, wait_ms).await?;
         let next_after = after + events.len() as u64;
         for chunks in split_events(after, events).chunks(MAX_BUNDLE_CHUNK_COUNT) {
             let mutations = (0u32..).zip(chunks).map(|(index, chunk)| {

@@ -9,7 +9,7 @@ use kuroshio_proto::{NodeId, Now};
 use kuroshio_routing::{
     ClusterClient, GatewayAffinity, ResultSink, Router, RouterOutput, Submission, is_bulk_request,
 };
-use kuroshio_transport::{MessageHandler, Priority};
+use kuroshio_transport::{MessageHandler, Priority, Transport};
 use rand::RngCore;
 
 use crate::activity::CommitStart;
@@ -18,6 +18,10 @@ use crate::shard_task::ShardInput;
 
 /// The number of recent groups that [`push_to_group`] searches, which keeps grouping linear.
 const GROUP_SEARCH_COUNT: usize = 32;
+/// The age at which the router's copy of the state of the links is renewed before its next input.
+const LINK_POLL_INTERVAL_US: u64 = 100_000;
+/// The same while a link has an allowance. It must be well below the time in which that link sends its backlog.
+const FAST_LINK_POLL_INTERVAL_US: u64 = 10_000;
 
 /// A local caller: its sink, its tag for the request, and the start of a commit.
 pub(crate) type Caller = (Arc<dyn ResultSink>, u64, Option<CommitStart>);
@@ -26,6 +30,20 @@ pub(crate) struct RouterState {
     pub router: Router<Caller>,
     /// The time at which the timer task next wakes.
     pub timer_deadline_us: u64,
+    pub next_link_poll_us: u64,
+}
+
+impl RouterState {
+    fn poll_links(&mut self, now_us: u64, transport: &Transport) {
+        let links = transport.list_links();
+        let has_bottleneck = links.iter().any(|(_, link)| link.allowance_bytes.is_some());
+        self.next_link_poll_us =
+            now_us + if has_bottleneck { FAST_LINK_POLL_INTERVAL_US } else { LINK_POLL_INTERVAL_US };
+        for (peer, link) in links {
+            self.router.set_link_status(peer, link.rtt.as_micros() as u64, link.is_congested);
+            self.router.set_link_allowance(peer, link.allowance_bytes);
+        }
+    }
 }
 
 /// Appends `item` to the latest group whose key `is_match` accepts, or starts a group with `key`.
@@ -46,6 +64,11 @@ impl Node {
     pub(crate) fn update_router<T>(&self, update: impl FnOnce(&mut Router<Caller>, Now) -> T) -> T {
         let mut state = self.router_state.lock();
         let now = self.clock.read_now();
+        if now.monotonic_us >= state.next_link_poll_us
+            && let Some(transport) = self.transport.get()
+        {
+            state.poll_links(now.monotonic_us, transport);
+        }
         let result = update(&mut state.router, now);
         let outputs = state.router.take_outputs();
         if let Some(deadline_us) = state.router.get_next_deadline_us()

@@ -1,4 +1,4 @@
-//! The background tasks that keep the router, the transport and the replicas informed.
+//! The background tasks that watch the disk and return its space.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,34 +7,21 @@ use crate::node::Node;
 use crate::shard_task::ShardInput;
 use crate::status::DiskReport;
 
-const LINK_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The interval while a link has an allowance. It must be well below the time in which that link sends its backlog.
-const FAST_LINK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval within `FAST_POLL_MARGIN_BYTES` of the reserve, which a fast writer could use up in a longer one.
 const FAST_DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FAST_POLL_MARGIN_BYTES: u64 = 1 << 30;
+/// The interval beyond `IDLE_POLL_MARGIN_BYTES` of the reserve, after one in which the log grew by less than
+/// `IDLE_LOG_BYTES`.
+const IDLE_DISK_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const IDLE_POLL_MARGIN_BYTES: u64 = 4 << 30;
+const IDLE_LOG_BYTES: u64 = 256 << 10;
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The default of the reserve's fixed part, which the log and the writes in flight need. The rest is for compaction.
 const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
 
 impl Node {
-    pub(crate) async fn monitor_links(&self) {
-        loop {
-            let links = self.get_transport().list_links();
-            let has_bottleneck = links.iter().any(|(_, link)| link.allowance_bytes.is_some());
-            self.update_router(|router, _| {
-                for (peer, link) in links {
-                    router.set_link_status(peer, link.rtt.as_micros() as u64, link.is_congested);
-                    router.set_link_allowance(peer, link.allowance_bytes);
-                }
-            });
-            tokio::time::sleep(if has_bottleneck { FAST_LINK_POLL_INTERVAL } else { LINK_POLL_INTERVAL })
-                .await;
-        }
-    }
-
     pub(crate) async fn reclaim_disk_space(&self) {
         loop {
             tokio::time::sleep(RECLAMATION_INTERVAL).await;
@@ -47,6 +34,7 @@ impl Node {
     }
 
     pub(crate) async fn monitor_disk(self: Arc<Self>) {
+        let mut previous_log_bytes = 0;
         loop {
             let node = self.clone();
             match tokio::task::spawn_blocking(move || node.measure_disk())
@@ -68,11 +56,14 @@ impl Node {
                     ShardInput::Call(Box::new(|replica, _| replica.request_compaction())),
                 );
             }
-            let margin_bytes = disk.free_bytes.checked_sub(disk.reserve_bytes);
-            let is_nearly_full =
-                margin_bytes.is_some_and(|margin_bytes| margin_bytes < FAST_POLL_MARGIN_BYTES);
-            tokio::time::sleep(if is_nearly_full { FAST_DISK_POLL_INTERVAL } else { DISK_POLL_INTERVAL })
-                .await;
+            let log_bytes = self.log_writer.get_statistics().written_bytes;
+            let is_idle = log_bytes - std::mem::replace(&mut previous_log_bytes, log_bytes) < IDLE_LOG_BYTES;
+            let interval = match disk.free_bytes.checked_sub(disk.reserve_bytes) {
+                Some(..FAST_POLL_MARGIN_BYTES) => FAST_DISK_POLL_INTERVAL,
+                Some(IDLE_POLL_MARGIN_BYTES..) if is_idle => IDLE_DISK_POLL_INTERVAL,
+                _ => DISK_POLL_INTERVAL,
+            };
+            tokio::time::sleep(interval).await;
         }
     }
 

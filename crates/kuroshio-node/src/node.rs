@@ -131,7 +131,11 @@ impl Node {
             log_writer,
             background_pool,
             budget: NodeBudget::new(config.get_memory_share(PIPELINE_MEMORY_PERCENT)),
-            router_state: Mutex::new(RouterState { router, timer_deadline_us: u64::MAX }),
+            router_state: Mutex::new(RouterState {
+                router,
+                timer_deadline_us: u64::MAX,
+                next_link_poll_us: 0,
+            }),
             router_timer: Notify::new(),
             gateway_affinity: Mutex::default(),
             shards: RwLock::default(),

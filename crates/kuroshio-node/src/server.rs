@@ -87,7 +87,6 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
         node.get_catalog().run_placement(node.id, node.config.placement.clone(), node.clone()).await
     });
     spawn_task(&node, |node| async move { node.follow_topology().await });
-    spawn_task(&node, |node| async move { node.monitor_links().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
     spawn_task(&node, |node| async move { node.reclaim_disk_space().await });
     spawn_task(&node, |node| async move { node.activity.rotate_windows().await });

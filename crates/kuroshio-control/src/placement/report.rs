@@ -119,9 +119,8 @@ impl Placement<'_> {
         let key = Key::from_parts(&["node".into(), KeyPart::Bytes(self.node.0.to_be_bytes().into())]);
         let (mut previous_report, mut previous_us) = (None, client.cluster.read_clock().monotonic_us);
         loop {
-            // The jitter keeps nodes that started together from reporting together.
-            let jitter = Duration::from_micros(client.generate_random_below(interval.as_micros() as u64 / 4));
-            client.cluster.sleep_for(interval - jitter).await;
+            let delay_ms = client.compute_aligned_delay_ms(self.config.interval_ms, 0);
+            client.cluster.sleep_for(Duration::from_millis(delay_ms.into())).await;
             let sample = self.host.sample_node().await;
             let now_us = client.cluster.read_clock().monotonic_us;
             let elapsed = Duration::from_micros(now_us - std::mem::replace(&mut previous_us, now_us));
