@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kuroshio_control::DatabaseSample;
-use kuroshio_proto::{RegionId, ShardRequest, codec};
+use kuroshio_proto::{RegionId, ShardRequest};
 use kuroshio_replica::{Job, JobKind, JobResult};
+use kuroshio_routing::{is_ok_result, is_tenant_commit};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -19,9 +20,6 @@ const MAX_LATENCY_US: u64 = 120_000_000;
 /// Two digits bound the error at 1%.
 const SIGNIFICANT_DIGIT_COUNT: u8 = 2;
 const BUSIEST_DATABASE_COUNT: usize = 10;
-/// The variant indexes of `Operation::Commit` and of `Ok`.
-const COMMIT_VARIANT: u32 = 0;
-const OK_VARIANT: u32 = 0;
 
 /// Latencies in microseconds.
 pub(crate) type Histogram = hdrhistogram::Histogram<u64>;
@@ -35,15 +33,10 @@ pub(crate) struct CommitStart {
     time_us: u64,
 }
 
-fn has_variant(encoded: &[u8], variant: u32) -> bool {
-    codec::decode_prefix::<u32>(encoded).is_ok_and(|(index, _)| index == variant)
-}
-
 impl CommitStart {
     /// Returns `None` unless `request` is a commit to a tenant's database.
     pub fn from_request(request: &ShardRequest, time_us: u64) -> Option<Self> {
-        (has_variant(&request.operation, COMMIT_VARIANT) && !request.route.database.is_system())
-            .then(|| Self { home_region: request.route.shard.get_region(), time_us })
+        is_tenant_commit(request).then(|| Self { home_region: request.route.shard.get_region(), time_us })
     }
 }
 
@@ -106,7 +99,7 @@ impl Activity {
     /// Records the commits whose encoded result is an outcome. Refusals and timeouts have their own counters.
     pub fn record_commits<'a>(&self, now_us: u64, results: impl Iterator<Item = (CommitStart, &'a [u8])>) {
         let mut latencies = None;
-        for (start, _) in results.filter(|(_, result)| has_variant(result, OK_VARIANT)) {
+        for (start, _) in results.filter(|(_, result)| is_ok_result(result)) {
             let latencies = latencies.get_or_insert_with(|| self.current_latencies.lock());
             let histogram = latencies.entry(start.home_region).or_insert_with(create_histogram);
             histogram.saturating_record(now_us.saturating_sub(start.time_us));

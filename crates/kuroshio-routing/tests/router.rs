@@ -307,6 +307,25 @@ fn congested_link_gets_no_retransmission_until_it_recovers() {
     assert!(network.get_completion_ms(1) < 1300);
 }
 
+#[test]
+fn old_request_is_refused_and_not_retransmitted_only_on_an_overloaded_path() {
+    for (allowance_bytes, expected_reason) in
+        [(Some(0), UnknownReason::Overloaded), (None, UnknownReason::Timeout)]
+    {
+        let mut network = Network::new(RouterConfig::default());
+        network.silent_nodes.extend(MEMBERS);
+        let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
+        let request = ShardRequest::new(route, &Operation::Read(ReadRequest::default()));
+        let router = network.get_router(GATEWAY);
+        router.submit_request(Now::default(), 1, request, TIMEOUT_US);
+        MEMBERS.into_iter().for_each(|peer| router.set_link_allowance(peer, allowance_bytes));
+        network.run_for_ms(1000);
+        assert!(network.results.is_empty());
+        network.run_for_ms(TIMEOUT_US / 1000);
+        assert_eq!(network.get_unknown_reason(1), expected_reason);
+    }
+}
+
 proptest! {
     #[test]
     fn arbitrary_messages_leave_the_router_working(

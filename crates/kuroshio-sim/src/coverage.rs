@@ -45,6 +45,7 @@ pub enum RarePath {
     RequestRelayed,
     RequestRetransmitted,
     RouterRefusedRequest,
+    WindowFull,
     BundleCommitted,
     CheckFailed,
     BundleCancelled,
@@ -157,6 +158,7 @@ impl Coverage {
             (RarePath::RequestRelayed, metrics.relayed_count),
             (RarePath::RequestRetransmitted, metrics.retransmitted_count),
             (RarePath::RouterRefusedRequest, metrics.refused_count),
+            (RarePath::WindowFull, metrics.shed_count),
         ]);
     }
 

@@ -77,9 +77,18 @@ impl<C> Router<C> {
             None => None,
         };
         if let Some(message) = refusal {
-            self.metrics.refused_count += 1;
-            return self.deliver_result(origin, None, encode_unknown(UnknownReason::Overloaded, message));
+            return self.refuse_request(origin, message);
         }
+        let permit = match origin {
+            Origin::Gateway(_) => None,
+            Origin::Caller(_) => match self.windows.acquire_permit(now_us, &request) {
+                Ok(permit) => permit,
+                Err(refusal) => {
+                    self.metrics.shed_count += 1;
+                    return self.deliver_result(origin, None, refusal);
+                }
+            },
+        };
         let token = self.next_token;
         self.next_token += 1;
         self.pending_bytes += get_memory_bytes(&request);
@@ -89,6 +98,7 @@ impl<C> Router<C> {
         let pending = Pending {
             origin,
             request,
+            permit,
             hop_count,
             deadline_us,
             target,
@@ -101,8 +111,22 @@ impl<C> Router<C> {
         self.transmit_request(now_us, token, target);
     }
 
-    pub(super) fn remove_request(&mut self, token: u64) -> Option<Pending<C>> {
-        let pending = self.pending.remove(&token)?;
+    pub(super) fn refuse_request(&mut self, origin: Origin<C>, message: String) {
+        self.metrics.refused_count += 1;
+        self.deliver_result(origin, None, encode_unknown(UnknownReason::Overloaded, message));
+    }
+
+    /// Removes a request whose result is an answer if `is_answered`, and otherwise an error.
+    pub(super) fn remove_request(
+        &mut self,
+        now_us: u64,
+        token: u64,
+        is_answered: bool,
+    ) -> Option<Pending<C>> {
+        let mut pending = self.pending.remove(&token)?;
+        if let Some(permit) = pending.permit.take() {
+            self.windows.release_permit(now_us, permit, is_answered);
+        }
         self.pending_bytes -= get_memory_bytes(&pending.request);
         self.share_bytes[get_share_index(&pending.request)] -= get_memory_bytes(&pending.request);
         Some(pending)

@@ -2,9 +2,12 @@
 
 mod admission;
 mod leaders;
+mod peek;
 mod replies;
 mod timeouts;
 mod transmission;
+mod window;
+mod windows;
 
 use std::collections::HashSet;
 
@@ -16,6 +19,8 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::peek::{is_ok_result, is_tenant_commit};
+use self::windows::{Permit, Windows};
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
 use crate::message::{Header, decode_message};
@@ -25,8 +30,8 @@ use crate::token_map::TokenMap;
 
 /// The time beyond the round trip after which a relayed request is sent again, and a peer counts as silent.
 const RELAY_MARGIN_US: u64 = 100_000;
-/// The additional retransmission timeout on a link with a bottleneck, for the send queues in both directions.
-const BOTTLENECK_MARGIN_US: u64 = 200_000;
+/// The additional retransmission timeout on a link with a bottleneck or under a window's limit, for the queues.
+const OVERLOAD_MARGIN_US: u64 = 200_000;
 /// The interval at which a request that waits by design, such as a feed poll, checks its path.
 const LONG_POLL_CHECK_US: u64 = 2_000_000;
 /// The interval between queries about one shard, beyond the round trip to its members.
@@ -85,6 +90,8 @@ pub struct RouterMetrics {
     pub retransmitted_count: u64,
     /// Requests refused because of memory or link congestion.
     pub refused_count: u64,
+    /// Requests refused because their window was full.
+    pub shed_count: u64,
     /// Requests that reached their deadline.
     pub timeout_count: u64,
     /// Messages that could not be decoded.
@@ -110,6 +117,7 @@ enum Target {
 struct Pending<C> {
     origin: Origin<C>,
     request: ShardRequest,
+    permit: Option<Permit>,
     hop_count: u8,
     deadline_us: u64,
     target: Target,
@@ -134,6 +142,7 @@ pub struct Router<C> {
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
     timers: TimerQueue,
     retry_budget: RetryBudget,
+    windows: Windows,
     shards: LeaderTable,
     ingresses: IngressTable,
     outputs: Vec<RouterOutput<C>>,
@@ -158,6 +167,7 @@ impl<C> Router<C> {
             relayed_addresses: HashSet::default(),
             timers: TimerQueue::default(),
             retry_budget: RetryBudget::default(),
+            windows: Windows::default(),
             shards: LeaderTable::default(),
             ingresses: IngressTable::default(),
             outputs: Vec::new(),

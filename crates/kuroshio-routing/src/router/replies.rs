@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kuroshio_proto::{Forwarding, NodeId, Now, ReplyAddress, ShardReply};
 
 use super::admission::{get_memory_bytes, get_share_index};
-use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
+use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, is_ok_result};
 use crate::message::{Header, encode_reply};
 
 /// The size above which a result leaves the redundant datagram path, and is announced by `ResultFollows`.
@@ -32,7 +32,11 @@ impl<C> Router<C> {
         leader: Option<NodeId>,
         result: Bytes,
     ) {
-        let Some(Pending { origin, request, target, .. }) = self.remove_request(token) else { return };
+        let Some(Pending { origin, request, target, .. }) =
+            self.remove_request(now_us, token, is_ok_result(&result))
+        else {
+            return;
+        };
         let state = self.shards.entry(request.route.shard).or_default();
         match target {
             Target::Ingress(_) if state.local_view.is_none() => state.leader = leader.or(state.leader),
@@ -90,7 +94,7 @@ impl<C> Router<C> {
         if pending.hop_count < MAX_HOP_COUNT {
             self.resend_request(now_us, token)
         } else {
-            self.expire_request(token)
+            self.expire_request(now_us, token)
         }
     }
 

@@ -1,9 +1,9 @@
 //! The timers of pending requests: retransmission, detection of silent peers, and deadlines.
 
-use kuroshio_proto::{NodeId, Now, UnknownReason};
+use kuroshio_proto::{NodeId, Now, ShardId, UnknownReason};
 
 use super::{
-    BOTTLENECK_MARGIN_US, LONG_POLL_CHECK_US, Origin, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
+    LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Origin, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
     Target, encode_unknown,
 };
 use crate::message::Header;
@@ -14,6 +14,8 @@ const LEADER_SILENCE_US: u64 = 80_000;
 const CHECK_SPACING_US: u64 = 5;
 /// The interval between pings to a suspect ingress.
 const PING_INTERVAL_US: u64 = 250_000;
+/// The age, beyond the round trip, at which a request on an overloaded path is refused in place of a retransmission.
+const MAX_OVERLOADED_AGE_US: u64 = 1_000_000;
 
 impl<C> Router<C> {
     /// Runs the timers that are due.
@@ -58,15 +60,22 @@ impl<C> Router<C> {
         pending.check_at_us = u64::MAX;
         let (shard, target) = (pending.request.route.shard, pending.target);
         if pending.deadline_us <= now_us {
-            return self.expire_request(token);
+            return self.expire_request(now_us, token);
         }
+        let permit_start_us = pending.permit.as_ref().map(|permit| permit.start_us);
         if pending.resend_at_us > now_us {
             self.schedule_check(now_us, token);
         } else if let Target::Ingress(peer) = target
+            && let Some(start_us) = permit_start_us
+            && now_us >= start_us + self.ingresses.get_rtt_us(peer) + MAX_OVERLOADED_AGE_US
+            && self.is_path_overloaded(shard, peer)
+        {
+            return self.abandon_request(now_us, token, peer);
+        } else if let Target::Ingress(peer) = target
+            && let margin_us = if self.is_path_overloaded(shard, peer) { 2 * OVERLOAD_MARGIN_US } else { 0 }
             && let state = self.ingresses.get_peer(peer)
             && !state.is_suspect
-            && let margin_us = RELAY_MARGIN_US + state.allowance_bytes.map_or(0, |_| 2 * BOTTLENECK_MARGIN_US)
-            && state.last_message_us + margin_us <= now_us
+            && state.last_message_us + RELAY_MARGIN_US + margin_us <= now_us
         {
             self.suspect_ingress(now_us, peer);
         } else if let Target::Ingress(peer) | Target::Replica(peer) = target
@@ -77,7 +86,7 @@ impl<C> Router<C> {
                 || !self.retry_budget.try_acquire_retry(now_us))
         {
             // The request is probably still queued. Copies would sustain the overload after its cause ends.
-            pending.resend_at_us = now_us + RELAY_MARGIN_US;
+            self.pending.get_mut(&token).expect("found above").resend_at_us = now_us + RELAY_MARGIN_US;
             self.schedule_check(now_us, token);
         } else if let Some(neighbor) = self.choose_detour(token) {
             self.transmit_request(now_us, token, Target::Ingress(neighbor));
@@ -106,9 +115,9 @@ impl<C> Router<C> {
         is_eligible.then(|| self.ingresses.choose_neighbor())?
     }
 
-    pub(super) fn expire_request(&mut self, token: u64) {
+    pub(super) fn expire_request(&mut self, now_us: u64, token: u64) {
         let Pending { origin, request, target, .. } =
-            self.remove_request(token).expect("the request is pending");
+            self.remove_request(now_us, token, false).expect("the request is pending");
         self.metrics.timeout_count += 1;
         let shard = request.route.shard;
         let result = match target {
@@ -121,6 +130,18 @@ impl<C> Router<C> {
             ),
         };
         self.deliver_result(origin, None, result);
+    }
+
+    fn is_path_overloaded(&mut self, shard: ShardId, ingress: NodeId) -> bool {
+        self.ingresses.get_peer(ingress).allowance_bytes.is_some() || self.windows.is_limited(shard)
+    }
+
+    /// Leaves the retry to the client, which knows whether it still waits. A copy from here would displace a new request.
+    fn abandon_request(&mut self, now_us: u64, token: u64, peer: NodeId) {
+        let Pending { origin, .. } =
+            self.remove_request(now_us, token, false).expect("the request is pending");
+        let message = format!("the path through node {peer} is overloaded, and the request got no reply");
+        self.refuse_request(origin, message);
     }
 
     /// Avoids `peer` until it sends a message, and sends its requests through another ingress.

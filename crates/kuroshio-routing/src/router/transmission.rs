@@ -3,7 +3,7 @@
 use kuroshio_proto::{ReplyAddress, ShardId};
 
 use super::{
-    BOTTLENECK_MARGIN_US, LONG_POLL_CHECK_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
+    LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
     RouterOutput, Target,
 };
 use crate::message::{Relay, encode_request};
@@ -61,9 +61,10 @@ impl<C> Router<C> {
                     u32::try_from(pending.deadline_us.saturating_sub(now_us) / 1000).unwrap_or(u32::MAX);
                 let relay = Relay { timeout_ms, hop_count: pending.hop_count + 1 };
                 let mut hold_us = wait_us.min(LONG_POLL_CHECK_US);
-                if let Some(allowance_bytes) = &mut self.ingresses.get_peer(peer).allowance_bytes {
-                    *allowance_bytes = allowance_bytes.saturating_sub(request.operation.len());
-                    hold_us += BOTTLENECK_MARGIN_US;
+                let allowance_bytes = &mut self.ingresses.get_peer(peer).allowance_bytes;
+                *allowance_bytes = allowance_bytes.map(|bytes| bytes.saturating_sub(request.operation.len()));
+                if allowance_bytes.is_some() || self.windows.is_limited(request.route.shard) {
+                    hold_us += OVERLOAD_MARGIN_US;
                 }
                 (peer, Some(relay), RELAY_MARGIN_US, hold_us)
             }

@@ -1,0 +1,27 @@
+//! Classifies encoded operations and results by their variant index, without decoding them.
+
+use kuroshio_proto::{ShardRequest, codec};
+
+/// The variant indexes of `Operation::Commit`, `Operation::Read` and `Ok`.
+const COMMIT_VARIANT: u32 = 0;
+const READ_VARIANT: u32 = 3;
+const OK_VARIANT: u32 = 0;
+
+fn has_variant(encoded: &[u8], variant: u32) -> bool {
+    codec::decode_prefix::<u32>(encoded).is_ok_and(|(index, _)| index == variant)
+}
+
+/// Returns whether `request` is a commit to a tenant's database.
+pub fn is_tenant_commit(request: &ShardRequest) -> bool {
+    has_variant(&request.operation, COMMIT_VARIANT) && !request.route.database.is_system()
+}
+
+/// Returns whether `request` is a read of a tenant's database.
+pub(super) fn is_tenant_read(request: &ShardRequest) -> bool {
+    has_variant(&request.operation, READ_VARIANT) && !request.route.database.is_system()
+}
+
+/// Returns whether an encoded `OperationResult` is `Ok`.
+pub fn is_ok_result(encoded_result: &[u8]) -> bool {
+    has_variant(encoded_result, OK_VARIANT)
+}

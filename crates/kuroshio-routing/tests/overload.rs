@@ -1,0 +1,225 @@
+//! One router with open-loop callers, in front of a server with one FIFO queue, in virtual time.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use kuroshio_proto::*;
+use kuroshio_routing::*;
+
+const NODE: NodeId = NodeId::new(RegionId(0), 0);
+const CAPACITY_PER_MS: u64 = 10;
+const TIMEOUT_US: u64 = 10_000_000;
+const HEAVY_DATABASE: DatabaseId = DatabaseId::FIRST_TENANT;
+const LIGHT_DATABASE: DatabaseId = DatabaseId(HEAVY_DATABASE.0 + 1);
+
+#[derive(Clone, Copy)]
+struct Call {
+    database: DatabaseId,
+    start_ms: u64,
+}
+
+struct Completion {
+    call: Call,
+    end_ms: u64,
+    is_refused: bool,
+}
+
+struct Model {
+    router: Router<Call>,
+    time_ms: u64,
+    shard_count: u64,
+    request_count: u64,
+    /// The requests that the server takes from its queue in each millisecond.
+    service_per_ms: u64,
+    /// The time from the end of the queue to the reply.
+    latency_ms: u64,
+    queue: VecDeque<ReplyAddress>,
+    replies: VecDeque<(u64, ReplyAddress)>,
+    completions: Vec<Completion>,
+}
+
+fn build_shard(index: u64) -> ShardId {
+    ShardId::new(NODE.get_region(), (index + 1).try_into().unwrap())
+}
+
+impl Model {
+    /// Returns a model that has run for 2 s at half of its capacity.
+    fn new(shard_count: u64, latency_ms: u64) -> Self {
+        let mut router = Router::new(NODE, RouterConfig::default(), 0);
+        router.set_region(NODE.get_region(), 0, &[NODE]);
+        for index in 0..shard_count {
+            router.set_local_group(Now::default(), build_shard(index), 1, Some(NODE), vec![NODE]);
+        }
+        let mut model = Self {
+            router,
+            time_ms: 0,
+            shard_count,
+            request_count: 0,
+            service_per_ms: CAPACITY_PER_MS,
+            latency_ms,
+            queue: VecDeque::new(),
+            replies: VecDeque::new(),
+            completions: Vec::new(),
+        };
+        model.run_load(2000, CAPACITY_PER_MS / 2);
+        model
+    }
+
+    fn get_now(&self) -> Now {
+        Now { monotonic_us: self.time_ms * 1000, ..Now::default() }
+    }
+
+    fn submit_operation(&mut self, database: DatabaseId, operation: &Operation) {
+        self.request_count += 1;
+        let route = Route { shard: build_shard(self.request_count % self.shard_count), database };
+        let call = Call { database, start_ms: self.time_ms };
+        self.router.submit_request(self.get_now(), call, ShardRequest::new(route, operation), TIMEOUT_US);
+    }
+
+    /// Offers `rate_per_ms` commits of the heavy database, and 100 reads per second of the light one. Returns the
+    /// interval of the run.
+    fn run_load(&mut self, duration_ms: u64, rate_per_ms: u64) -> Range<u64> {
+        let commit = Operation::new_commit("id".parse().unwrap(), Bundle::default());
+        let interval_ms = self.time_ms..self.time_ms + duration_ms;
+        while self.time_ms < interval_ms.end {
+            (0..rate_per_ms).for_each(|_| self.submit_operation(HEAVY_DATABASE, &commit));
+            if self.time_ms.is_multiple_of(10) {
+                self.submit_operation(LIGHT_DATABASE, &Operation::Read(ReadRequest::default()));
+            }
+            self.advance_server();
+        }
+        interval_ms
+    }
+
+    fn advance_server(&mut self) {
+        let served_count = self.queue.len().min(self.service_per_ms as usize);
+        self.replies.extend(
+            self.queue.drain(..served_count).map(|address| (self.time_ms + self.latency_ms, address)),
+        );
+        while let Some((_, address)) = self.replies.pop_front_if(|(due_ms, _)| *due_ms <= self.time_ms) {
+            let reply = ShardReply::Done(codec::encode(&Ok::<_, RequestError>(())));
+            self.router.handle_replica_reply(self.get_now(), address, reply);
+        }
+        self.router.handle_timeout(self.get_now());
+        for output in self.router.take_outputs() {
+            match output {
+                RouterOutput::Request(address, _) => self.queue.push_back(address),
+                RouterOutput::Result(call, result) => {
+                    let is_refused = !is_ok_result(&result);
+                    assert!(
+                        !is_refused
+                            || matches!(decode_result(&result), Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Overloaded),
+                        "the result is {:?}, expected an answer or Overloaded",
+                        decode_result(&result)
+                    );
+                    self.completions.push(Completion { call, end_ms: self.time_ms, is_refused });
+                }
+                _ => panic!("a single node sends no message"),
+            }
+        }
+        self.time_ms += 1;
+    }
+
+    fn iter_completions(&self, interval_ms: &Range<u64>) -> impl Iterator<Item = &Completion> {
+        self.completions.iter().filter(|completion| interval_ms.contains(&completion.end_ms))
+    }
+
+    fn count_refusals(&self, interval_ms: &Range<u64>) -> usize {
+        self.iter_completions(interval_ms).filter(|completion| completion.is_refused).count()
+    }
+
+    fn compute_goodput_percent(&self, interval_ms: &Range<u64>) -> u64 {
+        let answer_count =
+            self.iter_completions(interval_ms).filter(|completion| !completion.is_refused).count();
+        100 * answer_count as u64 / (CAPACITY_PER_MS * (interval_ms.end - interval_ms.start))
+    }
+
+    fn find_max_delay_ms(&self, interval_ms: &Range<u64>) -> u64 {
+        let latencies_ms =
+            self.iter_completions(interval_ms).map(|completion| completion.end_ms - completion.call.start_ms);
+        latencies_ms.max().unwrap() - self.latency_ms
+    }
+}
+
+#[test]
+fn overload_keeps_the_goodput_and_a_short_queue_and_ends_without_a_backlog() {
+    // With 2,000 shards, no shard has more than a few requests in flight.
+    for (shard_count, latency_ms) in [(1, 10), (1, 300), (2000, 10), (2000, 300)] {
+        let mut model = Model::new(shard_count, latency_ms);
+        model.run_load(3000, 2 * CAPACITY_PER_MS);
+        let overload_ms = model.run_load(20_000, 2 * CAPACITY_PER_MS);
+        model.run_load(500, CAPACITY_PER_MS / 2);
+        let recovered_ms = model.run_load(5000, CAPACITY_PER_MS * 9 / 10);
+        let goodput_percent = model.compute_goodput_percent(&overload_ms);
+        let delay_ms = model.find_max_delay_ms(&overload_ms);
+        assert!(
+            goodput_percent >= 95 && delay_ms < 200,
+            "goodput_percent {goodput_percent}, delay_ms {delay_ms} with shard_count {shard_count}, latency_ms {latency_ms}"
+        );
+        assert_eq!(model.count_refusals(&(recovered_ms.start + 1000..recovered_ms.end)), 0);
+    }
+}
+
+#[test]
+fn light_database_and_other_operations_pass_the_window_of_a_heavy_database() {
+    let mut model = Model::new(1, 10);
+    model.run_load(2000, 2 * CAPACITY_PER_MS);
+    let start_ms = model.time_ms;
+    for _ in 0..100 {
+        model.run_load(50, 2 * CAPACITY_PER_MS);
+        (0..100).for_each(|_| model.submit_operation(LIGHT_DATABASE, &Operation::Describe));
+    }
+    let interval_ms = start_ms..model.time_ms;
+    let mut refusals =
+        model.iter_completions(&interval_ms).filter(|completion| completion.is_refused).peekable();
+    assert!(refusals.peek().is_some());
+    assert!(refusals.all(|completion| completion.call.database == HEAVY_DATABASE));
+}
+
+#[test]
+fn stalls_below_the_capacity_cause_no_refusal() {
+    for (stall_ms, latency_ms) in [(100, 10), (100, 300), (450, 10), (450, 300), (900, 10)] {
+        let mut model = Model::new(1, latency_ms);
+        for offset_ms in [0, 30, 60] {
+            model.run_load(8000 + offset_ms, 8);
+            model.service_per_ms = 0;
+            model.run_load(stall_ms, 8);
+            model.service_per_ms = CAPACITY_PER_MS;
+        }
+        let end_ms = model.run_load(8000, 8).end;
+        assert_eq!(model.count_refusals(&(0..end_ms)), 0, "stall_ms {stall_ms}, latency_ms {latency_ms}");
+    }
+}
+
+#[test]
+fn longer_path_causes_no_refusal() {
+    let mut model = Model::new(1, 10);
+    model.latency_ms = 300;
+    let interval_ms = model.run_load(10_000, 8);
+    assert_eq!(model.count_refusals(&interval_ms), 0);
+}
+
+#[test]
+fn limit_ends_if_the_delay_is_no_queue() {
+    let mut model = Model::new(1, 10);
+    for latency_ms in [100, 150, 200, 250, 300] {
+        model.latency_ms = latency_ms;
+        model.run_load(200, 8);
+    }
+    let limited_ms = model.run_load(4000, 8);
+    let later_ms = model.run_load(5000, 8);
+    assert!(model.count_refusals(&limited_ms) > 0);
+    assert_eq!(model.count_refusals(&later_ms), 0);
+}
+
+#[test]
+fn lost_requests_do_not_block_the_window() {
+    let mut model = Model::new(1, 300);
+    model.run_load(4000, 2 * CAPACITY_PER_MS);
+    model.queue.clear();
+    model.replies.clear();
+    model.run_load(3000, 2 * CAPACITY_PER_MS);
+    let interval_ms = model.run_load(2000, 2 * CAPACITY_PER_MS);
+    let goodput_percent = model.compute_goodput_percent(&interval_ms);
+    assert!(goodput_percent >= 90, "goodput_percent is {goodput_percent}");
+}
