@@ -326,6 +326,26 @@ fn old_request_is_refused_and_not_retransmitted_only_on_an_overloaded_path() {
     }
 }
 
+#[test]
+fn large_result_of_a_replica_is_announced_and_defers_the_retransmission() {
+    let mut network = Network::new(build_config());
+    let leader = MEMBERS[1];
+    network.submit_request(MEMBERS[0], 1, false);
+    let Some(RouterOutput::Send(_, message)) = network.get_router(MEMBERS[0]).take_outputs().pop() else {
+        panic!()
+    };
+    let router = network.get_router(leader);
+    router.handle_message(Now::default(), MEMBERS[0], message);
+    let Some(RouterOutput::Request(address, _)) = router.take_outputs().pop() else { panic!() };
+    router.handle_replica_reply(Now::default(), address, ShardReply::Done(vec![0; 1 << 20].into()));
+    let Ok([RouterOutput::Send(_, announcement), _]) = <[_; 2]>::try_from(router.take_outputs()) else {
+        panic!("expected an announcement and the result")
+    };
+    network.get_router(MEMBERS[0]).handle_message(Now::default(), leader, announcement);
+    network.run_for_ms(2900);
+    assert_eq!(network.get_router(MEMBERS[0]).get_metrics().retransmitted_count, 0);
+}
+
 proptest! {
     #[test]
     fn arbitrary_messages_leave_the_router_working(

@@ -16,6 +16,9 @@ impl<C> Router<C> {
         let (now_us, ReplyAddress { node, token }) = (now.monotonic_us, address);
         match reply {
             _ if node != self.node => {
+                if let ShardReply::Done(result) = &reply {
+                    self.announce_large_result(address, result);
+                }
                 self.outputs.push(RouterOutput::Send(node, encode_reply(token, &reply)))
             }
             ShardReply::Done(result) => self.handle_result(now_us, node, token, None, result),
@@ -98,14 +101,18 @@ impl<C> Router<C> {
         }
     }
 
+    fn announce_large_result(&mut self, ReplyAddress { node, token }: ReplyAddress, result: &[u8]) {
+        if result.len() > LARGE_RESULT_BYTES {
+            self.send_header(node, &Header::ResultFollows { token });
+        }
+    }
+
     pub(super) fn deliver_result(&mut self, origin: Origin<C>, leader: Option<NodeId>, result: Bytes) {
         match origin {
             Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result)),
             Origin::Gateway(address @ ReplyAddress { node, token }) => {
                 self.relayed_addresses.remove(&address);
-                if result.len() > LARGE_RESULT_BYTES {
-                    self.send_header(node, &Header::ResultFollows { token });
-                }
+                self.announce_large_result(address, &result);
                 self.outputs
                     .push(RouterOutput::Send(node, Header::Done { token, leader }.encode_message(&result)));
             }
