@@ -40,6 +40,8 @@ pub(crate) struct Store {
     pub catch_up_index: Option<u64>,
     /// The index up to which no member needs the log, according to the leader.
     pub replicated_index: u64,
+    /// The index after which the log is retained for a member that is catching up, as of the last heartbeat.
+    pub releasable_index: u64,
     /// Absent while a job holds it, and after an install.
     applier: Option<Applier>,
     backlog: Option<Backlog>,
@@ -67,6 +69,7 @@ impl Store {
             write_started_us: None,
             catch_up_index: None,
             replicated_index: 0,
+            releasable_index: u64::MAX,
             applier: None,
             backlog: None,
             durable_index: durable_index.min(applied.index),
@@ -200,6 +203,13 @@ impl Replica {
     }
 
     fn start_flush(&mut self) {
+        // A flush releases nothing while a follower's catch-up retains the log, and the host keeps asking.
+        if self.store.is_compaction_requested
+            && !self.budget.is_disk_full()
+            && self.get_releasable_index() <= self.store.durable_index
+        {
+            self.compact_log();
+        }
         let (store, log) = (&mut self.store, self.raft.store());
         let is_due = store.is_compaction_requested
             || self.clock.time_us >= store.flush_us
@@ -242,13 +252,11 @@ impl Replica {
         let is_requested = std::mem::take(&mut self.store.is_compaction_requested);
         let retained_index =
             log.find_suffix_start(if is_requested { 0 } else { self.config.log_retention_bytes });
-        let reachable_index =
-            self.find_reachable_replicated_index().max(log.find_suffix_start(self.config.max_log_bytes));
         let index = self
             .store
             .replicated_index
             .max(retained_index)
-            .min(reachable_index)
+            .min(self.get_releasable_index())
             .min(self.store.durable_index);
         if index > log.get_base().index {
             self.metrics.compaction_count += 1;

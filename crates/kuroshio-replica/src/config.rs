@@ -74,13 +74,13 @@ pub struct ReplicaConfig {
     pub entry_cache_bytes: u64,
     /// The size of log that is retained for an unreachable member, so that it needs no snapshot.
     pub log_retention_bytes: u64,
-    /// The size of log that is retained for a member that is receiving a snapshot or catching up.
+    /// The lag of a member above which it limits the rate of proposals or, if it makes no progress, loses the log.
     pub max_log_bytes: u64,
     /// The size of unacknowledged entries per follower.
     pub max_inflight_bytes: u64,
-    /// The size of one message of a snapshot.
+    /// The size of one message of a snapshot, or of old entries.
     pub snapshot_chunk_bytes: usize,
-    /// The rate at which the leader sends snapshots, to all followers together.
+    /// The rate of snapshots and old entries to all followers together, in addition to twice the growth of the log.
     pub snapshot_bytes_per_s: u64,
 }
 

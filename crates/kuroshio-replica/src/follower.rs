@@ -127,11 +127,12 @@ impl Replica {
         self.follower.leader_commit_index =
             self.follower.leader_commit_index.max(heartbeat.leader_commit_index);
         self.store.replicated_index = heartbeat.replicated_index;
+        self.store.releasable_index = heartbeat.releasable_index;
         let reply = HeartbeatReply {
             round: heartbeat.round,
             can_lead: self.can_campaign() && !self.is_storage_stalled(),
             storage_delay_us: self.get_recent_storage_delay_us(),
-            needs_snapshot: self.store.is_installing,
+            install: self.get_install_state(),
             is_disk_full: self.budget.is_disk_full(),
         };
         self.outbox.send_message(leader, self.raft.term, &Body::HeartbeatReply(reply));

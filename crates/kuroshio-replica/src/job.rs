@@ -10,7 +10,7 @@ use kuroshio_storage::StorageError;
 use crate::entry_log::Position;
 use crate::membership::ReplicaId;
 use crate::records::AppliedState;
-use crate::snapshot::Cursor;
+use crate::snapshot::{Cursor, TransferId};
 
 /// The purpose of a [`Job`], by which a host may choose a thread or a priority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -69,7 +69,7 @@ pub(crate) enum Completion {
     Flushed { install_count: u64, durable_index: u64 },
     ReadsServed(Vec<(ReplyAddress, Option<ShardReply>)>),
     LogRead { term: u64, peer: ReplicaId, entries: Vec<(u64, Bytes)> },
-    ChunkRead { term: u64, peer: ReplicaId, transfer: u64, items: Bytes, cursor: Option<Cursor> },
+    ChunkRead { peer: ReplicaId, transfer: TransferId, items: Bytes, cursor: Option<Cursor> },
     ChunksWritten { installed: Option<AppliedState> },
     DataDeleted,
 }

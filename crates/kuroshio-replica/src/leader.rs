@@ -44,9 +44,6 @@ pub(crate) struct Leadership {
     pub heartbeat_us: u64,
     /// The unconfirmed read barriers, each after the first round that confirms it.
     barriers: VecDeque<(u64, u64)>,
-    /// The number of snapshot transfers begun, and the time at which the rate limit permits the next chunk.
-    pub snapshot_count: u64,
-    pub snapshot_read_us: u64,
     /// An injected fault: evaluated batches stay in the pipeline.
     is_writer_paused: bool,
     pub transfer: Option<Transfer>,
@@ -61,11 +58,6 @@ impl Leadership {
     /// Returns whether no request is being evaluated, replicated or confirmed.
     pub fn is_idle(&self) -> bool {
         self.uncommitted_indexes.is_empty() && self.running_jobs.is_empty() && self.barriers.is_empty()
-    }
-
-    pub fn get_deadline_us(&self) -> u64 {
-        let is_rate_limited = self.peers.values().any(Peer::can_read_chunk);
-        self.heartbeat_us.min(if is_rate_limited { self.snapshot_read_us } else { u64::MAX })
     }
 
     pub fn has_unreported_entries(&self, applied_index: u64) -> bool {
@@ -178,7 +170,7 @@ impl Replica {
         self.advance_pipeline()?;
         self.advance_transfer();
         self.advance_reconfiguration();
-        self.advance_outgoing_snapshots();
+        self.begin_outgoing_snapshots();
         self.send_appends();
         self.send_heartbeats();
         Ok(())
@@ -252,10 +244,14 @@ impl Replica {
             });
         }
         let mut entries = Vec::new();
+        let stall_timeout_us = self.config.timing.stall_timeout_us;
         if !leadership.is_writer_paused
+            && !leadership.peers.values().any(|peer| peer.is_limiting_proposals(time_us, stall_timeout_us))
             && leadership.transfer.as_ref().is_none_or(|transfer| transfer.is_draining)
         {
             entries.extend(std::iter::from_fn(|| pipeline.poll_entry()));
+            let proposed_bytes = entries.iter().map(|data| data.len() as u64).sum();
+            leadership.peers.values_mut().for_each(|peer| peer.record_proposals(proposed_bytes));
         }
         self.outbox.replies.append(&mut pipeline.take_replies());
         self.outbox

@@ -13,12 +13,14 @@
 //! | `failure_detector` | Adapts the timeouts to observed delays |
 //! | `recovery` | Treats every start as a possible loss of acknowledged state |
 //! | `membership`, `reconfiguration`, `admission` | Changes the set of replicas |
-//! | `apply`, `snapshot`, `startup` | Keeps the state store and the log consistent with each other |
+//! | `catch_up`, `snapshot_sender`, `snapshot_receiver` | Brings a follower that lags up to date |
+//! | `apply`, `startup` | Keeps the state store and the log consistent with each other |
 //!
 //! Messages may be lost, duplicated, reordered or malformed. Safety does not depend on any clock.
 
 mod admission;
 mod apply;
+mod catch_up;
 mod clock;
 mod config;
 mod consensus;
@@ -40,6 +42,8 @@ mod replication;
 mod request_queue;
 mod requests;
 mod snapshot;
+mod snapshot_receiver;
+mod snapshot_sender;
 mod startup;
 mod status;
 mod transfer;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry_log::{Entry, Position};
 use crate::membership::{Membership, ReplicaId};
 use crate::records::AppliedState;
-use crate::snapshot::iter_chunk_items;
+use crate::snapshot::{TransferId, iter_chunk_items};
 
 const WIRE_VERSION: u8 = 1;
 
@@ -55,8 +55,8 @@ pub(crate) enum Body {
     },
     /// Tells the target of a leadership transfer to campaign without a pre-vote.
     TimeoutNow,
-    SnapshotChunk(SnapshotChunk),
-    SnapshotReply(SnapshotReply),
+    Snapshot(SnapshotMessage),
+    SnapshotReply(TransferId, SnapshotReply),
     Recover {
         nonce: u64,
         first_version: u64,
@@ -92,6 +92,8 @@ pub(crate) struct Heartbeat {
     pub leader_commit_index: Option<u64>,
     /// The index up to which no member needs the log.
     pub replicated_index: u64,
+    /// The index after which the log is retained for a member that is catching up.
+    pub releasable_index: u64,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -101,27 +103,62 @@ pub(crate) struct HeartbeatReply {
     pub can_lead: bool,
     /// The longest duration of a running or recent fsync or apply.
     pub storage_delay_us: u64,
-    /// Whether the sender's store holds an incomplete snapshot.
-    pub needs_snapshot: bool,
+    pub install: InstallState,
     /// Whether the sender's disk is at its free-space reserve.
     pub is_disk_full: bool,
 }
 
+/// Whether a follower's store holds an incomplete snapshot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum InstallState {
+    None,
+    /// The snapshot at `index` is still being sent, possibly by an earlier leader.
+    Receiving {
+        index: u64,
+        received_bytes: u64,
+    },
+    /// It needs another transfer.
+    Interrupted,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct SnapshotChunk {
-    /// Increases with every transfer of a term.
-    pub transfer: u64,
+pub(crate) struct SnapshotMessage {
+    pub transfer: TransferId,
+    pub applied: AppliedState,
+    /// The number of chunks that the sender cannot repeat, because the recipient has reported them written.
+    pub acknowledged_count: u64,
+    pub content: SnapshotContent,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum SnapshotContent {
+    Chunk(Chunk),
+    /// Asks which of the first `chunk_count` chunks are missing. `number` increases with every query.
+    Query {
+        number: u64,
+        chunk_count: u64,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Chunk {
     pub number: u64,
     pub is_last: bool,
-    pub applied: AppliedState,
     pub items: Bytes,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct SnapshotReply {
-    pub transfer: u64,
-    /// The number of chunks that are written, or `None` if the sender needs no more of them.
-    pub written_count: Option<u64>,
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum SnapshotReply {
+    Written {
+        written_count: u64,
+    },
+    Missing {
+        written_count: u64,
+        query_number: u64,
+        chunk_numbers: Vec<u64>,
+    },
+    /// The sender has installed the snapshot, or has no use for it.
+    Finished,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -184,10 +221,16 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         Body::AppendRejected { index, hint } => hint.index <= *index,
         Body::VoteRequest { last, .. } => term > 0 && is_position_valid(*last),
         Body::VoteReply { .. } | Body::Heartbeat(_) | Body::TimeoutNow => term > 0,
-        Body::SnapshotChunk(SnapshotChunk { applied, items, .. }) => {
-            is_position_valid(applied.position)
+        Body::Snapshot(SnapshotMessage { applied, content, .. }) => {
+            term > 0
+                && is_position_valid(applied.position)
                 && applied.membership.is_valid()
-                && iter_chunk_items(items).all(|item| item.is_some())
+                && match content {
+                    SnapshotContent::Chunk(chunk) => {
+                        iter_chunk_items(&chunk.items).all(|item| item.is_some())
+                    }
+                    SnapshotContent::Query { .. } => true,
+                }
         }
         Body::RecoverReply(RecoverReply { last, committed, pending, .. }) => {
             is_position_valid(*last) && committed.iter().chain(pending).all(Membership::is_valid)
@@ -196,7 +239,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         Body::AppendAccepted { .. }
         | Body::HeartbeatReply(_)
         | Body::ReplicaUnavailable
-        | Body::SnapshotReply(_)
+        | Body::SnapshotReply(..)
         | Body::Recover { .. }
         | Body::MembershipQuery
         | Body::Join { .. } => true,

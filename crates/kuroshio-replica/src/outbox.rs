@@ -109,7 +109,7 @@ impl Outbox {
 
     pub fn send_message_as(&mut self, sender: ReplicaId, to: Address, term: u64, body: &Body) {
         let priority = match body {
-            Body::SnapshotChunk(_) => MessagePriority::Bulk,
+            Body::Snapshot(_) => MessagePriority::Bulk,
             Body::Append(_) => MessagePriority::Normal,
             _ if self.urgent_nodes.contains_key(&to.node) => MessagePriority::Urgent,
             _ => MessagePriority::Normal,

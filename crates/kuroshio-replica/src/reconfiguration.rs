@@ -117,7 +117,7 @@ impl Replica {
         member.id == self.raft.id
             || leadership.peers.get(&member.id).is_some_and(|peer| {
                 peer.is_reachable(self.clock.time_us, self.detector.timeout_us)
-                    && peer.snapshot.is_none()
+                    && self.find_snapshot_index(peer).is_none()
                     && self.get_matched_index(member.id) >= expected_index
             })
     }

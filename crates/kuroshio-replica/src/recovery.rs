@@ -100,6 +100,7 @@ impl Replica {
             self.recovery.answered_nonces.truncate(REMEMBERED_NONCE_COUNT);
             self.recovery.answered_nonces.push_front(nonce);
             self.suspect_leader(sender.node);
+            self.suspect_snapshot_sender(sender.node);
             self.recovery.answered_us = Some(self.clock.time_us);
             // Another voter's raised term may have deposed this replica just before.
             let was_leader = self.election.last_leader.is_some_and(|leader| leader.id == self.raft.id);

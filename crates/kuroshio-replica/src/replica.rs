@@ -1,5 +1,6 @@
 //! The replica's state, its inputs, and the order of the steps of `advance`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use raft::Raft;
 
 use crate::admission::Admission;
 use crate::apply::Store;
+use crate::catch_up::Throttle;
 use crate::clock::{Clock, Random};
 use crate::consensus::StateVersion;
 use crate::election::Election;
@@ -18,12 +20,13 @@ use crate::failure_detector::{DecayingMaximum, FailureDetector};
 use crate::follower::Follower;
 use crate::job::{Completion, JobResult};
 use crate::leader::Leadership;
-use crate::membership::{Address, Identity, Membership, MembershipHistory};
+use crate::membership::{Address, Identity, Membership, MembershipHistory, ReplicaId};
 use crate::message::{Body, Header, decode_message};
 use crate::outbox::{Outbox, ReplicaOutput};
 use crate::recovery::Recovery;
 use crate::requests::Requests;
-use crate::snapshot::IncomingSnapshot;
+use crate::snapshot_receiver::IncomingSnapshot;
+use crate::snapshot_sender::OutgoingSnapshot;
 use crate::transfer::StallBackoff;
 use crate::write_queue::WriteQueue;
 use crate::{ReplicaConfig, ReplicaMetrics};
@@ -56,6 +59,9 @@ pub struct Replica {
     pub(crate) detector: FailureDetector,
     pub(crate) follower: Follower,
     pub(crate) incoming_snapshot: Option<IncomingSnapshot>,
+    /// By recipient. A transfer outlives the leadership that began it.
+    pub(crate) outgoing_snapshots: BTreeMap<ReplicaId, OutgoingSnapshot>,
+    pub(crate) throttle: Throttle,
     /// Present exactly while `raft` is the leader, and never carried into another term.
     pub(crate) leadership: Option<Leadership>,
     pub(crate) stall_backoff: StallBackoff,
@@ -86,8 +92,10 @@ impl Replica {
         self.admission.record_peer(from);
         let sender = Address { node: from, id: header.sender };
         let is_addressed = header.recipient == self.raft.id && sender.id != self.raft.id;
-        // A candidate has lost its leader, which says nothing about its own delay.
-        if is_addressed && !matches!(body, Body::VoteRequest { .. }) {
+        // These messages are neither heartbeats nor answers to one, so they say nothing about its delay.
+        if is_addressed
+            && !matches!(body, Body::VoteRequest { .. } | Body::Snapshot(_) | Body::SnapshotReply(..))
+        {
             self.detector.record_message(from, self.clock.time_us);
         }
         // Only a request extends the urgency, so that two replicas do not keep each other in it.
@@ -112,18 +120,18 @@ impl Replica {
             Body::VoteReply { is_pre_vote, is_granted, minimum } => {
                 self.handle_vote_reply(sender, header.term, is_pre_vote, is_granted, minimum);
             }
-            Body::Append(_) | Body::Heartbeat(_) | Body::TimeoutNow | Body::SnapshotChunk(_)
+            Body::Snapshot(message) => self.handle_snapshot_message(sender, header.term, message),
+            Body::SnapshotReply(transfer, reply) => self.handle_snapshot_reply(sender, transfer, reply),
+            Body::Append(_) | Body::Heartbeat(_) | Body::TimeoutNow
                 if !self.accept_leader(sender, header.term) => {}
             Body::Append(append) => self.handle_append(sender, append),
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(sender, heartbeat),
             Body::TimeoutNow => self.handle_timeout_now(),
-            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(sender, chunk),
             Body::ReplicaUnavailable => self.handle_replica_unavailable(sender, header.term),
             _ if !self.accept_follower(sender, header) => {}
             Body::AppendAccepted { index } => self.handle_append_accepted(sender, index),
             Body::AppendRejected { index, hint } => self.handle_append_rejected(sender, index, hint),
             Body::HeartbeatReply(reply) => self.handle_heartbeat_reply(sender, reply),
-            Body::SnapshotReply(reply) => self.handle_snapshot_reply(sender, reply),
         }
     }
 
@@ -133,6 +141,7 @@ impl Replica {
         self.update_time(now);
         self.suspect_leader(node);
         self.suspect_follower(node);
+        self.suspect_snapshot_sender(node);
     }
 
     /// Processes the durability of the `AppendLog` with `write_id`, and of all earlier ones.
@@ -164,8 +173,8 @@ impl Replica {
             }
             Completion::ReadsServed(replies) => self.handle_reads_served(replies),
             Completion::LogRead { term, peer, entries } => self.handle_log_read(term, peer, entries),
-            Completion::ChunkRead { term, peer, transfer, items, cursor } => {
-                self.handle_chunk_read(term, peer, transfer, items, cursor);
+            Completion::ChunkRead { peer, transfer, items, cursor } => {
+                self.handle_chunk_read(peer, transfer, items, cursor);
             }
             Completion::ChunksWritten { installed } => self.handle_chunks_written(installed),
             Completion::DataDeleted => self.handle_data_deleted(),
@@ -184,7 +193,9 @@ impl Replica {
             self.release_held_messages();
             self.advance_follower();
             self.advance_election();
+            self.advance_catch_up();
             self.advance_leadership()?;
+            self.advance_outgoing_snapshots();
             self.advance_incoming_snapshot();
             self.advance_store();
             self.report_group();
@@ -208,11 +219,16 @@ impl Replica {
         }
         // Timers that are not listed tolerate the delay until the clock's next periodic wake-up.
         let deadlines = match &self.leadership {
-            _ if self.admission.removal.is_some() => [None; 3],
-            Some(leadership) => [Some(leadership.get_deadline_us()), self.get_apply_deadline_us(), None],
-            None => {
-                [Some(self.election.campaign_us), self.get_apply_deadline_us(), self.follower.gap_timeout_us]
+            _ if self.admission.removal.is_some() => [None; 4],
+            Some(leadership) => {
+                [Some(leadership.heartbeat_us), self.get_apply_deadline_us(), self.throttle.resume_us, None]
             }
+            None => [
+                Some(self.election.campaign_us),
+                self.get_apply_deadline_us(),
+                self.throttle.resume_us,
+                self.follower.gap_timeout_us,
+            ],
         };
         let deadline_us =
             self.clock.convert_deadline(deadlines.into_iter().flatten().min().unwrap_or(u64::MAX));

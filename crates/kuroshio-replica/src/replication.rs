@@ -11,12 +11,12 @@ use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
 use crate::Replica;
+use crate::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
 use crate::clock::Clock;
 use crate::entry_log::{Entry, Position, collect_entries};
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
-use crate::message::{Append, Body, Heartbeat, HeartbeatReply};
-use crate::snapshot::OutgoingSnapshot;
+use crate::message::{Append, Body, Heartbeat, HeartbeatReply, InstallState};
 
 pub(crate) const MAX_INFLIGHT_MESSAGE_COUNT: usize = 4096;
 const MAX_APPEND_BYTES: u64 = 1 << 20;
@@ -36,10 +36,11 @@ pub(crate) struct Peer {
     /// Whether the peer's node has reported it lost or unable to recover.
     pub is_unavailable: bool,
     is_disconnected: bool,
-    /// Whether the peer has reported an incomplete snapshot, in a round after `installed_round`.
-    pub needs_snapshot: bool,
+    /// The peer's last report, in a round after `installed_round`.
+    pub install: InstallState,
+    /// The round in which the last transfer from this replica ended.
     pub installed_round: u64,
-    pub snapshot: Option<OutgoingSnapshot>,
+    pub catch_up: Option<CatchUp>,
     /// The time of the last acknowledgment, or of the last append that was sent with none in flight.
     progress_us: u64,
     /// Consecutive entries from the disk, and the index of the first.
@@ -61,9 +62,9 @@ impl Peer {
             is_disk_full: false,
             is_unavailable: false,
             is_disconnected: false,
-            needs_snapshot: false,
+            install: InstallState::None,
             installed_round: 0,
-            snapshot: None,
+            catch_up: None,
             progress_us: time_us,
             fetched_entries: VecDeque::new(),
             fetched_index: 0,
@@ -81,16 +82,27 @@ impl Peer {
         !self.is_unavailable && !self.is_disconnected && time_us - self.contact_us < timeout_us
     }
 
-    pub fn can_read_chunk(&self) -> bool {
-        self.snapshot.as_ref().is_some_and(OutgoingSnapshot::can_read_chunk)
+    fn record_install(&mut self, time_us: u64, install: InstallState) {
+        use InstallState::Receiving;
+        match (std::mem::replace(&mut self.install, install), install) {
+            (Receiving { received_bytes: previous_bytes, .. }, Receiving { received_bytes, .. })
+                if received_bytes > previous_bytes =>
+            {
+                self.record_catch_up(time_us, received_bytes - previous_bytes)
+            }
+            (InstallState::None | InstallState::Interrupted, Receiving { .. }) => {
+                self.record_catch_up(time_us, 0)
+            }
+            _ => {}
+        }
     }
 
     /// Returns the fetched entries from `index` on, and drops the earlier ones.
-    fn collect_fetched_entries(&mut self, index: u64) -> Vec<Entry> {
+    fn collect_fetched_entries(&mut self, index: u64, max_bytes: u64) -> Vec<Entry> {
         let stale_count = index.checked_sub(self.fetched_index).map_or(usize::MAX, |count| count as usize);
         self.fetched_entries.drain(..stale_count.min(self.fetched_entries.len()));
         self.fetched_index = index;
-        collect_entries(self.fetched_entries.iter(), MAX_APPEND_BYTES)
+        collect_entries(self.fetched_entries.iter(), max_bytes)
     }
 }
 
@@ -115,26 +127,6 @@ impl Replica {
         self.raft.prs().get(id).map_or(0, |progress| progress.matched)
     }
 
-    /// Returns the index up to which `peer` does not need the log.
-    fn get_replicated_index(&self, peer: &Peer) -> u64 {
-        let progress = self.raft.prs().get(peer.address.id).expect("every peer has a progress");
-        match &peer.snapshot {
-            Some(snapshot) => snapshot.get_index(),
-            // A follower that has just installed a snapshot has not yet acknowledged its index.
-            None if progress.state == ProgressState::Probe => progress.next_idx - 1,
-            None => progress.matched,
-        }
-    }
-
-    /// Returns the index up to which no follower that is reachable or receiving a snapshot needs the log.
-    pub(crate) fn find_reachable_replicated_index(&self) -> u64 {
-        let peers = self.leadership.iter().flat_map(|leadership| leadership.peers.values());
-        let peers = peers.filter(|peer| {
-            peer.snapshot.is_some() || peer.is_reachable(self.clock.time_us, self.detector.timeout_us)
-        });
-        peers.map(|peer| self.get_replicated_index(peer)).min().unwrap_or(u64::MAX)
-    }
-
     /// Stops sending entries to `node` until it answers a heartbeat.
     pub(crate) fn suspect_follower(&mut self, node: NodeId) {
         let peers = self.leadership.iter_mut().flat_map(|leadership| leadership.peers.values_mut());
@@ -154,10 +146,20 @@ impl Replica {
             return;
         }
         let (term, time_us) = (self.raft.term, self.clock.time_us);
+        let matched_index = self.get_matched_index(sender.id);
+        self.step_raft(sender, term, MessageType::MsgAppendResponse, Message { index, ..Default::default() });
+        // The first acknowledgment of a term also covers what the follower had before.
+        let received_bytes =
+            if matched_index == 0 { 0 } else { self.raft.store().measure_bytes(matched_index, index) };
+        let is_healthy = self.is_member_healthy(sender);
         if let Some(peer) = self.find_peer(term, sender.id) {
             peer.progress_us = time_us;
+            if is_healthy {
+                peer.catch_up = None;
+            } else {
+                peer.record_catch_up(time_us, received_bytes);
+            }
         }
-        self.step_raft(sender, term, MessageType::MsgAppendResponse, Message { index, ..Default::default() });
     }
 
     pub(crate) fn handle_append_rejected(&mut self, sender: Address, index: u64, hint: Position) {
@@ -186,7 +188,9 @@ impl Replica {
         {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
             (peer.is_disk_full, peer.storage_delay_us) = (reply.is_disk_full, reply.storage_delay_us);
-            peer.needs_snapshot = reply.needs_snapshot && reply.round > peer.installed_round;
+            if reply.round > peer.installed_round {
+                peer.record_install(self.clock.time_us, reply.install);
+            }
         }
     }
 
@@ -228,7 +232,9 @@ impl Replica {
             _ => self.get_last_position().index,
         };
         for peer in leadership.peers.values_mut() {
-            if peer.is_reachable(self.clock.time_us, self.detector.timeout_us) && peer.snapshot.is_none() {
+            if peer.is_reachable(self.clock.time_us, self.detector.timeout_us)
+                && self.find_snapshot_index(peer).is_none()
+            {
                 while let Some(append) = self.build_append(peer, last_index) {
                     self.outbox.send_message(peer.address, leadership.term, &Body::Append(append));
                 }
@@ -259,8 +265,19 @@ impl Replica {
             if !has_window || (!is_probe && previous.index >= last_index) {
                 return None;
             }
-            entries = self.collect_unsent_entries(peer, previous.index + 1)?;
+            let chunk_bytes = self.config.snapshot_chunk_bytes as u64;
+            let is_throttled = log.measure_bytes(previous.index, self.raft.raft_log.committed)
+                > THROTTLED_CHUNK_COUNT * chunk_bytes;
+            if is_throttled && !self.throttle.permits_sending(time_us, log) {
+                return None;
+            }
+            let max_bytes = if is_throttled { chunk_bytes } else { MAX_APPEND_BYTES };
+            entries = self.collect_unsent_entries(peer, previous.index + 1, max_bytes)?;
             entries.truncate(last_index.saturating_sub(previous.index) as usize);
+            if is_throttled {
+                let sent_bytes = entries.iter().map(|entry| entry.0.len() as u64).sum();
+                self.throttle.record_sending(time_us, self.raft.store(), sent_bytes);
+            }
         }
         if is_timed_out || !has_inflight {
             peer.progress_us = time_us;
@@ -273,12 +290,12 @@ impl Replica {
     }
 
     /// Returns entries from `index` on, or `None` while they are being read from the disk.
-    fn collect_unsent_entries(&mut self, peer: &mut Peer, index: u64) -> Option<Vec<Entry>> {
+    fn collect_unsent_entries(&mut self, peer: &mut Peer, index: u64, max_bytes: u64) -> Option<Vec<Entry>> {
         if let Some(entries) = self.raft.store().iter_cached(index) {
             peer.fetched_entries.clear();
-            return Some(collect_entries(entries, MAX_APPEND_BYTES));
+            return Some(collect_entries(entries, max_bytes));
         }
-        let entries = peer.collect_fetched_entries(index);
+        let entries = peer.collect_fetched_entries(index, max_bytes);
         if !entries.is_empty() {
             return Some(entries);
         }
@@ -298,10 +315,11 @@ impl Replica {
 
     pub(crate) fn send_heartbeats(&mut self) {
         let time_us = self.clock.time_us;
-        let Some(mut leadership) = self.leadership.take_if(|leadership| leadership.heartbeat_us <= time_us)
-        else {
+        if self.leadership.as_ref().is_none_or(|leadership| time_us < leadership.heartbeat_us) {
             return;
-        };
+        }
+        self.store.releasable_index = self.get_releasable_index().min(self.raft.raft_log.committed);
+        let Some(mut leadership) = self.leadership.take() else { return };
         leadership.round += 1;
         leadership.round_started_us = time_us;
         leadership.heartbeat_us = time_us + self.config.timing.heartbeat_interval_us;
@@ -318,6 +336,7 @@ impl Replica {
                 commit_index: commit_index.min(self.get_matched_index(peer.address.id)),
                 leader_commit_index: (commit_index >= leadership.first_index).then_some(commit_index),
                 replicated_index: self.store.replicated_index,
+                releasable_index: self.store.releasable_index,
             };
             self.outbox.send_message(peer.address, leadership.term, &Body::Heartbeat(heartbeat));
         }

@@ -15,6 +15,7 @@ use raft::Raft;
 
 use crate::admission::Admission;
 use crate::apply::{Store, read_durable_index};
+use crate::catch_up::Throttle;
 use crate::clock::{Clock, Random};
 use crate::entry_log::{Entry, EntryLog, Position};
 use crate::failure_detector::FailureDetector;
@@ -97,6 +98,7 @@ impl Replica {
             store: Store::new(store, &config, applied.position, durable_index, is_installing),
             admission: Admission::new(peers, has_stored_data),
             detector: FailureDetector::new(config.timing),
+            throttle: Throttle::new(config.snapshot_bytes_per_s),
             config,
             random,
             budget,
@@ -112,6 +114,7 @@ impl Replica {
             election: Default::default(),
             follower: Default::default(),
             incoming_snapshot: None,
+            outgoing_snapshots: Default::default(),
             leadership: None,
             stall_backoff: Default::default(),
             storage_durations: Default::default(),

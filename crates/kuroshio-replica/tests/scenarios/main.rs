@@ -1,5 +1,6 @@
 //! Scenarios in which several replicas, with the real pipeline and log, run in virtual time.
 
+mod catch_up;
 mod cluster;
 mod elections;
 mod membership;
