@@ -221,6 +221,23 @@ fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
 }
 
 #[test]
+fn poll_of_a_system_database_causes_no_message_until_its_reply_is_overdue() {
+    for node in [GATEWAY, NON_MEMBER] {
+        let mut network = Network::new(build_config());
+        let router = network.get_router(node);
+        let route = Route { shard: SHARD, database: DatabaseId::CATALOG };
+        let request = ShardRequest { route, allows_follower: false, wait_ms: 3000, operation: Bytes::new() };
+        router.submit_request(Now::default(), 1, request, TIMEOUT_US);
+        assert_eq!(router.take_outputs().len(), 1);
+        let mut has_output_at = |time_ms: u64| {
+            router.handle_timeout(Now { monotonic_us: time_ms * 1000, wall_ms: 0 });
+            !router.take_outputs().is_empty()
+        };
+        assert_eq!([3400, 3800].map(&mut has_output_at), [false, true]);
+    }
+}
+
+#[test]
 fn without_a_leader_only_eventual_reads_succeed() {
     let mut network = Network::new(build_config());
     network.silent_nodes.insert(MEMBERS[1]);

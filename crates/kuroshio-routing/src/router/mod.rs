@@ -34,6 +34,8 @@ const RELAY_MARGIN_US: u64 = 100_000;
 const OVERLOAD_MARGIN_US: u64 = 200_000;
 /// The interval at which a request that waits by design, such as a feed poll, checks its path.
 const LONG_POLL_CHECK_US: u64 = 2_000_000;
+/// The time beyond its wait for the read barrier of a system database's poll, which may cross regions.
+const SYSTEM_POLL_MARGIN_US: u64 = 500_000;
 /// The interval between queries about one shard, beyond the round trip to its members.
 const QUERY_INTERVAL_US: u64 = 10_000;
 /// The time that `ResultFollows` adds before the next retransmission.
@@ -147,6 +149,16 @@ pub struct Router<C> {
     ingresses: IngressTable,
     outputs: Vec<RouterOutput<C>>,
     metrics: RouterMetrics,
+}
+
+/// Returns the time for which `request` may be unanswered by design before its path is checked. The polls of system
+/// databases are short and never stop, so a check during each would be most of an idle cluster's traffic.
+fn get_poll_check_us(request: &ShardRequest) -> u64 {
+    let wait_us = u64::from(request.wait_ms) * 1000;
+    match wait_us > 0 && request.route.database.is_system() {
+        true => wait_us + SYSTEM_POLL_MARGIN_US,
+        false => wait_us.min(LONG_POLL_CHECK_US),
+    }
 }
 
 fn encode_unknown(reason: UnknownReason, message: String) -> Bytes {

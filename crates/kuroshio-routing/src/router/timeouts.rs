@@ -4,7 +4,7 @@ use kuroshio_proto::{NodeId, Now, ShardId, UnknownReason};
 
 use super::{
     LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Origin, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
-    Target, encode_unknown,
+    Target, encode_unknown, get_poll_check_us,
 };
 use crate::message::Header;
 
@@ -41,7 +41,9 @@ impl<C> Router<C> {
         let pending = self.pending.get_mut(&token).expect("only a pending request has a timer");
         let next_query_us = match pending.target {
             Target::Ingress(_) => u64::MAX,
-            Target::Replica(_) if pending.request.wait_ms > 0 => now_us + LONG_POLL_CHECK_US,
+            Target::Replica(_) if pending.request.wait_ms > 0 => {
+                now_us + LONG_POLL_CHECK_US.max(get_poll_check_us(&pending.request))
+            }
             Target::Replica(peer) => now_us + self.ingresses.get_rtt_us(peer) + LEADER_SILENCE_US / 2,
             Target::Parked => now_us + 2 * QUERY_INTERVAL_US,
         };

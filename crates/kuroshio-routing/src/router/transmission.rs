@@ -3,8 +3,8 @@
 use kuroshio_proto::{ReplyAddress, ShardId};
 
 use super::{
-    LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
-    RouterOutput, Target,
+    OVERLOAD_MARGIN_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router, RouterOutput, Target,
+    get_poll_check_us,
 };
 use crate::message::{Relay, encode_request};
 
@@ -60,7 +60,7 @@ impl<C> Router<C> {
                 let timeout_ms =
                     u32::try_from(pending.deadline_us.saturating_sub(now_us) / 1000).unwrap_or(u32::MAX);
                 let relay = Relay { timeout_ms, hop_count: pending.hop_count + 1 };
-                let mut hold_us = wait_us.min(LONG_POLL_CHECK_US);
+                let mut hold_us = get_poll_check_us(request);
                 let allowance_bytes = &mut self.ingresses.get_peer(peer).allowance_bytes;
                 *allowance_bytes = allowance_bytes.map(|bytes| bytes.saturating_sub(request.operation.len()));
                 if allowance_bytes.is_some() || self.windows.is_limited(request.route.shard) {
