@@ -104,3 +104,31 @@ three subscribers resumed with `Last-Event-ID`. It reported a planted stale read
 `docs/guarantees.md` has the latest runs. The binaries from `28b839f` on were release builds without link-time optimization.
 The run on separate machines precedes the router's retry budget, the node-wide bound on send queues and empty snapshots;
 only the runs on one machine include them. KV Connect clients are checked only by their own tests.
+
+## Promises that no recorded run checked
+
+A comparison of the design and the manual with `kuroshio verify` left five: the HTTP API with its event streams, restores,
+recreated names, values that span datagrams, and moves on separate machines. Each had scripted tests, or the script above.
+They are now part of the workload, and not fault kinds, so they also run under faults that come from outside.
+
+Bugs were planted behind an environment variable, and each ran once at 500/s on one region:
+
+| Planted bug | Result |
+|---|---|
+| An event stream resumes one event late | `WrongFeed` after 5 s |
+| JSON events omit `expires_at_ms` | `WrongFeed` after 5 s |
+| The end of a restore does not raise the horizon | An old request was answered, after 7 s |
+| A restore omits its last transaction | An old request was answered, after 16 s |
+| A deletion keeps the rows | The run failed, because the cluster stopped serving. The cause was not examined |
+
+Writing the check of recreated names showed two limits that the manual did not state. Both follow from the code, and
+`docs/guarantees.md` now has them:
+
+- A replica that lags answers an eventual read from the deleted database. It cannot know of the deletion, and neither can a
+  gateway with an old catalog. `verify` records such a read as unknown.
+- Administrative calls have no request id. `verify` therefore reuses a name only after a deletion that took under 3 s, and gives
+  that database no string ids, whose late copies would execute in its successor.
+
+A second reading of the replica, the pipeline, moves, backups, the log and the gateway found no wrong answer. Bundles at the
+limits (a `delete_range` of 10,000 keys of 2 KiB with deadlines, which is one entry of about 40 MB; 100 failed checks and 1,000
+reads of 64 KiB values) committed, moved and restored at 1% loss.
