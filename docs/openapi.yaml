@@ -677,7 +677,7 @@ components:
             reason:
               enum: [invalid_request, unauthenticated, permission_denied, database_not_found, not_seen, token_not_found,
                      route_not_found, method_not_allowed, request_id_conflict, conflict, request_id_expired,
-                     feed_trimmed, overloaded, rate_limited, disk_full, unavailable, timeout]
+                     request_id_quota_exceeded, feed_trimmed, overloaded, rate_limited, disk_full, unavailable, timeout]
             message: {type: string}
             oldest_sequence: {$ref: "#/components/schemas/Int64"}
 

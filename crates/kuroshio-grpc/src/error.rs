@@ -28,6 +28,7 @@ convert_enumeration!(UnknownReason {
     RequestIdExpired,
     FeedTrimmed,
     Conflict,
+    RequestIdQuotaExceeded,
 });
 
 impl From<RequestError> for v1::Error {
@@ -78,7 +79,7 @@ pub fn convert_to_status(error: impl Into<RequestError>) -> Status {
             Unauthenticated => Code::Unauthenticated,
             PermissionDenied => Code::PermissionDenied,
             RequestIdConflict => Code::AlreadyExists,
-            RequestIdExpired | Conflict => Code::FailedPrecondition,
+            RequestIdExpired | Conflict | RequestIdQuotaExceeded => Code::FailedPrecondition,
             FeedTrimmed => Code::OutOfRange,
         },
     };

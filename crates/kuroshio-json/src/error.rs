@@ -46,7 +46,7 @@ impl ErrorReply {
             Self::Misdirected { status_code, .. } => *status_code,
             Self::Unknown(unknown) => match unknown.reason {
                 Unauthenticated => 401,
-                PermissionDenied => 403,
+                PermissionDenied | RequestIdQuotaExceeded => 403,
                 DatabaseNotFound | NotSeen => 404,
                 RequestIdConflict | Conflict => 409,
                 RequestIdExpired | FeedTrimmed => 410,

@@ -7,18 +7,23 @@
 use std::collections::VecDeque;
 
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
-use kuroshio_proto::{DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, Versionstamp};
+use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, Versionstamp};
 
 use crate::context::Context;
 use crate::evaluator::Work;
-use crate::format::descriptor::{DatabaseState, Header};
+use crate::format::descriptor::{Contents, DatabaseState, Header};
 use crate::format::entry::BatchKind;
+use crate::format::request_record::get_charged_bytes;
 use crate::gate::Query;
 use crate::maintenance::TrimPlan;
 use crate::requests::{Request, RequestIndex, RequestTable};
 
 /// The rate quota permits a burst of this duration's worth of commits.
 const BURST_NS: u64 = 1_000_000_000;
+/// Request records may exceed the size quota by this fraction of it, and at least by `MIN_RECORD_MARGIN_BYTES`, so that
+/// a bundle at the quota gets a final rejection. Removals and cancellations have a second such margin to themselves.
+const RECORD_MARGIN_DIVISOR: u64 = 16;
+const MIN_RECORD_MARGIN_BYTES: u64 = 1 << 20;
 
 /// An element of the sequencer's queue.
 pub(crate) enum Input {
@@ -72,6 +77,10 @@ pub(crate) enum Refusal {
     },
     RateLimited {
         max_commits_per_s: u32,
+    },
+    RequestIdQuotaExceeded {
+        growth_bytes: u64,
+        max_size_bytes: u64,
     },
 }
 
@@ -133,10 +142,12 @@ impl Sequencer {
         self.queue.is_empty()
     }
 
-    /// Returns the next batch, and adds the requests that it refused to `refusals`.
+    /// Returns the next batch, and adds the requests that it refused to `refusals`. `contents` is the committed
+    /// state, because a refusal leaves at once.
     pub fn cut_batch(
         &mut self,
         database: DatabaseId,
+        contents: &Contents,
         requests: &mut RequestTable,
         refusals: &mut Vec<(RequestIndex, Refusal)>,
         context: &Context,
@@ -165,14 +176,16 @@ impl Sequencer {
                     let request = &mut requests[index];
                     if self.header.is_active() && self.header.is_behind_horizon(&request.id) {
                         batch.outputs.push(GatedOutput::Expired(index));
-                    } else if let Err(refusal) = self.admit_request(request, refuses_growth, context) {
+                    } else if let Err(refusal) =
+                        self.admit_request(request, refuses_growth, contents, time_ms, context)
+                    {
                         refusals.push((index, refusal));
                     } else {
                         let id_time_limit_ms = request.id.get_time_ms().map_or(0, |time_ms| time_ms + 1);
                         self.header.id_time_limit_ms = self.header.id_time_limit_ms.max(id_time_limit_ms);
                         cost_bytes += request.cost_bytes;
                         let work = request.work.take().expect("a request is sequenced once");
-                        let versionstamp = self.stamp_next(time_ms, context.term);
+                        let versionstamp = self.issue_versionstamp(time_ms, context.term);
                         batch.bundles.push(StampedWork { work, versionstamp, request: Some(index) });
                     }
                 }
@@ -180,7 +193,7 @@ impl Sequencer {
                     batch.outputs.extend(queries.into_iter().map(GatedOutput::RepeatedRead));
                     if self.header.is_active() {
                         cost_bytes += keys.iter().map(|key| size_of::<Key>() + key.len()).sum::<usize>();
-                        let versionstamp = self.stamp_next(time_ms, context.term);
+                        let versionstamp = self.issue_versionstamp(time_ms, context.term);
                         batch.bundles.push(StampedWork {
                             work: Work::Expiry(keys),
                             versionstamp,
@@ -204,7 +217,7 @@ impl Sequencer {
                     batch.final_effect = FinalEffect::Move(self.header.apply_export_step(generation, &step));
                     if was_active && self.header.is_sealed() {
                         // The seal is a system bundle without changes.
-                        let versionstamp = self.stamp_next(time_ms, context.term);
+                        let versionstamp = self.issue_versionstamp(time_ms, context.term);
                         batch.bundles.push(StampedWork {
                             work: Work::Expiry(Vec::new()),
                             versionstamp,
@@ -227,6 +240,8 @@ impl Sequencer {
         &mut self,
         request: &Request,
         refuses_growth: bool,
+        contents: &Contents,
+        time_ms: u64,
         context: &Context,
     ) -> Result<(), Refusal> {
         if !self.header.is_active() {
@@ -237,8 +252,17 @@ impl Sequencer {
         if bundle.and_then(|bundle| bundle.get_load_id()) != load_id {
             return Err(Refusal::LoadMismatch { is_loading: load_id.is_some() });
         }
+        let max_size_bytes = self.header.settings.max_size_bytes;
+        let growth_bytes = contents.get_excess_growth_bytes(max_size_bytes);
+        if growth_bytes > 0 && get_charged_bytes(&request.id, time_ms).is_some() {
+            let margin_bytes = (max_size_bytes / RECORD_MARGIN_DIVISOR).max(MIN_RECORD_MARGIN_BYTES);
+            let margin_count = if bundle.is_none_or(has_only_removals) { 2 } else { 1 };
+            if growth_bytes > margin_count * margin_bytes {
+                return Err(Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes });
+            }
+        }
         let Some(bundle) = bundle else { return Ok(()) };
-        if refuses_growth && (bundle.mutations.is_empty() || !bundle.mutations.iter().all(is_removal)) {
+        if refuses_growth && !has_only_removals(bundle) {
             return Err(Refusal::DiskFull);
         }
         if let Some(max_commits_per_s) = self.header.settings.max_commits_per_s {
@@ -253,7 +277,7 @@ impl Sequencer {
         Ok(())
     }
 
-    fn stamp_next(&mut self, time_ms: u64, term: u64) -> Versionstamp {
+    fn issue_versionstamp(&mut self, time_ms: u64, term: u64) -> Versionstamp {
         self.header.sequence += 1;
         self.header.time_ms = time_ms;
         Versionstamp { sequence: self.header.sequence, term: term as u16 }
@@ -289,7 +313,7 @@ impl Sequencer {
                 FinalEffect::Creation
             }
             None if was_active => {
-                self.stamp_next(time_ms, term);
+                self.issue_versionstamp(time_ms, term);
                 self.is_paused = true;
                 FinalEffect::Deletion
             }
@@ -298,9 +322,12 @@ impl Sequencer {
     }
 }
 
-fn is_removal(mutation: &Mutation) -> bool {
-    matches!(
-        mutation,
-        Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { into: None, .. }
-    )
+fn has_only_removals(bundle: &Bundle) -> bool {
+    let is_removal = |mutation: &Mutation| {
+        matches!(
+            mutation,
+            Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { into: None, .. }
+        )
+    };
+    !bundle.mutations.is_empty() && bundle.mutations.iter().all(is_removal)
 }

@@ -54,6 +54,8 @@ pub enum UnknownReason {
     FeedTrimmed,
     /// An administrative request contradicts the current state.
     Conflict,
+    /// The request's record would count toward the size of a database that is far above its quota.
+    RequestIdQuotaExceeded,
 }
 
 impl UnknownReason {

@@ -5,6 +5,7 @@ export type ErrorReason =
   | "invalid_request"
   | "unauthenticated"
   | "permission_denied"
+  | "request_id_quota_exceeded"
   | "database_not_found"
   | "not_seen"
   | "token_not_found"

@@ -204,6 +204,13 @@ impl Database {
                 UnknownReason::DiskFull,
                 "a replica's disk is at its free-space reserve; only removals are accepted".to_owned(),
             ),
+            Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes } => encode_unknown(
+                UnknownReason::RequestIdQuotaExceeded,
+                format!(
+                    "request records have added {growth_bytes} bytes above max_size_bytes {max_size_bytes}, the \
+                     maximum; use a current UUIDv7, or raise max_size_bytes"
+                ),
+            ),
             Refusal::RateLimited { max_commits_per_s } => encode_unknown(
                 UnknownReason::RateLimited,
                 format!("the database exceeds max_commits_per_s {max_commits_per_s}"),

@@ -21,7 +21,7 @@ use crate::export::LoggedBatch;
 use crate::fetch::Fetch;
 use crate::format::descriptor::{Contents, Descriptor, Header, select_earliest};
 use crate::format::entry::{BatchKind, Position};
-use crate::format::request_record::RequestRecord;
+use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::job::Task;
 use crate::maintenance::{Floors, compute_expiry_delay_ms};
@@ -31,8 +31,6 @@ use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
 
 /// The bundles, writes and range keys that a database evaluates before the other databases get a turn.
 const TURN_OPERATION_COUNT: usize = 8192;
-/// The size that a permanent request record adds to its id and outcome in the size quota.
-const REQUEST_OVERHEAD_BYTES: usize = 32;
 
 /// A stamped batch that is not completely evaluated.
 pub(super) struct UnresolvedBatch {
@@ -94,7 +92,8 @@ impl Database {
             return Ok(false);
         }
         let mut refusals = Vec::new();
-        let batch = self.sequencer.cut_batch(self.id, &mut self.requests, &mut refusals, context);
+        let contents = &self.committed.contents;
+        let batch = self.sequencer.cut_batch(self.id, contents, &mut self.requests, &mut refusals, context);
         refusals.into_iter().for_each(|(index, refusal)| self.refuse_request(index, refusal, context));
         let Some(SequencedBatch { header, bundles, final_effect, outputs }) = batch else { return Ok(false) };
 
@@ -206,6 +205,8 @@ impl Database {
             Versionstamp { sequence: predecessor.sequence + 1, term: context.term as u16 };
         context.writer.builder.begin_batch(first_versionstamp, batch.header.time_ms);
 
+        let (first_sequence, max_size_bytes) =
+            (first_versionstamp.sequence, batch.header.settings.max_size_bytes);
         let mut floors = Floors::default();
         let mut missing = None;
         while let Some(bundle) = batch.bundles.get(batch.next_index) {
@@ -224,13 +225,13 @@ impl Database {
             };
             let size_bytes =
                 self.evaluated.contents.size_bytes.saturating_add_signed(evaluation.size_change_bytes);
-            if evaluation.size_change_bytes > 0 && size_bytes > batch.header.settings.max_size_bytes {
+            if evaluation.size_change_bytes > 0 && size_bytes > max_size_bytes {
                 evaluation.reject_bundle(RejectionReason::QuotaExceeded);
                 // Concurrent evaluation assumed that this bundle's writes apply.
                 batch.evaluations.clear();
             }
             *operation_count += 1 + evaluation.writes.len() + evaluation.scanned_row_count;
-            self.record_evaluation(bundle, evaluation, first_versionstamp.sequence, &mut floors, context);
+            self.record_evaluation(bundle, evaluation, first_sequence, max_size_bytes, &mut floors, context);
             batch.next_index += 1;
             let is_full = context.writer.builder.get_size_bytes() >= context.config.max_entry_bytes;
             if is_full || *operation_count >= TURN_OPERATION_COUNT {
@@ -270,21 +271,25 @@ impl Database {
         bundle: &StampedWork,
         evaluation: Evaluation,
         first_sequence: u64,
+        max_size_bytes: u64,
         floors: &mut Floors,
         context: &mut Context,
     ) {
         let (builder, contents) = (&mut context.writer.builder, &mut self.evaluated.contents);
         let time_ms = evaluation.outcome.get_time_ms();
         floors.time_ms = Some(time_ms);
-        contents.size_bytes = contents.size_bytes.strict_add_signed(evaluation.size_change_bytes);
+        let mut size_change_bytes = evaluation.size_change_bytes;
         let mut exported_request = None;
         match bundle.request {
             Some(index) => {
                 let is_committed = matches!(evaluation.outcome, Outcome::Committed(_));
                 context.metrics.rejected_bundle_count += u64::from(!is_committed);
                 let outcome_bytes = builder.append_outcome(index, evaluation.outcome);
-                match &self.requests[index].id {
-                    id @ RequestId::Timed(_) => {
+                let id = &self.requests[index].id;
+                size_change_bytes +=
+                    get_charged_bytes(id, time_ms).map_or(0, |bytes| bytes + outcome_bytes) as i64;
+                match id {
+                    RequestId::Timed(_) => {
                         if id.get_time_ms() >= Some(time_ms + HORIZON_MARGIN_MS) {
                             exported_request = Some((Cow::Owned(id.to_string()), is_committed));
                         }
@@ -292,13 +297,13 @@ impl Database {
                             select_earliest(contents.oldest_request_time_ms, Some(time_ms));
                     }
                     RequestId::Permanent(text) => {
-                        contents.size_bytes += (REQUEST_OVERHEAD_BYTES + text.len() + outcome_bytes) as u64;
                         exported_request = Some((Cow::Borrowed(&**text), is_committed));
                     }
                 }
             }
             None => context.metrics.expired_key_count += evaluation.writes.len() as u64,
         }
+        contents.change_size(size_change_bytes, max_size_bytes);
 
         let exported_request = exported_request.as_ref().map(|(text, is_committed)| (&**text, *is_committed));
         builder.feed.begin_event(evaluation.writes.len(), exported_request);

@@ -97,6 +97,24 @@ pub(crate) struct Contents {
     /// The time by which removals are deferred, so that one system bundle removes many keys.
     pub expiry_delay_ms: u64,
     pub move_log_bytes: u64,
+    /// The net growth of `size_bytes` above the quota, which only request records cause. It excludes an excess that
+    /// a lowered quota caused.
+    pub excess_growth_bytes: u64,
+}
+
+impl Contents {
+    /// Returns the growth above `max_size_bytes`, which may have been raised since the last bundle.
+    pub fn get_excess_growth_bytes(&self, max_size_bytes: u64) -> u64 {
+        self.excess_growth_bytes.min(self.size_bytes.saturating_sub(max_size_bytes))
+    }
+
+    /// Adds the `change_bytes` of one bundle and its request record.
+    pub fn change_size(&mut self, change_bytes: i64, max_size_bytes: u64) {
+        self.excess_growth_bytes =
+            self.get_excess_growth_bytes(max_size_bytes).saturating_add_signed(change_bytes);
+        self.size_bytes = self.size_bytes.strict_add_signed(change_bytes);
+        self.excess_growth_bytes = self.get_excess_growth_bytes(max_size_bytes);
+    }
 }
 
 /// The state of a database after one of its batches.

@@ -16,6 +16,12 @@ use super::{Reader, append_slice};
 /// Wider buckets save store keys and lengthen lookups: 8 ms holds 4,000 ids at 500,000 bundles/s.
 pub(crate) const BUCKET_MS: u64 = 8;
 
+/// The distance ahead of the commit time from which a UUIDv7 counts toward the size quota. It exceeds the error of a
+/// wrong time zone.
+const CHARGED_LEAD_MS: u64 = 24 * 3600 * 1000;
+/// The size that a record adds to its id and outcome in the size quota.
+const RECORD_OVERHEAD_BYTES: usize = 32;
+
 /// The durable answer to a request id.
 #[derive(Debug, Clone)]
 pub(crate) struct RequestRecord {
@@ -30,6 +36,17 @@ impl RequestRecord {
         codec::encode_into(&self.bundle_hash, output);
         append_slice(&self.reply, output);
     }
+}
+
+/// Returns the size that the record of `request_id`, committed at `time_ms`, adds to its database besides its outcome.
+/// Returns `None` if the record is trimmed soon and does not count. The charge lasts as long as the database.
+pub(crate) fn get_charged_bytes(request_id: &RequestId, time_ms: u64) -> Option<usize> {
+    let id_bytes = match request_id {
+        RequestId::Permanent(text) => text.len(),
+        RequestId::Timed(uuid) if request_id.get_time_ms() > Some(time_ms + CHARGED_LEAD_MS) => uuid.len(),
+        RequestId::Timed(_) => return None,
+    };
+    Some(RECORD_OVERHEAD_BYTES + id_bytes)
 }
 
 /// Returns the start of the time bucket of a UUIDv7.

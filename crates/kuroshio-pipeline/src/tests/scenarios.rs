@@ -220,6 +220,62 @@ fn full_disk_refuses_growth_and_accepts_removals() {
 }
 
 #[test]
+fn request_records_stop_growing_near_the_size_quota_and_removals_still_work() {
+    const MAX_SIZE_BYTES: u64 = 100_000;
+    const VALUE_BYTES: usize = 60_000;
+    let id_builders: [fn(u64) -> RequestId; 2] = [
+        |index| format!("request-{index}").parse().unwrap(),
+        |index| RequestId::from_time((1 << 47) + index, &[1; 10]),
+    ];
+    for build_id in id_builders {
+        let settings = DatabaseSettings { max_size_bytes: MAX_SIZE_BYTES, ..Default::default() };
+        let mut host = start_host(PipelineConfig::default(), settings);
+        host.fill_queue(1, VALUE_BYTES, None);
+        let delete = Mutation::Delete { key: key!["queue", 0] };
+        // The record of each rejection holds the value.
+        let build_rejected_commit = |index, mutation: &Mutation| {
+            let checks = vec![Check::Versionstamp { key: key!["queue", 0], expected: None }];
+            Operation::new_commit(build_id(index), Bundle { checks, mutations: vec![mutation.clone()] })
+        };
+        let first_outcome = host.execute_operation(build_rejected_commit(0, &build_add()));
+        for (margin_count, mutation) in [(1, build_add()), (2, delete.clone())] {
+            let mut results = (margin_count * 100..margin_count * 100 + 50)
+                .map(|index| host.execute_operation(build_rejected_commit(index, &mutation)));
+            assert!(results.next().unwrap().is_ok());
+            let last_result = results.reduce(|_, result| result).unwrap();
+            assert_eq!(get_unknown_reason(&last_result), Some(UnknownReason::RequestIdQuotaExceeded));
+            let Ok(Response::Database(status)) = host.execute_operation(Operation::Describe) else {
+                panic!()
+            };
+            let excess_bytes = status.size_bytes - MAX_SIZE_BYTES - (margin_count << 20);
+            assert!(excess_bytes < VALUE_BYTES as u64 + 200, "excess_bytes is {excess_bytes}");
+        }
+        assert_eq!(host.execute_operation(build_rejected_commit(0, &build_add())), first_outcome);
+        assert_eq!(host.execute_mutations(vec![delete]), Ok(vec![MutationResult::Empty]));
+    }
+}
+
+#[test]
+fn database_far_above_a_lowered_quota_rejects_growth_and_accepts_removals_under_string_ids() {
+    let mut host = start_default_host();
+    host.fill_queue(100, 60_000, None);
+    let settings = DatabaseSettings { max_size_bytes: 1000, ..Default::default() };
+    host.execute_operation(Operation::Configure { revision: 2, settings }).unwrap();
+    let mut execute_mutation = |id: &str, mutation| match host
+        .execute_operation(build_commit(id.parse().unwrap(), vec![mutation]))
+    {
+        Ok(Response::Outcome(Outcome::Committed(_))) => Ok(()),
+        Ok(Response::Outcome(Outcome::NotCommitted(rejection))) => Err(rejection.reason),
+        other => panic!("unexpected reply {other:?}"),
+    };
+    assert_eq!(execute_mutation("add", build_add()), Err(RejectionReason::QuotaExceeded));
+    // The record of each pop holds the value, so the size stays far above the quota.
+    for index in 0..100 {
+        assert_eq!(execute_mutation(&format!("pop-{index}"), build_pop(1, None)), Ok(()));
+    }
+}
+
+#[test]
 fn pops_scan_the_store_only_for_rows_that_they_have_not_seen() {
     let mut host = start_default_host();
     host.fill_queue(500, 100, None);
