@@ -40,6 +40,9 @@ pub struct BenchArguments {
     /// The memory of the transactions in flight, beyond which new ones are shed and count as unknown
     #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_in_flight_mib: u32,
+    /// The size of this worker's preload bundles in flight
+    #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..4096))]
+    pub(crate) preload_window_mib: u32,
     /// Generates the share of worker INDEX (from 1) of COUNT
     #[arg(long, value_name = "INDEX/COUNT", requires = "run_id", help_heading = "Split runs")]
     pub(crate) worker: Option<WorkerPosition>,

@@ -26,7 +26,7 @@ use crate::{setup, verify};
 
 /// The timeouts outside the measurement, where requests are large and must succeed.
 const SETUP_TIMEOUTS: Timeouts =
-    Timeouts { attempt: Duration::from_secs(10), total: Duration::from_secs(60) };
+    Timeouts { attempt: Duration::from_secs(10), total: Duration::from_secs(180) };
 /// The time from the last worker's arrival at the barrier to the start, in which the others see that arrival.
 const START_DELAY: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -76,7 +76,8 @@ pub async fn run_workload(
     let owned_databases = assignment.list_owned_databases(&plan);
     setup::create_databases(context, &owned_databases).await?;
     let mut observations = Observations::new(&plan);
-    observations.history = setup::preload_databases(context, &owned_databases).await?;
+    observations.history =
+        setup::preload_databases(context, &owned_databases, arguments.preload_window_mib << 20).await?;
     let mut generators = worker.spawn_generators(arguments, &cluster).await?;
 
     let start = worker.agree_on_start().await?;

@@ -3,10 +3,11 @@
 use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, bail};
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use kuroshio_client::{DatabaseDefinition, generate_request_id};
 use kuroshio_proto::{Bundle, Mutation, Outcome};
+use tokio::sync::Semaphore;
 
 use crate::history::{History, Interval, Record};
 use crate::plan::{DatabaseIndex, TransactionId};
@@ -15,8 +16,6 @@ use crate::run::RunContext;
 
 const DATABASES_PER_REQUEST: usize = 2000;
 const CONCURRENT_CREATION_COUNT: usize = 4;
-/// The bound on the preload bundles in flight, in bytes and as a count.
-const PRELOAD_WINDOW_BYTES: usize = 32 << 20;
 const MAX_CONCURRENT_PRELOAD_COUNT: usize = 2048;
 
 /// Creates `databases` in their home regions.
@@ -43,35 +42,46 @@ pub async fn create_databases(context: &RunContext, databases: &[DatabaseIndex])
         .context("creating the databases")
 }
 
-/// Writes the preloaded keys of `databases`, and returns the outcomes.
-pub async fn preload_databases(context: &RunContext, databases: &[DatabaseIndex]) -> Result<History> {
+/// Writes the preloaded keys of `databases` with at most `window_bytes` in flight, and returns the outcomes.
+pub async fn preload_databases(
+    context: &RunContext,
+    databases: &[DatabaseIndex],
+    window_bytes: u32,
+) -> Result<History> {
     let plan = &context.plan;
     let count_bundles =
-        |&database: &DatabaseIndex| u64::from(plan.get_tenant(database).count_preload_bundles());
-    let progress = start_progress("preloading", databases.iter().map(count_bundles).sum());
-    let history = parking_lot::Mutex::new(History::new(plan));
-    let preloading_tenants: Vec<_> =
-        plan.tenants.iter().filter(|tenant| tenant.count_preload_bundles() > 0).collect();
-    let window_bytes = PRELOAD_WINDOW_BYTES / preloading_tenants.len().max(1);
-    let preloads = preloading_tenants.iter().map(async |tenant| {
-        let concurrency =
-            (window_bytes / tenant.get_preload_bundle_bytes()).clamp(1, MAX_CONCURRENT_PRELOAD_COUNT);
-        // Consecutive bundles go to different databases, and so to different shards.
-        let bundles = (0..tenant.count_preload_bundles()).flat_map(|bundle_index| {
-            let databases = databases.iter().filter(|database| tenant.databases.contains(database));
-            databases.map(move |&database| (database, bundle_index))
-        });
-        let commits = stream::iter(bundles).map(async |(database, bundle_index)| {
-            let record =
-                tokio::spawn(commit_preload_bundle(context.clone(), database, bundle_index)).await??;
-            history.lock().get_records_mut(database).push(record);
-            progress.inc(1);
-            anyhow::Ok(())
-        });
-        commits.buffer_unordered(concurrency).try_collect::<()>().await
+        |&database: &DatabaseIndex| (database, plan.get_tenant(database).count_preload_bundles());
+    let bundle_counts: Vec<_> = databases.iter().map(count_bundles).collect();
+    let progress =
+        start_progress("preloading", bundle_counts.iter().map(|&(_, count)| u64::from(count)).sum());
+    let window = Semaphore::new(window_bytes as usize);
+    let commits = stream::iter(interleave_bundles(bundle_counts)).map(async |(database, bundle_index)| {
+        let size_bytes = plan.get_tenant(database).get_preload_bundle_bytes() as u32;
+        let _permit = window.acquire_many(size_bytes).await?;
+        let record = tokio::spawn(commit_preload_bundle(context.clone(), database, bundle_index)).await??;
+        anyhow::Ok((database, record))
     });
-    try_join_all(preloads).await?;
-    Ok(history.into_inner())
+    let mut commits = commits.buffer_unordered(MAX_CONCURRENT_PRELOAD_COUNT);
+    let mut history = History::new(plan);
+    while let Some((database, record)) = commits.try_next().await? {
+        history.get_records_mut(database).push(record);
+        progress.inc(1);
+    }
+    Ok(history)
+}
+
+/// Returns each database with each of its bundle indexes, so that all databases advance at the same relative rate.
+/// Consecutive bundles then go to different shards, and no large database is left to load alone at the end.
+fn interleave_bundles(
+    bundle_counts: Vec<(DatabaseIndex, u32)>,
+) -> impl Iterator<Item = (DatabaseIndex, u32)> {
+    let schedules = bundle_counts.into_iter().map(|(database, bundle_count)| {
+        // Without different phases, databases of equal size would send their bundles in bursts.
+        let phase = (f64::from(database) * std::f64::consts::SQRT_2).fract();
+        (0..bundle_count)
+            .map(move |index| ((f64::from(index) + phase) / f64::from(bundle_count), database, index))
+    });
+    schedules.kmerge_by(|left, right| left.0 < right.0).map(|(_, database, index)| (database, index))
 }
 
 async fn commit_preload_bundle(
@@ -95,4 +105,19 @@ async fn commit_preload_bundle(
     }
     let interval = Interval { start_tick: 0, end_tick: context.clock.get_tick(std::time::Instant::now()) };
     Ok(Record::from_outcome(TransactionId::new_preload(bundle_index), &outcome, interval))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn databases_of_any_size_advance_at_the_same_relative_rate() {
+        let bundles: Vec<_> = interleave_bundles(vec![(0, 1000), (1, 0), (2, 10), (3, 10)]).collect();
+        assert_eq!((bundles.len(), bundles.iter().unique().count()), (1020, 1020));
+        for tenth in bundles.chunks(102) {
+            let counts = tenth.iter().counts_by(|&(database, _)| database);
+            assert_eq!([0, 2, 3].map(|database| counts[&database]), [100, 1, 1]);
+        }
+    }
 }
