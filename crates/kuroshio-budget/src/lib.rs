@@ -15,7 +15,6 @@ use kuroshio_proto::{Unknown, UnknownReason};
 const SHARE_INDEX_BITS: u32 = 12;
 
 /// The bytes that are reserved, and their limit.
-#[derive(Debug)]
 pub struct ByteBudget {
     /// Names the budget in refusals.
     name: &'static str,
@@ -23,6 +22,12 @@ pub struct ByteBudget {
     reserved_bytes: AtomicUsize,
     /// The reserved bytes of the holders that hash to each index.
     share_bytes: Box<[AtomicUsize]>,
+}
+
+impl std::fmt::Debug for ByteBudget {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} hold {} of {} bytes", self.name, self.get_reserved_bytes(), self.max_bytes)
+    }
 }
 
 impl ByteBudget {
@@ -133,6 +138,16 @@ impl Reservation {
     /// Returns `buffer` in a form that holds this reservation until its last clone or slice is dropped.
     pub fn attach_to(self, buffer: impl AsRef<[u8]> + Send + 'static) -> Bytes {
         Bytes::from_owner(ReservedBuffer { buffer, _reservation: self })
+    }
+
+    /// Like [`Self::attach_to`], and first takes the size of `buffer`, even beyond the limit.
+    pub fn hold_buffer(mut self, mut buffer: Vec<u8>) -> Bytes {
+        buffer.shrink_to_fit();
+        match buffer.len().checked_sub(self.size_bytes) {
+            Some(missing_bytes) => self.force_bytes(missing_bytes),
+            None => self.release_bytes(self.size_bytes - buffer.len()),
+        }
+        self.attach_to(buffer)
     }
 
     fn resize_within(&mut self, buffer_bytes: usize, limit_bytes: usize) -> Result<(), Unknown> {

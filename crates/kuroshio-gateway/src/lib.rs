@@ -13,6 +13,7 @@ pub mod service;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kuroshio_budget::ByteBudget;
 use kuroshio_control::Catalog;
 use kuroshio_routing::ClusterClient;
 use tokio::net::TcpListener;
@@ -29,11 +30,39 @@ pub trait NodeInspector: Send + Sync {
     fn render_metrics(&self) -> String;
 }
 
+/// The memory budgets of one gateway.
+#[derive(Debug, Clone)]
+pub struct GatewayMemory {
+    /// Requests in flight, and results that are expected or unsent. Further requests are refused with `overloaded`.
+    pub in_flight: Arc<ByteBudget>,
+    /// The feed events that subscribers share. Further subscribers read from the shards.
+    pub feed_tails: Arc<ByteBudget>,
+    /// The unread requests of HTTP/2 streams whose clients do not read. Further such streams are reset.
+    pub stalled_streams: Arc<ByteBudget>,
+}
+
+impl GatewayMemory {
+    /// Gives each of the other budgets an eighth of `max_in_flight_bytes`.
+    pub fn new(max_in_flight_bytes: usize) -> Self {
+        Self {
+            in_flight: ByteBudget::new("the gateway's requests and results", max_in_flight_bytes),
+            feed_tails: ByteBudget::new("the gateway's feed tails", max_in_flight_bytes / 8),
+            stalled_streams: ByteBudget::new("the gateway's stalled streams", max_in_flight_bytes / 8),
+        }
+    }
+
+    /// Returns the sum of all reservations.
+    pub fn get_reserved_bytes(&self) -> usize {
+        let budgets = [&self.in_flight, &self.feed_tails, &self.stalled_streams];
+        budgets.into_iter().map(|budget| budget.get_reserved_bytes()).sum()
+    }
+}
+
 /// The resource limits of one gateway.
 #[derive(Debug, Clone)]
 pub struct GatewayLimits {
-    /// The size of the requests in flight and unsent read results above which requests are refused with `overloaded`.
-    pub max_in_flight_bytes: usize,
+    /// The memory beyond that of idle connections.
+    pub memory: GatewayMemory,
     /// The number of open client connections at which a new one evicts the oldest that no token protects.
     pub max_connection_count: usize,
     /// The time after which a request that no shard has answered is `unknown`.
@@ -45,7 +74,7 @@ pub struct GatewayLimits {
 impl Default for GatewayLimits {
     fn default() -> Self {
         Self {
-            max_in_flight_bytes: 256 << 20,
+            memory: GatewayMemory::new(256 << 20),
             max_connection_count: 100_000,
             request_timeout: Duration::from_secs(10),
             shutdown_timeout: Duration::from_secs(3),

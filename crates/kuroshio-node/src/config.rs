@@ -180,11 +180,6 @@ impl NodeConfig {
         );
         Ok(())
     }
-
-    /// Returns `percent` of `memory_mib`, in bytes.
-    pub(crate) fn get_memory_share(&self, percent: usize) -> usize {
-        (self.memory_mib << 20) / 100 * percent
-    }
 }
 
 impl TestingConfig {

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use kuroshio_pipeline::UNRESERVED_RESULT_BYTES;
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{NodeId, Now};
 use kuroshio_routing::{
     ClusterClient, GatewayAffinity, ResultSink, Router, RouterOutput, Submission, is_bulk_request,
+    is_result_message,
 };
 use kuroshio_transport::{MessageHandler, Priority, Transport};
 use rand::RngCore;
@@ -101,12 +104,31 @@ impl Node {
         }
     }
 
+    /// Counts a result toward the share of `peer` until the transport drops it, so that reads are refused before they
+    /// run, and not dropped from a full send queue.
+    fn reserve_unsent_result(&self, peer: NodeId, message: Bytes) -> Bytes {
+        let mut reservation = self.budget.get_result_budget().create_reservation(Some(peer.0.into()));
+        reservation.force_bytes(message.len());
+        reservation.attach_to(message)
+    }
+
     fn perform_router_outputs(&self, outputs: Vec<RouterOutput<Caller>>) {
         let (mut messages, mut requests, mut results) = (Vec::new(), Vec::new(), Vec::new());
         for output in outputs {
             match output {
                 RouterOutput::Send(peer, message) if is_bulk_request(&message) => {
                     self.get_transport().send_messages(peer, Priority::Bulk, vec![message]);
+                }
+                RouterOutput::Send(peer, message)
+                    if message.len() > UNRESERVED_RESULT_BYTES && is_result_message(&message) =>
+                {
+                    let message = self.reserve_unsent_result(peer, message);
+                    // Between regions the transport itself separates large messages from small ones.
+                    if message.len() > SMALL_RESULT_BYTES && peer.get_region() == self.id.get_region() {
+                        self.get_transport().send_messages(peer, Priority::Bulk, vec![message]);
+                    } else {
+                        push_to_group(&mut messages, peer, message, PartialEq::eq);
+                    }
                 }
                 RouterOutput::Send(peer, message) => {
                     push_to_group(&mut messages, peer, message, PartialEq::eq)

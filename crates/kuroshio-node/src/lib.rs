@@ -24,6 +24,7 @@ pub mod files;
 mod inspector;
 mod load_meter;
 mod maintenance;
+mod memory;
 mod metrics;
 mod metrics_latency;
 mod node;

@@ -73,6 +73,8 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "node_is_ready" "Whether /readyz succeeds" = u8::from(node.get_readiness().is_ok());
         add_gauge "node_uptime_seconds" "The time since the start" = node.clock.read_now().monotonic_us / 1_000_000;
         add_gauge "node_memory_budget_bytes" "The setting memory_mib" = node.config.memory_mib << 20;
+        add_gauge "gateway_reserved_bytes" "Memory of the gateway's requests, results and feed tails" = node.gateway_memory.get_reserved_bytes();
+        add_gauge "node_result_bytes" "Memory of the read results that replicas collect or have not sent" = node.budget.get_result_budget().get_reserved_bytes();
         add_gauge "node_has_reload_failed" "Whether the last SIGHUP failed" = u8::from(node.credentials.has_reload_failed());
     });
     register_metrics!(registry, [(Labels::new(), node.move_driver.wait().get_metrics())], |moves| {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use kuroshio_control::{Catalog, ClusterSpec, FileControlStorage, MoveConfig, MoveDriver, Topology};
+use kuroshio_gateway::GatewayMemory;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::{Replica, ReplicaConfig, Timing, should_open_replica};
@@ -28,16 +29,11 @@ use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::dispatch::RouterState;
 use crate::files::read_versioned_file;
+use crate::memory::MemoryShares;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shard_task::{ShardHandle, ShardInput, ShardReport, spawn_shard_task};
 use crate::status::DiskReport;
 use crate::status_survey::{SURVEY_ADDRESS, StatusSurvey};
-
-/// The percentages of `memory_mib` for each consumer. The rest is left for network buffers and the allocator.
-const STORE_MEMORY_PERCENT: usize = 30;
-const PIPELINE_MEMORY_PERCENT: usize = 25;
-const ROUTER_MEMORY_PERCENT: usize = 8;
-pub(crate) const GATEWAY_MEMORY_PERCENT: usize = 8;
 
 pub(crate) type RecoveredShards = BTreeMap<ShardId, RecoveredShard>;
 
@@ -51,7 +47,9 @@ pub(crate) struct Node {
     pub log_writer: LogWriter,
     /// Runs the jobs for which no request waits. Only its blocking pool is used.
     pub background_pool: tokio::runtime::Runtime,
+    pub memory: MemoryShares,
     pub budget: Arc<NodeBudget>,
+    pub gateway_memory: GatewayMemory,
     pub router_state: Mutex<RouterState>,
     /// Wakes the router's timer task for an earlier deadline.
     pub router_timer: Notify,
@@ -78,7 +76,7 @@ fn open_storage(
     let (log, shards) =
         Log::open(Arc::new(OsFileSystem::open(directory.get_log_path())?), LogOptions::default())?;
     let options = RocksOptions {
-        memory_bytes: config.get_memory_share(STORE_MEMORY_PERCENT),
+        memory_bytes: MemoryShares::new(config.memory_mib).store_bytes,
         background_thread_count: config.worker_thread_count.get().div_ceil(2),
     };
     Ok((log, shards, RocksStore::open(directory.get_store_path(), options)?))
@@ -113,10 +111,8 @@ impl Node {
             config.tuning.max_concurrent_syncs.unwrap_or(log_options.max_concurrent_syncs);
         let log_writer = LogWriter::start(log, log_options);
         set_thread_class(ThreadClass::Latency);
-        let router_config = RouterConfig {
-            max_pending_bytes: config.get_memory_share(ROUTER_MEMORY_PERCENT),
-            ..config.routing
-        };
+        let memory = MemoryShares::new(config.memory_mib);
+        let router_config = RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing };
         let router = Router::new(id, router_config, rand::random());
         let background_pool = tokio::runtime::Builder::new_current_thread()
             .thread_name("background")
@@ -130,7 +126,9 @@ impl Node {
             store: Arc::new(store),
             log_writer,
             background_pool,
-            budget: NodeBudget::new(config.get_memory_share(PIPELINE_MEMORY_PERCENT)),
+            budget: NodeBudget::new(memory.pipeline_bytes),
+            gateway_memory: GatewayMemory::new(memory.gateway_in_flight_bytes),
+            memory,
             router_state: Mutex::new(RouterState {
                 router,
                 timer_deadline_us: u64::MAX,

@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::admin::build_admin_routes;
 use crate::coalescing::wait_for_window;
 use crate::config::NodeConfig;
-use crate::node::{GATEWAY_MEMORY_PERCENT, Node, exit_process};
+use crate::node::{Node, exit_process};
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shutdown::listen_for_stop_signal;
 
@@ -28,8 +28,9 @@ const RESERVED_FILE_COUNT: u64 = 3072;
 const DEFAULT_EVENT_WINDOW_US: u16 = 500;
 
 /// Runs the node that the file at `config_path` configures, and ends the process after SIGINT or SIGTERM.
-/// It returns only if the node cannot start.
-pub fn run_node(config_path: &Path) -> Result<Infallible> {
+/// It returns only if the node cannot start. `release_freed_memory` makes the allocator return its free memory to the
+/// operating system.
+pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infallible> {
     let config = NodeConfig::load_file(config_path)?;
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
@@ -47,14 +48,14 @@ pub fn run_node(config_path: &Path) -> Result<Infallible> {
         .max_blocking_threads(MAX_JOB_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve_node(config));
+    let result = runtime.block_on(serve_node(config, release_freed_memory));
     // A task may be waiting for a transport that failed to start.
     runtime.shutdown_background();
     result?;
     exit_process(0)
 }
 
-async fn serve_node(config: NodeConfig) -> Result<()> {
+async fn serve_node(config: NodeConfig, release_freed_memory: fn()) -> Result<()> {
     let stop_signal = listen_for_stop_signal()?;
     let mut reload_signal = signal(SignalKind::hangup())?;
     let (node, recovered_shards) = Node::open(config)?;
@@ -72,6 +73,7 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
         listen_address: config.peer_listen_address,
         credentials: node.credentials.get_peer_credentials(),
         redundancy: config.redundancy.clone(),
+        max_queued_bytes: node.memory.send_queue_bytes,
         emulation: config.testing.network.clone(),
     };
     let transport = Transport::start(transport_config, node.clone())?;
@@ -88,6 +90,7 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
     });
     spawn_task(&node, |node| async move { node.follow_topology().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
+    spawn_task(&node, |node| async move { node.monitor_memory(release_freed_memory).await });
     spawn_task(&node, |node| async move { node.reclaim_disk_space().await });
     spawn_task(&node, |node| async move { node.activity.rotate_windows().await });
     spawn_task(&node, |node| async move {
@@ -106,8 +109,8 @@ async fn serve_node(config: NodeConfig) -> Result<()> {
         tls: node.credentials.build_server_config()?,
         admin_routes: build_admin_routes(node.clone()),
         limits: GatewayLimits {
-            max_in_flight_bytes: config.get_memory_share(GATEWAY_MEMORY_PERCENT),
-            max_connection_count: compute_max_connection_count(),
+            memory: node.gateway_memory.clone(),
+            max_connection_count: compute_max_connection_count().min(node.memory.max_connection_count),
             ..Default::default()
         },
     };

@@ -19,10 +19,14 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
     postcard::to_io(value, output).expect("writing to a Vec cannot fail");
 }
 
+/// Returns the size of the encoding of `value`.
+pub fn measure_encoding<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::experimental::serialized_size(value).expect("every length is known")
+}
+
 /// Returns the encoding of `value`, in a buffer of exactly its size.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let size_bytes = postcard::experimental::serialized_size(value).expect("every length is known");
-    let mut output = Vec::with_capacity(size_bytes);
+    let mut output = Vec::with_capacity(measure_encoding(value));
     encode_into(value, &mut output);
     output.into()
 }

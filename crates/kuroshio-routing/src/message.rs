@@ -100,6 +100,11 @@ pub fn is_bulk_request(message: &[u8]) -> bool {
         && matches!(codec::decode_prefix(message), Ok((Header::Request { wait_ms: 1.., .. }, _)))
 }
 
+/// Returns whether a router's `message` carries the result of a request.
+pub fn is_result_message(message: &[u8]) -> bool {
+    matches!(codec::decode_prefix(message), Ok((Header::Done { .. }, _)))
+}
+
 /// Wraps a replica's `message`, so that the receiving router delivers it to its replica of `shard`.
 pub fn encode_replica_message(shard: ShardId, message: &[u8]) -> Bytes {
     Header::Replica(shard).encode_message(message)

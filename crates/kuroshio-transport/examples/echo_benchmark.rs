@@ -162,6 +162,7 @@ impl Mesh {
             listen_address: ([127, 0, 0, 1], 0).into(),
             credentials: self.authority.issue_node_credentials(node).expect("certificate generation failed"),
             redundancy: arguments.redundancy.clone(),
+            max_queued_bytes: 128 << 20,
             emulation: Some(Emulation {
                 rtt_ms: vec![arguments.rtt_ms; arguments.regions.into()],
                 loss_percent: arguments.loss_percent,

@@ -22,6 +22,8 @@ pub struct TransportConfig {
     pub credentials: NodeCredentials,
     /// The parameters of links between regions.
     pub redundancy: RedundancyConfig,
+    /// The memory of the send queues of all peers together.
+    pub max_queued_bytes: usize,
     /// Delay and loss to apply to packets sent to other regions.
     pub emulation: Option<Emulation>,
 }

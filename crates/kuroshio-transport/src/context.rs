@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -17,6 +16,7 @@ use crate::MessageHandler;
 use crate::connector::resume_channel;
 use crate::error::{ConnectionError, validate_field};
 use crate::peer::{Channel, ConnectionSignal, Peer, PeerState};
+use crate::queue::QueueUsage;
 use crate::tls::TlsConfigs;
 use crate::wan::ConnectRequest;
 
@@ -32,7 +32,7 @@ pub(crate) struct Context {
     /// The nodes that this one has had a reason to contact, or that have contacted it.
     pub peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
     /// The memory of the send queues of all peers.
-    pub queued_bytes: Arc<AtomicUsize>,
+    pub queue_usage: Arc<QueueUsage>,
     pub blocked_peers: RwLock<BTreeSet<NodeId>>,
     pub revoked_peers: RwLock<BTreeSet<NodeId>>,
     pub wan_connect_requests: mpsc::Sender<ConnectRequest>,
@@ -62,7 +62,7 @@ impl Context {
         }
         let is_same_region = node.get_region() == self.node.get_region();
         let create_peer = || {
-            let state = PeerState::new(self.addresses.read().get(&node).cloned(), &self.queued_bytes);
+            let state = PeerState::new(self.addresses.read().get(&node).cloned(), &self.queue_usage);
             Arc::new(Peer { node, is_same_region, state: Mutex::new(state) })
         };
         self.peers.write().entry(node).or_insert_with(create_peer).clone()

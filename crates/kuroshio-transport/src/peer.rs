@@ -6,7 +6,7 @@
 //! the selected one, the last in the list, takes messages from the queues.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use kuroshio_proto::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::queue::MessageQueue;
+use crate::queue::{MessageQueue, QueueUsage};
 
 /// A message that has waited this long for a connection is dropped; its sender has retried by then.
 const MAX_DISCONNECTED_AGE: Duration = Duration::from_secs(3);
@@ -178,15 +178,16 @@ impl Peer {
 }
 
 impl PeerState {
-    /// Creates the state of an unconnected peer, whose queues count toward `node_queued_bytes`.
-    pub fn new(address: Option<String>, node_queued_bytes: &Arc<AtomicUsize>) -> Self {
+    /// Creates the state of an unconnected peer, whose queues count toward `queue_usage`.
+    pub fn new(address: Option<String>, queue_usage: &Arc<QueueUsage>) -> Self {
         Self {
             address,
             is_warm: false,
             is_removed: false,
             is_disconnect_reported: false,
             status: LinkStatus::default(),
-            queues: std::array::from_fn(|_| MessageQueue::new(node_queued_bytes.clone())),
+            queues: [QueueKind::Normal, QueueKind::Large, QueueKind::Bulk, QueueKind::Urgent]
+                .map(|kind| MessageQueue::new(kind, queue_usage.clone())),
             channels: Default::default(),
         }
     }

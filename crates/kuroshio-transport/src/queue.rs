@@ -8,14 +8,27 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use crate::MAX_MESSAGE_BYTES;
+use crate::peer::QueueKind;
 
-/// A queue at or above this size refuses messages, so it holds at most this plus one message.
-const QUEUE_LIMIT_BYTES: usize = 32 << 20;
+/// The limit of a queue whose messages are sensitive to delay. Any other may take half of `max_bytes`. A queue at or
+/// above its limit refuses messages, so it holds at most the limit plus one message.
+const MAX_PROMPT_QUEUE_BYTES: usize = 32 << 20;
 
-/// While all queues of a node together hold this much, each is limited to `REDUCED_QUEUE_LIMIT_BYTES`. The memory
-/// then grows slowly with the number of peers, and a peer that keeps up still gets its messages.
-const NODE_LIMIT_BYTES: usize = 128 << 20;
+/// The limit of each queue while all of them together hold `max_bytes`. The memory then grows slowly with the number of
+/// peers, and a peer that keeps up still gets its messages.
 const REDUCED_QUEUE_LIMIT_BYTES: usize = 1 << 20;
+
+/// The memory of all queues of a node.
+pub(crate) struct QueueUsage {
+    size_bytes: AtomicUsize,
+    max_bytes: usize,
+}
+
+impl QueueUsage {
+    pub fn new(max_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { size_bytes: AtomicUsize::new(0), max_bytes })
+    }
+}
 
 /// The memory accounted for a message in addition to its length, which also bounds empty messages.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
@@ -24,25 +37,29 @@ const MESSAGE_OVERHEAD_BYTES: usize = 64;
 pub(crate) struct MessageQueue {
     messages: VecDeque<(Instant, Bytes)>,
     size_bytes: usize,
-    /// The sum of `size_bytes` over the node's queues.
-    node_size_bytes: Arc<AtomicUsize>,
+    node_usage: Arc<QueueUsage>,
+    limit_bytes: usize,
     dropped_count: u64,
 }
 
 impl Drop for MessageQueue {
     fn drop(&mut self) {
-        self.node_size_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+        self.node_usage.size_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
     }
 }
 
 impl MessageQueue {
-    pub fn new(node_size_bytes: Arc<AtomicUsize>) -> Self {
-        Self { messages: VecDeque::new(), size_bytes: 0, node_size_bytes, dropped_count: 0 }
+    pub fn new(kind: QueueKind, node_usage: Arc<QueueUsage>) -> Self {
+        let limit_bytes = match kind {
+            QueueKind::Normal | QueueKind::Urgent => MAX_PROMPT_QUEUE_BYTES.min(node_usage.max_bytes / 2),
+            QueueKind::Large | QueueKind::Bulk => node_usage.max_bytes / 2,
+        };
+        Self { messages: VecDeque::new(), size_bytes: 0, node_usage, limit_bytes, dropped_count: 0 }
     }
 
     fn get_limit_bytes(&self) -> usize {
-        let is_node_full = self.node_size_bytes.load(Ordering::Relaxed) >= NODE_LIMIT_BYTES;
-        if is_node_full { REDUCED_QUEUE_LIMIT_BYTES } else { QUEUE_LIMIT_BYTES }
+        let is_node_full = self.node_usage.size_bytes.load(Ordering::Relaxed) >= self.node_usage.max_bytes;
+        if is_node_full { REDUCED_QUEUE_LIMIT_BYTES } else { self.limit_bytes }
     }
 
     /// Appends `message`, or drops it if it is too large or the queue is full.
@@ -57,7 +74,7 @@ impl MessageQueue {
             self.dropped_count += 1;
         } else {
             self.size_bytes += message.len() + MESSAGE_OVERHEAD_BYTES;
-            self.node_size_bytes.fetch_add(message.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
+            self.node_usage.size_bytes.fetch_add(message.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
             self.messages.push_back((now, message));
         }
     }
@@ -65,7 +82,7 @@ impl MessageQueue {
     fn pop_message(&mut self) -> Option<Bytes> {
         let (_, message) = self.messages.pop_front()?;
         self.size_bytes -= message.len() + MESSAGE_OVERHEAD_BYTES;
-        self.node_size_bytes.fetch_sub(message.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
+        self.node_usage.size_bytes.fetch_sub(message.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
         Some(message)
     }
 
@@ -101,9 +118,10 @@ mod tests {
 
     #[test]
     fn bounds_the_sum_over_many_peers() {
-        let node_size_bytes = Arc::<AtomicUsize>::default();
+        let usage = QueueUsage::new(128 << 20);
         let message = Bytes::from(vec![0; REDUCED_QUEUE_LIMIT_BYTES]);
-        let mut queues: Vec<_> = (0..50).map(|_| MessageQueue::new(node_size_bytes.clone())).collect();
+        let mut queues: Vec<_> =
+            (0..50).map(|_| MessageQueue::new(QueueKind::Normal, usage.clone())).collect();
         for queue in &mut queues {
             (0..40).for_each(|_| queue.push_message(Instant::now(), message.clone()));
         }
@@ -112,14 +130,14 @@ mod tests {
 
         queues[0].pop_batch(usize::MAX, &mut Vec::new());
         drop(queues);
-        assert_eq!(node_size_bytes.load(Ordering::Relaxed), 0);
+        assert_eq!(usage.size_bytes.load(Ordering::Relaxed), 0);
     }
 
     #[test]
     fn bounds_empty_messages_and_expires_only_old_ones() {
         let start = Instant::now();
-        let capacity = QUEUE_LIMIT_BYTES / MESSAGE_OVERHEAD_BYTES;
-        let mut queue = MessageQueue::new(Arc::default());
+        let capacity = MAX_PROMPT_QUEUE_BYTES / MESSAGE_OVERHEAD_BYTES;
+        let mut queue = MessageQueue::new(QueueKind::Normal, QueueUsage::new(128 << 20));
         (1..capacity).for_each(|_| queue.push_message(start, Bytes::new()));
         queue.push_message(start + Duration::from_secs(2), "last accepted".into());
         queue.push_message(start + Duration::from_secs(2), "refused".into());

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use crate::connector::resume_channel;
 use crate::context::Context;
 use crate::peer::{Channel, QueueKind};
+use crate::queue::QueueUsage;
 use crate::tls::TlsConfigs;
 use crate::{
     Emulation, LinkStatus, MAX_REDUNDANT_MESSAGE_BYTES, NodeCredentials, TransportConfig, TransportError,
@@ -91,7 +92,7 @@ impl Transport {
             tls: RwLock::new(tls),
             addresses: RwLock::default(),
             peers: RwLock::default(),
-            queued_bytes: Arc::default(),
+            queue_usage: QueueUsage::new(config.max_queued_bytes),
             blocked_peers: RwLock::default(),
             revoked_peers: RwLock::default(),
             wan_connect_requests,
@@ -264,6 +265,7 @@ mod tests {
                 credentials: authority.issue_node_credentials(node).unwrap(),
                 redundancy: RedundancyConfig::default(),
                 emulation: None,
+                max_queued_bytes: 128 << 20,
             };
             Transport::start(config, Arc::new(DiscardingHandler)).unwrap()
         });

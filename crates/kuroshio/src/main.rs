@@ -72,7 +72,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::ForceRecovery(arguments) => force_recovery::run_force_recovery(&arguments)?,
         Command::Node { config, logging } => {
             logging.install_logger()?;
-            let Err(error) = kuroshio_node::run_node(&config);
+            let Err(error) = kuroshio_node::run_node(&config, allocator::release_freed_memory);
             tracing::error!("cannot start: {error:#}");
             return Ok(ExitCode::FAILURE);
         }

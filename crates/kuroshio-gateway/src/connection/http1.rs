@@ -20,6 +20,8 @@ use tower::ServiceExt;
 
 use super::{ConnectionSlot, IDLE_TIMEOUT, wait_for_grace_period};
 
+/// The size of a request head, and of the read buffer, which a connection keeps.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// The time for which the unread part of a request body is received and discarded.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -39,7 +41,7 @@ pub async fn serve_http1(
         })
     });
     let mut builder = hyper::server::conn::http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         biased;

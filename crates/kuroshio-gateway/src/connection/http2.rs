@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::CONTENT_LENGTH;
@@ -11,27 +12,32 @@ use axum::http::{Request, Response};
 use bytes::Bytes;
 use futures::FutureExt;
 use h2::server::SendResponse;
-use h2::{Reason, RecvStream, SendStream};
+use h2::{FlowControl, Reason, RecvStream, SendStream};
 use http_body::{Body, Frame};
 use http_body_util::BodyExt;
+use kuroshio_budget::ByteBudget;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use super::header_receipt::ReceiptTracker;
-use super::{ConnectionSlot, HANDSHAKE_TIMEOUT};
+use super::{ConnectionSlot, HANDSHAKE_TIMEOUT, STALL_TIMEOUT};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-const MAX_FRAME_BYTES: u32 = 256 << 10;
+/// A connection keeps a read buffer of up to twice this size.
+const MAX_FRAME_BYTES: u32 = 64 << 10;
 const MAX_HEADER_LIST_BYTES: u32 = 64 << 10;
 const MAX_STREAM_COUNT: u32 = 16_384;
+/// The interval at which a stream that waits for its client accounts for the requests that arrive meanwhile.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn serve_http2(
     reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
     router: Router,
+    stall_budget: Arc<ByteBudget>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> Result<(), h2::Error> {
@@ -55,7 +61,7 @@ pub async fn serve_http2(
                 let Some((mut request, responder)) = accepted.transpose()? else { return Ok(()) };
                 request.extensions_mut().insert(tracker.create_receipt(responder.stream_id().into()));
                 slot.attach_to_request(request.extensions_mut());
-                tokio::spawn(serve_stream(router.clone(), request, responder));
+                tokio::spawn(serve_stream(router.clone(), stall_budget.clone(), request, responder));
             }
             result = &mut confirmations => result?,
             () = &mut shutdown => connection.graceful_shutdown(),
@@ -66,9 +72,11 @@ pub async fn serve_http2(
 /// Answers one request. A reset of the stream or the loss of the connection cancels the handler.
 async fn serve_stream(
     router: Router,
-    request: Request<RecvStream>,
+    stall_budget: Arc<ByteBudget>,
+    mut request: Request<RecvStream>,
     mut responder: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
+    let request_flow = request.body_mut().flow_control().clone();
     let (mut head, mut body) = tokio::select! {
         biased;
         Ok(response) = router.oneshot(request.map(RequestBody)) => response.into_parts(),
@@ -78,19 +86,21 @@ async fn serve_stream(
     if let Some(length) = body.size_hint().exact() {
         head.headers.entry(CONTENT_LENGTH).or_insert_with(|| length.into());
     }
-    let mut stream = responder.send_response(Response::from_parts(head, ()), is_complete)?;
+    let stream = responder.send_response(Response::from_parts(head, ()), is_complete)?;
     if is_complete {
         return Ok(());
     }
+    let mut sender = ResponseSender { stream, request_flow, stall_budget };
     loop {
+        let stream = &mut sender.stream;
         let frame = tokio::select! {
             biased;
             _ = poll_fn(|context| stream.poll_reset(context)) => return Ok(()),
             frame = body.frame() => frame,
         };
         match frame.map(|frame| frame.map(Frame::into_data)) {
-            Some(Ok(Ok(data))) if body.is_end_stream() => return stream.send_data(data, true),
-            Some(Ok(Ok(data))) => send_with_backpressure(&mut stream, data).await?,
+            Some(Ok(Ok(data))) if body.is_end_stream() => return sender.send_data(data, true).await,
+            Some(Ok(Ok(data))) => sender.send_data(data, false).await?,
             Some(Ok(Err(frame))) => return stream.send_trailers(frame.into_trailers().unwrap_or_default()),
             Some(Err(_)) => {
                 stream.send_reset(Reason::INTERNAL_ERROR);
@@ -101,13 +111,47 @@ async fn serve_stream(
     }
 }
 
-/// Queues `data` once the client has room for more, so that a slow client holds one chunk beyond the buffer.
-async fn send_with_backpressure(stream: &mut SendStream<Bytes>, data: Bytes) -> Result<(), h2::Error> {
-    stream.reserve_capacity(1);
-    while stream.capacity() == 0 {
-        poll_fn(|context| stream.poll_capacity(context)).await.ok_or(Reason::STREAM_CLOSED)??;
+struct ResponseSender {
+    stream: SendStream<Bytes>,
+    /// Measures the part of the request body that has arrived and was not read.
+    request_flow: FlowControl,
+    stall_budget: Arc<ByteBudget>,
+}
+
+impl ResponseSender {
+    /// Queues `data` in the parts for which the client has room.
+    async fn send_data(&mut self, mut data: Bytes, is_last: bool) -> Result<(), h2::Error> {
+        loop {
+            self.stream.reserve_capacity(data.len());
+            let mut capacity = self.stream.capacity();
+            if capacity == 0 && !data.is_empty() {
+                capacity = Box::pin(self.wait_for_capacity()).await?;
+            }
+            if capacity >= data.len() {
+                return self.stream.send_data(data, is_last);
+            }
+            self.stream.send_data(data.split_to(capacity), false)?;
+        }
     }
-    stream.send_data(data, false)
+
+    /// Resets the stream after `STALL_TIMEOUT`, or once `stall_budget` has no room for its unread requests.
+    async fn wait_for_capacity(&mut self) -> Result<usize, h2::Error> {
+        let deadline = Instant::now() + STALL_TIMEOUT;
+        let mut reservation = self.stall_budget.create_reservation(None);
+        while self.stream.capacity() == 0 {
+            match timeout(STALL_CHECK_INTERVAL, poll_fn(|context| self.stream.poll_capacity(context))).await {
+                Ok(result) => _ = result.ok_or(Reason::STREAM_CLOSED)??,
+                Err(_)
+                    if Instant::now() < deadline
+                        && reservation.resize_to(self.request_flow.used_capacity()).is_ok() => {}
+                Err(_) => {
+                    self.stream.send_reset(Reason::ENHANCE_YOUR_CALM);
+                    return Err(Reason::ENHANCE_YOUR_CALM.into());
+                }
+            }
+        }
+        Ok(self.stream.capacity())
+    }
 }
 
 /// A request body. Every reset is an error, so that a truncated upload never appears complete.

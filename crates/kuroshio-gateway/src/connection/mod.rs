@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use kuroshio_budget::ByteBudget;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -33,6 +34,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The idle time after which the kernel probes whether the client still exists.
 const TCP_KEEP_ALIVE_TIME: Duration = Duration::from_secs(60);
+/// The time for which a client may accept none of a reply, whose memory is reserved meanwhile.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The pause after a failed accept, which usually means that file descriptors are exhausted.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The shortest time between two warnings about `max_connection_count`.
@@ -49,7 +52,7 @@ pub async fn serve_connections(
     router: Router,
     tls: Option<Arc<rustls::ServerConfig>>,
     shutdown: &CancellationToken,
-    &GatewayLimits { max_connection_count, shutdown_timeout, .. }: &GatewayLimits,
+    &GatewayLimits { ref memory, max_connection_count, shutdown_timeout, .. }: &GatewayLimits,
 ) {
     let tls_acceptor = tls.map(|config| {
         let mut config = Arc::unwrap_or_clone(config);
@@ -63,7 +66,14 @@ pub async fn serve_connections(
     let mut last_warning_time: Option<Instant> = None;
     let serve_connection = |stream, address: SocketAddr| {
         let connection = slots.add_connection(|slot| {
-            serve_tcp_stream(stream, tls_acceptor.clone(), router.clone(), slot, shutdown.child_token())
+            serve_tcp_stream(
+                stream,
+                tls_acceptor.clone(),
+                router.clone(),
+                memory.stalled_streams.clone(),
+                slot,
+                shutdown.child_token(),
+            )
         });
         async move {
             if let Ok(Err(error)) = connection.await {
@@ -127,23 +137,26 @@ async fn serve_tcp_stream(
     stream: TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
     router: Router,
+    stall_budget: Arc<ByteBudget>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TCP_KEEP_ALIVE_TIME))?;
+    SockRef::from(&stream).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
     match tls_acceptor {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            Box::pin(serve_http(stream, router, slot, shutdown)).await
+            Box::pin(serve_http(stream, router, stall_budget, slot, shutdown)).await
         }
-        None => Box::pin(serve_http(stream, router, slot, shutdown)).await,
+        None => Box::pin(serve_http(stream, router, stall_budget, slot, shutdown)).await,
     }
 }
 
 async fn serve_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
+    stall_budget: Arc<ByteBudget>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
@@ -156,7 +169,9 @@ async fn serve_http(
     let (reader, writer) = tokio::io::split(stream);
     let reader = io::Cursor::new(first_bytes).chain(reader);
     if first_bytes == HTTP2_PREFACE_START {
-        Box::pin(http2::serve_http2(reader, writer, router, slot, shutdown)).await.map_err(io::Error::other)
+        Box::pin(http2::serve_http2(reader, writer, router, stall_budget, slot, shutdown))
+            .await
+            .map_err(io::Error::other)
     } else {
         http1::serve_http1(tokio::io::join(reader, writer), router, slot, shutdown)
             .await

@@ -2,8 +2,8 @@
 //!
 //! Each batch of requests is validated, authorized and routed from the node's copy of the catalog, and then
 //! submitted in one call. Each poll sends whatever results have arrived. So a request costs no task, future,
-//! timer or lock, and batches grow with load without a batching delay. Only a feed request and a database name
-//! that is not cached get a task, so that they do not delay the stream.
+//! timer or lock, and batches grow with load without a batching delay. Only a feed request, a large read and a
+//! database name that is not cached get a task, so that they do not delay the stream.
 //!
 //! Backpressure: requests are read only while replies can be sent and the [`ReplyQueue`] has capacity.
 
@@ -18,27 +18,33 @@ use kuroshio_grpc::{
     DatabaseOperation, HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_stream_request,
 };
 use kuroshio_proto::{
-    ChangesRequest, InvalidRequest, NodeId, Operation, RequestError, Response, ShardRequest, Unknown,
-    UnknownReason,
+    ChangesRequest, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest, RequestError, Response,
+    ShardRequest, Unknown, UnknownReason, codec,
 };
-use kuroshio_routing::{Submission, decode_result};
+use kuroshio_routing::{ResultSink, Submission};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::{Status, Streaming};
 
-use super::reply_queue::{PendingRequest, ReplyQueue};
-use super::{CALL_OVERHEAD_BYTES, get_required_access};
-use crate::service::{Service, Session};
+use super::get_required_access;
+use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
+use crate::service::query::{can_be_large, is_probably_large};
+use crate::service::{FeedPage, Reservation, Service, Session};
 
 /// The memory that a routed request holds, here and in the router, besides its encoding.
 const ROUTED_OVERHEAD_BYTES: usize = 256;
+/// The same for a request with a task.
+const TASK_OVERHEAD_BYTES: usize = 4096;
 /// The requests and replies after which the task lets others on its thread run.
 const YIELD_WORK_COUNT: usize = 512;
 
 /// The way in which an authorized request gets its result.
 enum Dispatch {
     Routed(ShardRequest),
+    /// Routed as a `SmallRead`.
+    SmallRead(ShardRequest),
+    Read(Box<(String, ReadRequest)>),
     Unresolved(Box<DatabaseOperation>),
     Feed(Box<(String, ChangesRequest)>),
 }
@@ -62,13 +68,9 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(
-        service: Arc<Service>,
-        session: Session,
-        batches: Streaming<RequestBatch>,
-    ) -> Result<Self, Unknown> {
-        Ok(Self {
-            queue: Arc::new(ReplyQueue::new(service.reserve_bytes(&session, 0)?)),
+    pub fn new(service: Arc<Service>, session: Session, batches: Streaming<RequestBatch>) -> Self {
+        Self {
+            queue: Arc::new(ReplyQueue::new(service.create_reservation(&session))),
             session,
             request_batches: Some(batches),
             refusals: Vec::new(),
@@ -78,7 +80,7 @@ impl Exchange {
             work_count: 0,
             local_gateway: None,
             service,
-        })
+        }
     }
 
     /// Handles at most one batch of requests, and returns whether there was one.
@@ -111,20 +113,32 @@ impl Exchange {
             match request.map_err(RequestError::from).and_then(|request| self.plan_dispatch(request)) {
                 Ok(dispatch) => {
                     let (overhead_bytes, preferred_gateway) = match &dispatch {
-                        Dispatch::Routed(request) => (
+                        Dispatch::Routed(request) | Dispatch::SmallRead(request) => (
                             ROUTED_OVERHEAD_BYTES,
                             affinity.as_ref().and_then(|affinity| affinity.choose_gateway(request.route)),
                         ),
-                        Dispatch::Unresolved(_) | Dispatch::Feed(_) => (CALL_OVERHEAD_BYTES, None),
+                        Dispatch::Unresolved(_) | Dispatch::Read(_) | Dispatch::Feed(_) => {
+                            (TASK_OVERHEAD_BYTES, None)
+                        }
                     };
                     let size_bytes = encoded_bytes + overhead_bytes;
-                    pending_requests.push(PendingRequest { client_tag, size_bytes, preferred_gateway });
+                    let small_read = if let Dispatch::SmallRead(read) = &dispatch {
+                        Some(Box::new(read.clone()))
+                    } else {
+                        None
+                    };
+                    pending_requests.push(PendingRequest {
+                        client_tag,
+                        size_bytes,
+                        preferred_gateway,
+                        small_read,
+                    });
                     dispatches.push(dispatch);
                 }
                 Err(error) => self.refusals.push(StreamReply::new(client_tag, Err(error))),
             }
         }
-        match self.queue.admit_requests(&pending_requests) {
+        match self.queue.admit_requests(&mut pending_requests) {
             Ok(tags) => self.dispatch_requests(tags, dispatches),
             Err(refusal) => self.refusals.extend(
                 pending_requests
@@ -140,12 +154,18 @@ impl Exchange {
             return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into());
         }
         self.session.authorize_access(&request.database, get_required_access(&request.operation))?;
-        if let Operation::Changes(changes) = request.operation {
-            return Ok(Dispatch::Feed(Box::new((request.database, changes))));
-        }
-        Ok(match self.service.catalog.get_cached_database(&request.database) {
-            Some(record) => Dispatch::Routed(ShardRequest::new(record.route, &request.operation)),
-            None => Dispatch::Unresolved(Box::new(request)),
+        let DatabaseOperation { database, operation } = request;
+        let route = self.service.catalog.get_cached_database(&database).map(|record| record.route);
+        Ok(match (operation, route) {
+            (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
+            (Operation::Read(read), _) if can_be_large(&read) => match route {
+                Some(route) if !is_probably_large(&read) => {
+                    Dispatch::SmallRead(ShardRequest::new(route, &Operation::SmallRead(read)))
+                }
+                _ => Dispatch::Read(Box::new((database, read))),
+            },
+            (operation, Some(route)) => Dispatch::Routed(ShardRequest::new(route, &operation)),
+            (operation, None) => Dispatch::Unresolved(Box::new(DatabaseOperation { database, operation })),
         })
     }
 
@@ -155,7 +175,10 @@ impl Exchange {
         let mut unresolved_operations = BTreeMap::<_, Vec<_>>::new();
         for (tag, dispatch) in tags.into_iter().zip(dispatches) {
             match dispatch {
-                Dispatch::Routed(request) => submissions.push(Submission { tag, request }),
+                Dispatch::Read(request) => self.spawn_read(tag, request.0, request.1),
+                Dispatch::Routed(request) | Dispatch::SmallRead(request) => {
+                    submissions.push(Submission { tag, request })
+                }
                 Dispatch::Unresolved(request) => {
                     let DatabaseOperation { database, operation } = *request;
                     unresolved_operations.entry(database).or_default().push((tag, operation));
@@ -177,9 +200,38 @@ impl Exchange {
 
     fn spawn_feed_request(&mut self, tag: u64, name: String, request: ChangesRequest) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
+        let reservation = service.create_reservation(&session);
         self.tasks.spawn(async move {
             let result = service.poll_changes(session, &name, request).await;
-            queue.deliver_result([tag], &result.map(|page| Response::Changes(page.into())));
+            match result.map(FeedPage::into_response) {
+                Ok((page, reservation)) => {
+                    queue.deliver_result(tag, Ok(Response::Changes(page)), reservation)
+                }
+                Err(error) => queue.deliver_result(tag, Err(error), reservation),
+            }
+        });
+    }
+
+    fn spawn_read(&mut self, tag: u64, name: String, request: ReadRequest) {
+        let (service, queue) = (self.service.clone(), self.queue.clone());
+        let mut reservation = service.create_reservation(&self.session);
+        self.tasks.spawn(async move {
+            let read = async {
+                let route = service.catalog.resolve_database(&name).await?.route;
+                service.read_entries(route, request, &mut reservation).await.map(Response::Read)
+            };
+            queue.deliver_result(tag, read.await, reservation);
+        });
+    }
+
+    /// Repeats a `request` that was answered with `ResultTooLarge`.
+    fn spawn_large_read(&mut self, tag: u64, request: &ShardRequest) {
+        let (service, queue, route) = (self.service.clone(), self.queue.clone(), request.route);
+        let operation = codec::decode(&request.operation).expect("this gateway encoded the operation");
+        let mut reservation = service.create_reservation(&self.session);
+        self.tasks.spawn(async move {
+            let result = service.fetch_large_result(route, operation, &mut reservation).await;
+            queue.deliver_result(tag, result, reservation);
         });
     }
 
@@ -195,19 +247,25 @@ impl Exchange {
                     let submissions = operations.into_iter().map(build_submission).collect();
                     service.cluster.submit_requests(submissions, service.request_timeout, queue);
                 }
-                Err(error) => queue.deliver_result(operations.iter().map(|(tag, _)| *tag), &Err(error)),
+                Err(error) => {
+                    let result = codec::encode::<OperationResult>(&Err(error));
+                    queue.deliver_results(operations.iter().map(|(tag, _)| (*tag, result.clone())).collect());
+                }
             }
         });
     }
 
-    fn take_replies(&mut self, context: &Context<'_>) -> Vec<StreamReply> {
+    fn take_replies(&mut self, context: &Context<'_>) -> (Vec<StreamReply>, Reservation) {
         let mut replies = std::mem::take(&mut self.refusals);
-        let results = self.queue.take_results(context.waker());
+        let Deliveries { results, reservation, large_reads } = self.queue.take_deliveries(context.waker());
+        for (tag, request) in large_reads {
+            self.spawn_large_read(tag, &request);
+        }
         replies.extend(results.into_iter().map(|(request, result)| StreamReply {
             preferred_gateway_id: request.preferred_gateway.map(|node| node.0),
-            ..StreamReply::new(request.client_tag, decode_result(&result))
+            ..StreamReply::new(request.client_tag, result.into_result())
         }));
-        replies
+        (replies, reservation)
     }
 
     fn restart_heartbeat_timer(&mut self) {
@@ -216,12 +274,12 @@ impl Exchange {
 }
 
 impl Stream for Exchange {
-    type Item = Result<ReplyBatch, Status>;
+    type Item = Result<(ReplyBatch, Reservation), Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let this = &mut *self;
         this.shutdown_signal.take_if(|signal| signal.as_mut().poll(context).is_ready());
-        let replies = loop {
+        let (replies, reservation) = loop {
             if this.work_count >= YIELD_WORK_COUNT {
                 this.work_count = 0;
                 context.waker().wake_by_ref();
@@ -229,16 +287,16 @@ impl Stream for Exchange {
             }
             this.service.refresh_session(&mut this.session).map_err(convert_to_status)?;
             let has_read_batch = this.read_batch(context)?;
-            let replies = this.take_replies(context);
+            let (replies, reservation) = this.take_replies(context);
             if !replies.is_empty() {
-                break replies;
+                break (replies, reservation);
             }
             if this.queue.count_unanswered() == 0 {
                 if this.request_batches.is_none() || this.shutdown_signal.is_none() {
                     return Poll::Ready(None);
                 }
             } else if this.heartbeat_timer.as_mut().poll(context).is_ready() {
-                break Vec::new();
+                break (replies, reservation);
             }
             if !has_read_batch {
                 this.work_count = 0;
@@ -247,6 +305,9 @@ impl Stream for Exchange {
         };
         this.work_count += replies.len();
         this.restart_heartbeat_timer();
-        Poll::Ready(Some(Ok(ReplyBatch { replies, gateway_id: this.local_gateway.map(|node| node.0) })))
+        Poll::Ready(Some(Ok((
+            ReplyBatch { replies, gateway_id: this.local_gateway.map(|node| node.0) },
+            reservation,
+        ))))
     }
 }

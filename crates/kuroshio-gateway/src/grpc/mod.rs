@@ -1,8 +1,9 @@
-//! The gRPC API `kuroshio.v1`. A call is authenticated before its body is read. Each unary call is one call of
+//! The gRPC API `kuroshio.v1`. A call is authenticated before its body is read, within the budget. Each unary call is one call of
 //! the service layer; `exchange` is the batching stream.
 
 mod admin;
 mod exchange;
+mod reply_body;
 mod reply_queue;
 
 use std::sync::Arc;
@@ -10,21 +11,22 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::State;
 use axum::middleware::{Next, from_fn_with_state};
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, StreamExt};
 use kuroshio_control::Access;
 use kuroshio_grpc::{
     DatabaseOperation, Kuroshio, KuroshioServer, MAX_REQUEST_MESSAGE_BYTES, RequestBatch, convert_to_status,
     v1,
 };
-use kuroshio_proto::{ChangesResponse, InvalidRequest, Operation, RequestError};
+use kuroshio_proto::{InvalidRequest, Operation, RequestError};
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::exchange::Exchange;
-use crate::service::{FeedPage, Service, Session};
+use self::reply_body::{EmptyStream, install_reply_body, reply_with_message, reply_with_stream};
+use crate::service::{FeedPage, Reservation, Service, Session};
 
-/// The memory that a call holds besides its message.
-const CALL_OVERHEAD_BYTES: usize = 4096;
+/// The only call with a stream of requests, which it admits in batches.
+const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 const DEFAULT_LIST_LIMIT: u32 = 1000;
 
 type CallResult<T> = Result<Response<T>, Status>;
@@ -33,26 +35,33 @@ pub fn build_router(service: Arc<Service>) -> Router {
     let server =
         KuroshioServer::new(GrpcApi(service.clone())).max_decoding_message_size(MAX_REQUEST_MESSAGE_BYTES);
     let path = format!("/{}/{{method}}", KuroshioServer::<GrpcApi>::NAME);
-    Router::new().route_service(&path, server).route_layer(from_fn_with_state(service, authenticate_call))
+    Router::new().route_service(&path, server).route_layer(from_fn_with_state(service, admit_call))
 }
 
-async fn authenticate_call(
+async fn admit_call(
     State(service): State<Arc<Service>>,
-    mut request: axum::extract::Request,
+    request: axum::extract::Request,
     next: Next,
 ) -> axum::response::Response {
-    match service.open_session(request.headers(), request.extensions()).await {
-        Ok(session) => {
-            request.extensions_mut().insert(session);
-            next.run(request).await
+    let run_call = async {
+        let (mut head, mut body) = request.into_parts();
+        let session = service.open_session(&head.headers, &head.extensions).await?;
+        let mut _reservation = None;
+        if head.uri.path() != EXCHANGE_PATH {
+            let (content, reservation) = service.read_body(&session, body).await?;
+            (body, _reservation) = (content.into(), Some(reservation));
         }
-        Err(error) => convert_to_status(error).into_http(),
-    }
+        head.extensions.insert(session);
+        let mut response = next.run(axum::extract::Request::from_parts(head, body)).await;
+        install_reply_body(&mut response);
+        Ok::<_, RequestError>(response)
+    };
+    run_call.await.unwrap_or_else(|error| convert_to_status(error).into_http())
 }
 
 fn split_request<M>(request: Request<M>) -> (Session, M) {
     let (_, mut extensions, message) = request.into_parts();
-    (extensions.remove().expect("authenticate_call precedes every call"), message)
+    (extensions.remove().expect("admit_call precedes every call"), message)
 }
 
 fn get_required_access(operation: &Operation) -> Access {
@@ -62,22 +71,20 @@ fn get_required_access(operation: &Operation) -> Access {
     }
 }
 
-fn convert_page(page: FeedPage) -> v1::ChangesResponse {
-    ChangesResponse::from(page).into()
+fn convert_page(page: FeedPage) -> (v1::ChangesResponse, Reservation) {
+    let (response, reservation) = page.into_response();
+    (response.into(), reservation)
 }
 
 struct GrpcApi(Arc<Service>);
 
 impl GrpcApi {
-    /// Admits `request` against the node's bound on bytes in flight, and answers it with `handler`.
-    async fn handle_call<M: prost::Message, T, Reply: Future<Output = Result<T, RequestError>>>(
+    async fn handle_call<M, T, Reply: Future<Output = Result<T, RequestError>>>(
         &self,
         request: Request<M>,
         handler: impl FnOnce(Session, M) -> Reply,
     ) -> CallResult<T> {
         let (session, message) = split_request(request);
-        let size_bytes = message.encoded_len() + CALL_OVERHEAD_BYTES;
-        let _reservation = self.0.reserve_bytes(&session, size_bytes).map_err(convert_to_status)?;
         handler(session, message).await.map(Response::new).map_err(convert_to_status)
     }
 
@@ -97,8 +104,8 @@ impl GrpcApi {
 
 #[tonic::async_trait]
 impl Kuroshio for GrpcApi {
-    type WatchChangesStream = BoxStream<'static, Result<v1::ChangesResponse, Status>>;
-    type ExchangeStream = Exchange;
+    type WatchChangesStream = EmptyStream<v1::ChangesResponse>;
+    type ExchangeStream = EmptyStream<v1::ReplyBatch>;
 
     async fn commit(&self, request: Request<v1::CommitRequest>) -> CallResult<v1::Outcome> {
         self.fetch_outcome(request, DatabaseOperation::try_from).await
@@ -113,27 +120,30 @@ impl Kuroshio for GrpcApi {
     }
 
     async fn read(&self, request: Request<v1::ReadRequest>) -> CallResult<v1::ReadResponse> {
-        self.handle_call(request, |session, message| async move {
+        let response = self.handle_call(request, |session, message| async move {
             let (name, read) = message.parse_request()?;
             let route = self.0.resolve_route(&session, &name, Access::Read).await?;
-            Ok(self.0.read_entries(route, read).await?.into())
-        })
-        .await
+            let mut reservation = self.0.create_reservation(&session);
+            let response = self.0.read_entries(route, read, &mut reservation).await?;
+            Ok(reply_with_message(&response.into(), reservation))
+        });
+        response.await.map(Response::into_inner)
     }
 
     async fn get_changes(&self, request: Request<v1::ChangesRequest>) -> CallResult<v1::ChangesResponse> {
-        self.handle_call(request, |session, message| async move {
+        let response = self.handle_call(request, |session, message| async move {
             let (name, changes) = message.parse_request()?;
-            self.0.poll_changes(session, &name, changes).await.map(convert_page)
-        })
-        .await
+            let (page, reservation) = convert_page(self.0.poll_changes(session, &name, changes).await?);
+            Ok(reply_with_message(&page, reservation))
+        });
+        response.await.map(Response::into_inner)
     }
 
     async fn watch_changes(
         &self,
         request: Request<v1::ChangesRequest>,
     ) -> CallResult<Self::WatchChangesStream> {
-        self.handle_call(request, |session, message| async move {
+        let response = self.handle_call(request, |session, message| async move {
             let (name, changes) = message.parse_request()?;
             let (first_page, subscription) =
                 self.0.open_subscription(session, &name, changes.after, changes.prefix).await?;
@@ -141,14 +151,14 @@ impl Kuroshio for GrpcApi {
                 let page = subscription.receive_page().await.transpose().map_err(convert_to_status)?;
                 Ok(page.map(|page| (convert_page(page), subscription)))
             });
-            Ok(stream::iter([Ok(convert_page(first_page))]).chain(later_pages).boxed())
-        })
-        .await
+            Ok(reply_with_stream(stream::iter([Ok(convert_page(first_page))]).chain(later_pages)))
+        });
+        response.await.map(Response::into_inner)
     }
 
-    async fn exchange(&self, request: Request<Streaming<RequestBatch>>) -> CallResult<Exchange> {
+    async fn exchange(&self, request: Request<Streaming<RequestBatch>>) -> CallResult<Self::ExchangeStream> {
         let (session, batches) = split_request(request);
-        Exchange::new(self.0.clone(), session, batches).map(Response::new).map_err(convert_to_status)
+        Ok(reply_with_stream(Exchange::new(self.0.clone(), session, batches)))
     }
 
     async fn create_database(

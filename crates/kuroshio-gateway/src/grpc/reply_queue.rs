@@ -1,14 +1,15 @@
 //! The requests in flight on one batching stream, and the results that wait to be sent.
 //!
-//! The router delivers results from its own thread, so this does no more than move bytes under a lock. A request
-//! leaves the node's byte budget when its result arrives, so a client that stops reading holds none of it.
+//! The router delivers results from its own thread, so this does no more than move bytes under a lock. One
+//! reservation covers the requests and the results. The part for a result passes to the message that carries it.
 
 use std::collections::VecDeque;
 use std::task::Waker;
 
 use bytes::Bytes;
-use kuroshio_proto::{NodeId, OperationResult, Unknown, UnknownReason, codec};
-use kuroshio_routing::ResultSink;
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
+use kuroshio_proto::{NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
+use kuroshio_routing::{ResultSink, decode_result};
 use parking_lot::Mutex;
 use slab::Slab;
 
@@ -18,15 +19,15 @@ use crate::service::Reservation;
 const MAX_UNANSWERED_COUNT: usize = 131_072;
 /// The stream is not read while the requests in flight and the unsent results have this size.
 const MAX_UNANSWERED_BYTES: usize = 64 << 20;
-/// While the unsent results have this size, a further large result is replaced by a refusal. Backpressure alone
-/// is no bound, because a small request in flight can have a large result.
-const MAX_RESULT_QUEUE_BYTES: usize = 64 << 20;
-const LARGE_RESULT_BYTES: usize = 1024;
+/// A larger result is replaced by a refusal if the budget has no room for it. Backpressure alone is no bound, because a
+/// small request in flight can have a large result.
+const MAX_UNCHECKED_RESULT_BYTES: usize = 1024;
+/// The memory of a queued result besides its encoding.
+const RESULT_OVERHEAD_BYTES: usize = size_of::<(PendingRequest, QueuedResult)>();
 /// A batch holds one result of any size, or several within this size.
-const MAX_BATCH_BYTES: usize = 64 << 10;
+const MAX_BATCH_BYTES: usize = 128 << 10;
 
 /// A request that has no result yet.
-#[derive(Clone, Copy)]
 pub struct PendingRequest {
     /// The client's number for it.
     pub client_tag: u64,
@@ -34,6 +35,35 @@ pub struct PendingRequest {
     pub size_bytes: usize,
     /// The hint that its reply carries.
     pub preferred_gateway: Option<NodeId>,
+    /// A `SmallRead`, which is repeated if its result is too large.
+    pub small_read: Option<Box<ShardRequest>>,
+}
+
+/// A result that waits to be sent.
+pub enum QueuedResult {
+    /// From the router.
+    Encoded(Bytes),
+    /// From a task.
+    Decoded(Box<OperationResult>),
+}
+
+impl QueuedResult {
+    pub fn into_result(self) -> OperationResult {
+        match self {
+            Self::Encoded(result) => decode_result(&result),
+            Self::Decoded(result) => *result,
+        }
+    }
+}
+
+/// What the stream's task takes from the queue at once.
+pub struct Deliveries {
+    /// The results of one batch.
+    pub results: Vec<(PendingRequest, QueuedResult)>,
+    /// Covers `results`.
+    pub reservation: Reservation,
+    /// The tags and requests of the reads that need a reservation for their results. They are still pending.
+    pub large_reads: Vec<(u64, Box<ShardRequest>)>,
 }
 
 pub struct ReplyQueue(Mutex<QueueState>);
@@ -41,12 +71,12 @@ pub struct ReplyQueue(Mutex<QueueState>);
 struct QueueState {
     /// Indexed by the tag of the submission. Clients may repeat their own tags.
     pending_requests: Slab<PendingRequest>,
-    /// Holds `request_bytes`, which is the size of `pending_requests`.
+    /// Holds the `size_bytes` of `pending_requests` and of `results`.
     reservation: Reservation,
-    request_bytes: usize,
-    /// Requests with their encoded results.
-    results: VecDeque<(PendingRequest, Bytes)>,
+    /// Requests with their results. `size_bytes` is now that of the result.
+    results: VecDeque<(PendingRequest, QueuedResult)>,
     result_bytes: usize,
+    large_reads: Vec<(u64, Box<ShardRequest>)>,
     waker: Option<Waker>,
 }
 
@@ -56,20 +86,23 @@ impl ReplyQueue {
         Self(Mutex::new(QueueState {
             pending_requests: Slab::new(),
             reservation,
-            request_bytes: 0,
             results: VecDeque::new(),
             result_bytes: 0,
+            large_reads: Vec::new(),
             waker: None,
         }))
     }
 
-    /// Admits all `requests` or none, and returns the tags under which their results must be delivered.
-    pub fn admit_requests(&self, requests: &[PendingRequest]) -> Result<Vec<u64>, Unknown> {
+    /// Takes all `requests` or none, and returns the tags under which their results must be delivered.
+    pub fn admit_requests(&self, requests: &mut Vec<PendingRequest>) -> Result<Vec<u64>, Unknown> {
         let size_bytes = requests.iter().map(|request| request.size_bytes).sum();
         let mut state = self.0.lock();
-        state.reservation.add_bytes(size_bytes)?;
-        state.request_bytes += size_bytes;
-        Ok(requests.iter().map(|request| state.pending_requests.insert(*request) as u64).collect())
+        if requests.iter().any(|request| request.size_bytes > SMALL_RESULT_BYTES) {
+            state.reservation.add_bulk_bytes(size_bytes)?;
+        } else {
+            state.reservation.add_bytes(size_bytes)?;
+        }
+        Ok(requests.drain(..).map(|request| state.pending_requests.insert(request) as u64).collect())
     }
 
     /// Returns the number of admitted requests whose results have not been taken.
@@ -82,58 +115,109 @@ impl ReplyQueue {
     pub fn has_capacity(&self) -> bool {
         let state = self.0.lock();
         state.pending_requests.len() + state.results.len() < MAX_UNANSWERED_COUNT
-            && state.request_bytes + state.result_bytes < MAX_UNANSWERED_BYTES
+            && state.reservation.get_size_bytes() < MAX_UNANSWERED_BYTES
     }
 
     /// Takes the results for one batch. If there are none, the next delivery wakes `waker`.
-    pub fn take_results(&self, waker: &Waker) -> Vec<(PendingRequest, Bytes)> {
+    pub fn take_deliveries(&self, waker: &Waker) -> Deliveries {
         let mut state = self.0.lock();
         let (mut result_count, mut batch_bytes) = (0, 0);
-        for (_, result) in &state.results {
-            if result_count > 0 && batch_bytes + result.len() > MAX_BATCH_BYTES {
+        for (request, _) in &state.results {
+            if result_count > 0 && batch_bytes + request.size_bytes > MAX_BATCH_BYTES {
                 break;
             }
             result_count += 1;
-            batch_bytes += result.len();
+            batch_bytes += request.size_bytes;
         }
         if result_count == 0 {
             state.waker = Some(waker.clone());
         }
         state.result_bytes -= batch_bytes;
-        state.results.drain(..result_count).collect()
-    }
-
-    /// Delivers one `result` for each of `tags`, for requests that the router does not answer.
-    pub fn deliver_result(&self, tags: impl IntoIterator<Item = u64>, result: &OperationResult) {
-        let encoded_result = codec::encode(result);
-        self.deliver_results(tags.into_iter().map(|tag| (tag, encoded_result.clone())).collect());
-    }
-}
-
-impl ResultSink for ReplyQueue {
-    fn deliver_results(&self, results: Vec<(u64, Bytes)>) {
-        let mut state = self.0.lock();
-        let mut released_bytes = 0;
-        for (tag, mut result) in results {
-            let request = state.pending_requests.remove(tag as usize);
-            released_bytes += request.size_bytes;
-            if state.result_bytes >= MAX_RESULT_QUEUE_BYTES && result.len() >= LARGE_RESULT_BYTES {
-                let message =
-                    format!("the stream has at least {MAX_RESULT_QUEUE_BYTES} bytes of unread replies");
-                result =
-                    codec::encode::<OperationResult>(&Err(
-                        Unknown::new(UnknownReason::Overloaded, message).into()
-                    ));
-            }
-            state.result_bytes += result.len();
-            state.results.push_back((request, result));
+        Deliveries {
+            results: state.results.drain(..result_count).collect(),
+            reservation: state.reservation.split_off(batch_bytes),
+            large_reads: std::mem::take(&mut state.large_reads),
         }
-        state.request_bytes -= released_bytes;
-        state.reservation.release_bytes(released_bytes);
+    }
+
+    /// Delivers the `result` of a task, whose memory `reservation` covers.
+    pub fn deliver_result(&self, tag: u64, result: OperationResult, mut reservation: Reservation) {
+        if result.is_err() {
+            reservation.release_bytes(reservation.get_size_bytes());
+        }
+        reservation.force_bytes(RESULT_OVERHEAD_BYTES + size_of_val(&result));
+        self.update_state(|state| {
+            let (request, size_bytes) =
+                (state.pending_requests.remove(tag as usize), reservation.get_size_bytes());
+            state.reservation.merge_from(reservation);
+            state.reservation.release_bytes(request.size_bytes);
+            state.push_result(request, QueuedResult::Decoded(Box::new(result)), size_bytes);
+        });
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut QueueState)) {
+        let mut state = self.0.lock();
+        update(&mut state);
         let waker = state.waker.take();
         drop(state);
         if let Some(waker) = waker {
             waker.wake();
         }
+    }
+}
+
+impl QueueState {
+    fn push_result(&mut self, request: PendingRequest, result: QueuedResult, size_bytes: usize) {
+        self.result_bytes += size_bytes;
+        self.results.push_back((PendingRequest { size_bytes, small_read: None, ..request }, result));
+    }
+
+    /// A stream whose client does not keep up makes bulk reservations, so that it cannot exclude small requests.
+    fn reserve_result(&mut self, size_bytes: usize) -> Result<(), Unknown> {
+        if self.result_bytes > SMALL_RESULT_BYTES {
+            self.reservation.add_bulk_bytes(size_bytes)
+        } else {
+            self.reservation.add_bytes(size_bytes)
+        }
+    }
+}
+
+fn is_result_too_large(result: &[u8]) -> bool {
+    // Every other result has fields after its two variant indexes.
+    result.len() == 2 && matches!(decode_result(result), Ok(Response::ResultTooLarge))
+}
+
+impl ResultSink for ReplyQueue {
+    fn deliver_results(&self, results: Vec<(u64, Bytes)>) {
+        self.update_state(|state| {
+            // Small results take over the memory of their requests, with one update of the shared budget.
+            let (mut released_bytes, mut forced_bytes) = (0, 0);
+            for (tag, mut result) in results {
+                if is_result_too_large(&result)
+                    && let Some(read) = state.pending_requests[tag as usize].small_read.take()
+                {
+                    state.large_reads.push((tag, read));
+                    continue;
+                }
+                if result.len() <= MAX_UNCHECKED_RESULT_BYTES {
+                    forced_bytes += result.len();
+                } else if let Err(refusal) = state.reserve_result(result.len()) {
+                    result = codec::encode::<OperationResult>(&Err(refusal.into()));
+                    forced_bytes += result.len();
+                } else {
+                    // The original can hold a reservation of a local replica, which must not wait for the client.
+                    result = Bytes::copy_from_slice(&result);
+                }
+                let request = state.pending_requests.remove(tag as usize);
+                released_bytes += request.size_bytes;
+                forced_bytes += RESULT_OVERHEAD_BYTES;
+                let size_bytes = result.len() + RESULT_OVERHEAD_BYTES;
+                state.push_result(request, QueuedResult::Encoded(result), size_bytes);
+            }
+            match released_bytes.checked_sub(forced_bytes) {
+                Some(size_bytes) => state.reservation.release_bytes(size_bytes),
+                None => state.reservation.force_bytes(forced_bytes - released_bytes),
+            }
+        });
     }
 }

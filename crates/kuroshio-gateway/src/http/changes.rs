@@ -14,6 +14,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kuroshio_json::{ErrorReply, ToJson, parse_json, write_array, write_object};
 use kuroshio_proto::{ChangesRequest, InvalidRequest, Key, RequestError};
@@ -55,7 +56,7 @@ pub async fn get_changes(
         let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache")];
         let is_position_in_url = after.is_some() && last_event_id.is_none();
         let first_chunk = if is_position_in_url || !first_page.events.is_empty() {
-            format_page(&first_page)
+            format_page(first_page)
         } else {
             // Some clients ignore the `id` of a message without data.
             format!("event: position\nid: {0}\ndata: {0}\n\n", first_page.next_after).into()
@@ -67,7 +68,6 @@ pub async fn get_changes(
     if after.is_none() && request.wait_ms > 0 {
         request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);
     }
-    let reservation = service.reserve_bytes(&session, 0)?;
     let page = service.poll_changes(session, &name, request).await?;
     let mut json_text = Vec::new();
     write_object(&mut json_text, |object| {
@@ -76,7 +76,7 @@ pub async fn get_changes(
         });
         object.add_field("next_after", &page.next_after);
     });
-    reply_within_budget(json_text, reservation)
+    reply_within_budget(json_text, page.reservation)
 }
 
 /// Returns `None` for `now`.
@@ -94,18 +94,18 @@ fn parse_prefix(text: &str) -> Result<Key, InvalidRequest> {
     })
 }
 
-fn stream_events(first_chunk: Vec<u8>, subscription: Subscription) -> Body {
+fn stream_events(first_chunk: Bytes, subscription: Subscription) -> Body {
     let later_chunks = stream::unfold(Some(subscription), |subscription| async {
         let mut subscription = subscription?;
         Some(match subscription.receive_page().await? {
-            Ok(page) => (format_page(&page), Some(subscription)),
+            Ok(page) => (format_page(page), Some(subscription)),
             Err(error) => (format_error(error), None),
         })
     });
     Body::from_stream(stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>))
 }
 
-fn format_page(page: &FeedPage) -> Vec<u8> {
+fn format_page(page: FeedPage) -> Bytes {
     if page.events.is_empty() {
         return format!(": after {}\n\n", page.next_after).into();
     }
@@ -117,12 +117,12 @@ fn format_page(page: &FeedPage) -> Vec<u8> {
         chunk.extend_from_slice(event.get_json_text());
         chunk.extend_from_slice(b"\n\n");
     }
-    chunk
+    page.reservation.hold_buffer(chunk)
 }
 
-fn format_error(error: RequestError) -> Vec<u8> {
+fn format_error(error: RequestError) -> Bytes {
     let mut chunk = b"event: error\ndata: ".to_vec();
     ErrorReply::from(error).write_json(&mut chunk);
     chunk.extend_from_slice(b"\n\n");
-    chunk
+    chunk.into()
 }

@@ -63,8 +63,8 @@ pub async fn read_entries(
     body: Body,
 ) -> HttpResult {
     let route = service.resolve_route(&session, &name, Access::Read).await?;
-    let (request, reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
+    let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
     let ranges = request.ranges.clone();
-    let response = service.read_entries(route, request).await?;
+    let response = service.read_entries(route, request, &mut reservation).await?;
     reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
 }

@@ -64,9 +64,10 @@ pub fn reply_with_object(write_fields: impl FnOnce(&mut ObjectWriter)) -> Respon
 }
 
 /// Answers 200 with the `json_text` of a read, which counts toward `reservation` until it has been sent.
-pub fn reply_within_budget(mut json_text: Vec<u8>, reservation: Reservation) -> HttpResult {
+pub fn reply_within_budget(mut json_text: Vec<u8>, mut reservation: Reservation) -> HttpResult {
     json_text.push(b'\n');
-    Ok(reply_with_body(reservation.hold_reply(json_text)?.into()))
+    reservation.resize_to(json_text.len())?;
+    Ok(reply_with_body(reservation.attach_to(json_text).into()))
 }
 
 fn reply_with_text(mut json_text: Vec<u8>) -> Response {

@@ -23,7 +23,7 @@ pub(super) async fn read_snapshot(
     consistency: Consistency,
     request: Request,
 ) -> Result<Response, KvError> {
-    let AdmittedRequest { route, message: SnapshotRead { ranges }, reservation, .. } =
+    let AdmittedRequest { route, message: SnapshotRead { ranges }, mut reservation, .. } =
         admit_request(&service, &name, Access::Read, request).await?;
     validate_limits(&ranges)?;
     let is_point_read: Vec<bool> = ranges.iter().map(covers_one_key).collect();
@@ -37,7 +37,7 @@ pub(super) async fn read_snapshot(
         }
     }
 
-    let response = service.read_entries(route, request).await?;
+    let response = service.read_entries(route, request, &mut reservation).await?;
     let (mut point_results, mut range_results) = (response.entries.into_iter(), response.ranges.into_iter());
     let take_result = |is_point| ReadRangeOutput {
         values: if is_point {
@@ -52,7 +52,7 @@ pub(super) async fn read_snapshot(
         read_is_strongly_consistent: consistency == Consistency::Strong,
         status: SnapshotReadStatus::SrSuccess.into(),
     };
-    Ok(reply_with_protobuf(reservation.hold_reply(output.encode_to_vec())?))
+    Ok(reply_with_protobuf(reservation.hold_buffer(output.encode_to_vec())))
 }
 
 /// Recognizes Deno's `get`, which a point lookup serves without an iterator.

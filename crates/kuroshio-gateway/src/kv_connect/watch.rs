@@ -11,6 +11,7 @@ use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use denokv_proto::datapath::{SnapshotReadStatus, Watch, WatchKeyOutput, WatchOutput};
 use futures::{StreamExt, stream};
 use kuroshio_control::Access;
@@ -30,21 +31,22 @@ pub(super) async fn watch_keys(
     Path(name): Path<String>,
     request: Request,
 ) -> Result<Response, KvError> {
-    let AdmittedRequest { session, route, message: Watch { keys }, reservation: _reservation } =
+    let AdmittedRequest { session, route, message: Watch { keys }, mut reservation } =
         admit_request(&service, &name, Access::Read, request).await?;
     if keys.len() > MAX_WATCHED_KEY_COUNT {
         let message = format!("keys has {} elements, expected at most {MAX_WATCHED_KEY_COUNT}", keys.len());
         return Err(InvalidRequest::new(message).into());
     }
     let keys: Vec<Key> = keys.into_iter().map(|watched| Key(watched.key.into())).collect();
-    let snapshot =
-        service.read_entries(route, ReadRequest { keys: keys.clone(), ..ReadRequest::default() }).await?;
+    let request = ReadRequest { keys: keys.clone(), ..ReadRequest::default() };
+    let snapshot = service.read_entries(route, request, &mut reservation).await?;
     let watcher = Watcher {
         subscription: Subscription::new_after_read(&service, session, &name, snapshot.sequence),
         keys,
         is_present: snapshot.entries.iter().map(Option::is_some).collect(),
     };
-    let first_frame = encode_frame(snapshot.entries.into_iter().map(describe_change).collect());
+    let first_frame =
+        reservation.hold_buffer(encode_frame(snapshot.entries.into_iter().map(describe_change).collect()));
     let later_frames =
         stream::unfold(watcher, |mut watcher| async { Some((watcher.receive_frame().await?, watcher)) });
     let body = Body::from_stream(stream::iter([first_frame]).chain(later_frames).map(Ok::<_, Infallible>));
@@ -60,16 +62,16 @@ struct Watcher {
 
 impl Watcher {
     /// Returns `None` at the end of the stream.
-    async fn receive_frame(&mut self) -> Option<Vec<u8>> {
+    async fn receive_frame(&mut self) -> Option<Bytes> {
         let started_at = Instant::now();
         loop {
             let page = self.subscription.receive_page().await?.ok()?;
             let outputs: Vec<_> = (0..self.keys.len()).map(|index| self.update_key(index, &page)).collect();
             if outputs.iter().any(|output| output.changed) {
-                return Some(encode_frame(outputs));
+                return Some(page.reservation.hold_buffer(encode_frame(outputs)));
             }
             if started_at.elapsed() >= KEEP_ALIVE_DELAY {
-                return Some(0u32.to_le_bytes().into());
+                return Some(Bytes::from_static(&[0; 4]));
             }
         }
     }

@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep};
 use super::bundle::KvWrite;
 use super::{AdmittedRequest, KvError, admit_request, reply_with_protobuf};
 use crate::connection::HeaderReceipt;
-use crate::service::Service;
+use crate::service::{Service, Session};
 
 /// The time after which a write starts no further attempt.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -52,7 +52,7 @@ pub(super) async fn write_atomically(
     mut request: Request,
 ) -> Result<Response, KvError> {
     let receipt = request.extensions_mut().remove::<HeaderReceipt>();
-    let AdmittedRequest { route, message, reservation, .. } =
+    let AdmittedRequest { session, route, message, reservation } =
         admit_request::<AtomicWrite>(&service, &name, Access::Write, request).await?;
     let write = KvWrite::try_from(message)?;
     let is_idempotent = write.request_id.is_some();
@@ -61,12 +61,13 @@ pub(super) async fn write_atomically(
         let confirmation = receipt.request_confirmation();
         return Ok(reply_with_protobuf(Body::from_stream(stream::once(async move {
             confirmation.await;
-            let output = perform_write(&service, route, write).await.unwrap_or_else(describe_error_in_body);
+            let output =
+                perform_write(&service, &session, route, write).await.unwrap_or_else(describe_error_in_body);
             drop(reservation);
             Ok::<_, Infallible>(output.encode_to_vec())
         }))));
     }
-    match perform_write(&service, route, write).await {
+    match perform_write(&service, &session, route, write).await {
         Ok(output) => Ok(reply_with_protobuf(output.encode_to_vec())),
         Err(WriteError::Rejected(cause)) => Err(KvError {
             status: StatusCode::BAD_REQUEST,
@@ -96,10 +97,11 @@ fn describe_error_in_body(error: WriteError) -> AtomicWriteOutput {
 
 async fn perform_write(
     service: &Service,
+    session: &Session,
     route: Route,
     write: KvWrite,
 ) -> Result<AtomicWriteOutput, WriteError> {
-    let writer = Writer { service, route, deadline: Instant::now() + WRITE_TIMEOUT };
+    let writer = Writer { service, session, route, deadline: Instant::now() + WRITE_TIMEOUT };
     if write.v8_sums.keys.is_empty() {
         describe_outcome(writer.commit_bundle(write.request_id, write.bundle).await?)
     } else {
@@ -132,6 +134,7 @@ fn describe_outcome(outcome: Outcome) -> Result<AtomicWriteOutput, WriteError> {
 
 struct Writer<'a> {
     service: &'a Service,
+    session: &'a Session,
     route: Route,
     deadline: Instant,
 }
@@ -175,7 +178,17 @@ impl Writer<'_> {
     async fn commit_with_v8_sums(&self, write: KvWrite) -> Result<AtomicWriteOutput, WriteError> {
         let KvWrite { bundle, v8_sums, .. } = write;
         let read = ReadRequest { keys: v8_sums.keys.clone(), ..ReadRequest::default() };
-        let snapshot = self.retry_request(|| self.service.read_entries(self.route, read.clone())).await;
+        let snapshot = self
+            .retry_request(async || {
+                self.service
+                    .read_entries(
+                        self.route,
+                        read.clone(),
+                        &mut self.service.create_reservation(self.session),
+                    )
+                    .await
+            })
+            .await;
         let mut entries = snapshot.map_err(|error| WriteError::Rejected(error.to_string()))?.entries;
         while Instant::now() < self.deadline {
             let checks = v8_sums.build_checks(&bundle, &entries);

@@ -10,6 +10,8 @@ use super::{Reservation, Service, Session};
 
 /// The size of a request body. The largest bundle fits with every byte of its values escaped in JSON.
 pub const MAX_BODY_BYTES: usize = 8 << 20;
+/// The rest of a larger body is a bulk reservation.
+const SMALL_BODY_BYTES: usize = 128 << 10;
 /// The time in which a request body must arrive.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The memory that a request holds besides its body.
@@ -36,7 +38,11 @@ impl Service {
                 })?;
                 if let Some(data) = frame.data_ref() {
                     check_body_size((content.len() + data.len()) as u64)?;
-                    reservation.add_bytes(data.len())?;
+                    if content.len() < SMALL_BODY_BYTES {
+                        reservation.add_bytes(data.len())?;
+                    } else {
+                        reservation.add_bulk_bytes(data.len())?;
+                    }
                     content.extend_from_slice(data);
                 }
             }

@@ -3,10 +3,13 @@
 //! A tail is a task that long-polls a database's feed and keeps a bounded window of the newest events. The
 //! window is gapless. A subscriber whose position lies outside it reads from the shard itself, so a slow
 //! subscriber costs the others nothing. The task ends when it has no subscriber or when a poll fails.
+//! It also ends if the budget of all tails has no room for its newest page.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
+use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, FeedEvent};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -52,6 +55,8 @@ pub struct Window {
     start_after: u64,
     events: VecDeque<Arc<SharedEvent>>,
     size_bytes: usize,
+    /// Twice `size_bytes`, because events also keep their JSON form.
+    reservation: Reservation,
     /// Whether a failed poll has ended the tail.
     pub has_failed: bool,
 }
@@ -72,13 +77,23 @@ impl Window {
         is_inside.then(|| self.events.range((after - self.start_after) as usize..))
     }
 
-    fn append_events(&mut self, events: Vec<FeedEvent>) {
+    /// Appends a page, and drops earlier events as far as the budget requires. An empty page, which follows
+    /// `POLL_WAIT_MS` without an event, drops them all. Returns `false` if the page alone exceeds the budget.
+    fn append_events(&mut self, events: Vec<FeedEvent>) -> bool {
         let page_event_count = events.len();
         for event in events.into_iter().map(SharedEvent::new) {
             self.size_bytes += event.get_size_bytes();
             self.events.push_back(event);
         }
-        while self.size_bytes > WINDOW_BYTES && self.events.len() > page_event_count {
+        self.drop_events(if page_event_count == 0 { 0 } else { WINDOW_BYTES }, page_event_count);
+        self.reservation.resize_to_bulk(2 * self.size_bytes).is_ok() || {
+            self.drop_events(0, page_event_count);
+            self.reservation.resize_to(2 * self.size_bytes).is_ok()
+        }
+    }
+
+    fn drop_events(&mut self, max_size_bytes: usize, min_event_count: usize) {
+        while self.size_bytes > max_size_bytes && self.events.len() > min_event_count {
             let oldest = self.events.pop_front().expect("events is not empty");
             self.size_bytes -= oldest.get_size_bytes();
             self.start_after += 1;
@@ -87,25 +102,40 @@ impl Window {
 }
 
 /// The running tails, by database name.
-#[derive(Default)]
-pub struct FeedTails(Mutex<HashMap<Arc<str>, watch::Sender<Window>>>);
+pub struct FeedTails {
+    windows: Mutex<HashMap<Arc<str>, watch::Sender<Window>>>,
+    budget: Arc<ByteBudget>,
+}
+
+impl FeedTails {
+    pub fn new(budget: Arc<ByteBudget>) -> Self {
+        Self { windows: Mutex::default(), budget }
+    }
+}
 
 impl Service {
     /// Returns the tail of the database `name` if it has one.
     pub(super) fn find_tail(&self, name: &str) -> Option<watch::Receiver<Window>> {
-        self.feed_tails.0.lock().get(name).map(watch::Sender::subscribe)
+        self.feed_tails.windows.lock().get(name).map(watch::Sender::subscribe)
     }
 
     /// Returns the tail of the database `name`, and starts one if it has none. The shard has just reported that
     /// no event follows `after`.
     pub(super) fn join_tail(self: &Arc<Self>, name: &Arc<str>, after: u64) -> watch::Receiver<Window> {
-        let mut tails = self.feed_tails.0.lock();
+        let mut tails = self.feed_tails.windows.lock();
         // A tail that a subscriber started beyond the end of the feed is useless to others, and is replaced.
         let is_premature = |window: &Window| window.events.is_empty() && window.start_after > after;
         if let Some(tail) = tails.get(name).filter(|tail| !is_premature(&tail.borrow())) {
             return tail.subscribe();
         }
-        let window = Window { start_after: after, events: VecDeque::new(), size_bytes: 0, has_failed: false };
+        let reservation = self.feed_tails.budget.create_reservation(None);
+        let window = Window {
+            start_after: after,
+            events: VecDeque::new(),
+            size_bytes: 0,
+            reservation,
+            has_failed: false,
+        };
         let (sender, receiver) = watch::channel(window);
         tails.insert(name.clone(), sender.clone());
         tokio::spawn(self.clone().run_tail(name.clone(), sender));
@@ -113,24 +143,35 @@ impl Service {
     }
 
     async fn run_tail(self: Arc<Self>, name: Arc<str>, window: watch::Sender<Window>) {
+        let mut wait_ms = POLL_WAIT_MS;
         loop {
             let after = Some(window.borrow().get_last_sequence());
-            let request =
-                ChangesRequest { after, limit: STREAM_PAGE_EVENT_COUNT, wait_ms: POLL_WAIT_MS, prefix: None };
-            let result = self.fetch_changes(&name, request).await;
-            {
-                // Subscribers join under this lock, so none can join a tail that has decided to end.
-                let mut tails = self.feed_tails.0.lock();
-                if result.is_err() || window.is_closed() {
-                    if tails.get(&name).is_some_and(|tail| tail.same_channel(&window)) {
-                        tails.remove(&name);
-                    }
-                    drop(tails);
-                    return window.send_modify(|window| window.has_failed = true);
-                }
+            let request = ChangesRequest { after, limit: STREAM_PAGE_EVENT_COUNT, wait_ms, prefix: None };
+            let mut reservation = self.budget.create_reservation(None);
+            let mut can_continue = false;
+            if let Ok(page) = self.fetch_changes(&name, request, &mut reservation).await {
+                window.send_if_modified(|window| {
+                    let has_events = !page.events.is_empty();
+                    can_continue = (!has_events && wait_ms == 0) || window.append_events(page.events);
+                    has_events
+                });
+                // The next page of a busy database is probably large too, and a long poll would need two round trips.
+                wait_ms =
+                    if reservation.get_size_bytes() > SMALL_RESULT_BYTES / 2 { 0 } else { POLL_WAIT_MS };
             }
-            if let Some(page) = result.ok().filter(|page| !page.events.is_empty()) {
-                window.send_modify(|window| window.append_events(page.events));
+            // Subscribers join under this lock, so none can join a tail that has decided to end.
+            let mut tails = self.feed_tails.windows.lock();
+            if !can_continue || window.is_closed() {
+                if tails.get(&name).is_some_and(|tail| tail.same_channel(&window)) {
+                    tails.remove(&name);
+                }
+                drop(tails);
+                return window.send_modify(|window| {
+                    window.has_failed = true;
+                    (window.start_after, window.size_bytes) = (window.get_last_sequence(), 0);
+                    window.events = VecDeque::new();
+                    window.reservation.release_bytes(window.reservation.get_size_bytes());
+                });
             }
         }
     }

@@ -7,26 +7,27 @@
 
 mod admin;
 mod body;
-mod budget;
 mod feed_tail;
+pub mod query;
 mod session;
 mod subscription;
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_control::{Access, Catalog};
+use kuroshio_budget::ByteBudget;
+pub use kuroshio_budget::Reservation;
+use kuroshio_control::{Access, Catalog, Grant};
 use kuroshio_proto::{
-    Bundle, ChangesRequest, ChangesResponse, Operation, Outcome, ReadRequest, ReadResponse, RequestError,
-    RequestId, Response, Route, Unknown, UnknownReason,
+    Bundle, Operation, Outcome, RequestError, RequestId, Response, Route, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 use tokio_util::sync::CancellationToken;
 
-use self::budget::ByteBudget;
-pub use self::budget::Reservation;
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;
+use self::query::WaitQueues;
 pub use self::session::Session;
 pub use self::subscription::{FeedPage, Subscription};
 use crate::GatewayLimits;
@@ -42,6 +43,8 @@ pub struct Service {
     /// Cancelled when the node begins to shut down. Open streams then end cleanly.
     pub shutdown: CancellationToken,
     budget: Arc<ByteBudget>,
+    token_hasher: RandomState,
+    wait_queues: WaitQueues,
     feed_tails: FeedTails,
 }
 
@@ -53,14 +56,26 @@ impl Service {
             catalog,
             request_timeout: limits.request_timeout,
             shutdown: CancellationToken::new(),
-            budget: Arc::new(ByteBudget::new(limits.max_in_flight_bytes)),
-            feed_tails: FeedTails::default(),
+            budget: limits.memory.in_flight.clone(),
+            token_hasher: RandomState::new(),
+            wait_queues: WaitQueues::new(),
+            feed_tails: FeedTails::new(limits.memory.feed_tails.clone()),
         }
     }
 
     /// Counts `size_bytes` against the session's share of the bytes in flight until the result is dropped.
     pub fn reserve_bytes(&self, session: &Session, size_bytes: usize) -> Result<Reservation, Unknown> {
-        Reservation::new(self.budget.clone(), &session.grant, size_bytes)
+        let mut reservation = self.create_reservation(session);
+        reservation.add_bytes(size_bytes)?;
+        Ok(reservation)
+    }
+
+    /// Returns an empty reservation in the session's share. Only the whole budget limits the admin token.
+    pub fn create_reservation(&self, session: &Session) -> Reservation {
+        self.budget.create_reservation(match &session.grant {
+            Grant::ClusterAdmin => None,
+            Grant::Scoped(token) => Some(self.token_hasher.hash_one(&token.id)),
+        })
     }
 
     /// Authorizes `access` to the database `name` and locates it. It waits only if the name is not cached.
@@ -90,32 +105,6 @@ impl Service {
         match self.cluster.call_operation(route, operation, self.request_timeout).await? {
             Response::Outcome(outcome) => Ok(outcome),
             _ => Err(describe_unexpected_response("an outcome")),
-        }
-    }
-
-    /// Validates and performs a read.
-    pub async fn read_entries(
-        &self,
-        route: Route,
-        request: ReadRequest,
-    ) -> Result<ReadResponse, RequestError> {
-        request.validate_limits()?;
-        match self.cluster.call_operation(route, &Operation::Read(request), self.request_timeout).await? {
-            Response::Read(response) => Ok(response),
-            _ => Err(describe_unexpected_response("a read result")),
-        }
-    }
-
-    /// Reads one page of the change feed from the shard itself.
-    async fn fetch_changes(
-        &self,
-        name: &str,
-        request: ChangesRequest,
-    ) -> Result<ChangesResponse, RequestError> {
-        let route = self.catalog.resolve_database(name).await?.route;
-        match self.cluster.call_operation(route, &Operation::Changes(request), self.request_timeout).await? {
-            Response::Changes(response) => Ok(response),
-            _ => Err(describe_unexpected_response("a page of changes")),
         }
     }
 }

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::feed_tail::{STREAM_PAGE_EVENT_COUNT, SharedEvent, Window};
-use super::{Service, Session};
+use super::{Reservation, Service, Session};
 
 /// The time after which an idle stream yields an empty page and authenticates its token again.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -30,22 +30,19 @@ pub struct FeedPage {
     pub events: Vec<Arc<SharedEvent>>,
     /// The position after the last event.
     pub next_after: u64,
+    /// Has about the size of `events`. The page's encoding takes it over.
+    pub reservation: Reservation,
 }
 
-impl From<ChangesResponse> for FeedPage {
-    fn from(response: ChangesResponse) -> Self {
-        let events = response.events.into_iter().map(SharedEvent::new).collect();
-        Self { events, next_after: response.next_after }
-    }
-}
-
-impl From<FeedPage> for ChangesResponse {
-    fn from(page: FeedPage) -> Self {
+impl FeedPage {
+    /// Returns the events in a form that no other subscriber shares, with their reservation.
+    pub fn into_response(self) -> (ChangesResponse, Reservation) {
         let unshare_event = |shared| match Arc::<SharedEvent>::try_unwrap(shared) {
             Ok(unique) => unique.event,
             Err(shared) => shared.event.clone(),
         };
-        Self { events: page.events.into_iter().map(unshare_event).collect(), next_after: page.next_after }
+        let events = self.events.into_iter().map(unshare_event).collect();
+        (ChangesResponse { events, next_after: self.next_after }, self.reservation)
     }
 }
 
@@ -72,12 +69,24 @@ impl Service {
         session.authorize_access(name, Access::Read)?;
         request.validate_limits()?;
         let Some(after) = request.after.filter(|_| request.wait_ms >= MIN_SHARED_WAIT_MS) else {
-            return Ok(self.fetch_changes(name, request).await?.into());
+            return self.fetch_page(&session, name, request).await;
         };
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
         let mut subscription = Subscription::new(self, session, name, after, request.limit, request.prefix);
         let page = self.shutdown.run_until_cancelled(subscription.wait_for_page(deadline)).await;
-        page.unwrap_or(Ok(FeedPage { events: Vec::new(), next_after: after }))
+        page.unwrap_or_else(|| Ok(subscription.build_empty_page()))
+    }
+
+    async fn fetch_page(
+        &self,
+        session: &Session,
+        name: &str,
+        request: ChangesRequest,
+    ) -> Result<FeedPage, RequestError> {
+        let mut reservation = self.create_reservation(session);
+        let ChangesResponse { events, next_after } =
+            self.fetch_changes(name, request, &mut reservation).await?;
+        Ok(FeedPage { events: events.into_iter().map(SharedEvent::new).collect(), next_after, reservation })
     }
 
     /// Starts a stream of the feed of the database `name` at `after`, or at the latest sequence number. It
@@ -167,7 +176,11 @@ impl Subscription {
         let page = self.copy_page(&tail.borrow());
         self.tail = Some(tail);
         match page {
-            Some(page) => Ok(page),
+            Some(mut page) => {
+                let size_bytes = page.events.iter().map(|event| event.get_size_bytes()).sum();
+                self.service.reserve_result(&mut page.reservation, size_bytes).await?;
+                Ok(page)
+            }
             // The tail has failed, has passed `after` or has not reached it. The shard gives the exact answer.
             None => {
                 self.fetch_page(deadline.saturating_duration_since(Instant::now()).as_millis() as u32).await
@@ -177,17 +190,18 @@ impl Subscription {
 
     async fn fetch_page(&self, wait_ms: u32) -> Result<FeedPage, RequestError> {
         let request = ChangesRequest { after: Some(self.after), limit: self.limit, wait_ms, prefix: None };
-        Ok(self.service.fetch_changes(&self.name, request).await?.into())
+        self.service.fetch_page(&self.session, &self.name, request).await
     }
 
     fn copy_page(&self, window: &Window) -> Option<FeedPage> {
         let events = window.get_events_after(self.after)?.take(self.limit as usize);
         let events: Vec<_> = events.cloned().collect();
-        Some(FeedPage { next_after: self.after + events.len() as u64, events })
+        Some(FeedPage { next_after: self.after + events.len() as u64, events, ..self.build_empty_page() })
     }
 
     fn build_empty_page(&self) -> FeedPage {
-        FeedPage { events: Vec::new(), next_after: self.after }
+        let reservation = self.service.create_reservation(&self.session);
+        FeedPage { events: Vec::new(), next_after: self.after, reservation }
     }
 }
 

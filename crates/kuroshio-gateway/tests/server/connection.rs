@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kuroshio_gateway::GatewayLimits;
+use kuroshio_gateway::{GatewayLimits, GatewayMemory};
 use reqwest::{Client, Method, Version};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -100,7 +100,7 @@ async fn oversized_body_is_refused_to_a_client_that_sends_all_of_it_first() {
 
 #[tokio::test]
 async fn bytes_in_flight_are_bounded_and_released() {
-    let limits = GatewayLimits { max_in_flight_bytes: 100_000, ..GatewayLimits::default() };
+    let limits = GatewayLimits { memory: GatewayMemory::new(100_000), ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
     let send_commit = || {
         let body = r#"{"request_id": "a"}"#.to_owned() + &" ".repeat(50_000);
@@ -123,7 +123,7 @@ async fn one_token_leaves_bytes_in_flight_to_the_others() {
     const BODY_BYTES: usize = 20_000;
     const REQUEST_COUNT: usize = 60;
     let limits = GatewayLimits {
-        max_in_flight_bytes: 1_000_000,
+        memory: GatewayMemory::new(1_000_000),
         request_timeout: WAIT_TIMEOUT,
         ..GatewayLimits::default()
     };
@@ -227,7 +227,7 @@ async fn metrics_require_a_token_for_every_database_and_a_monitor_token_reaches_
 
 #[tokio::test]
 async fn unsent_read_results_count_as_bytes_in_flight() {
-    let limits = GatewayLimits { max_in_flight_bytes: 50 << 20, ..GatewayLimits::default() };
+    let limits = GatewayLimits { memory: GatewayMemory::new(50 << 20), ..GatewayLimits::default() };
     let gateway = TestGateway::start_with(limits, None).await;
     gateway.set_key(json!([0]), &"x".repeat(60_000)).await;
     // The result exceeds the socket buffers and half of max_in_flight_bytes.

@@ -51,7 +51,9 @@ fn request_changes(gateway: &TestGateway, query: &str) -> RequestBuilder {
 }
 
 fn count_polls(gateway: &TestGateway) -> usize {
-    gateway.cluster.count_operations(|operation| matches!(operation, Operation::Changes(_)))
+    gateway
+        .cluster
+        .count_operations(|operation| matches!(operation, Operation::Changes(_) | Operation::SmallChanges(_)))
 }
 
 #[tokio::test]

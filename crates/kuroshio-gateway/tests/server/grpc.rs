@@ -6,7 +6,7 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use kuroshio_client::*;
-use kuroshio_gateway::GatewayLimits;
+use kuroshio_gateway::{GatewayLimits, GatewayMemory};
 use kuroshio_grpc::v1::{self, stream_request::Operation};
 use kuroshio_grpc::{KuroshioClient, RequestBatch, parse_status};
 use kuroshio_proto::{OperationResult, Response};
@@ -17,16 +17,16 @@ use tonic::{Code, Request, Streaming};
 use crate::harness::{ADMIN_TOKEN, TestGateway, wait_until};
 
 /// A gateway with the database `game`.
-struct Fixture {
-    gateway: TestGateway,
+pub struct Fixture {
+    pub gateway: TestGateway,
     url: String,
     client: Client,
-    database: Database,
-    stub: KuroshioClient<Channel>,
+    pub database: Database,
+    pub stub: KuroshioClient<Channel>,
 }
 
 impl Fixture {
-    async fn start(limits: GatewayLimits) -> Self {
+    pub async fn start(limits: GatewayLimits) -> Self {
         let gateway = TestGateway::start_with(limits, None).await;
         let url = format!("http://{}", gateway.address);
         let client = Client::connect(ClientConfig::new([&url], ADMIN_TOKEN)).await.unwrap();
@@ -34,7 +34,7 @@ impl Fixture {
         Self { gateway, url, database: client.get_database("game"), client, stub }
     }
 
-    async fn open_stream(&mut self, token: &str) -> RawStream {
+    pub async fn open_stream(&mut self, token: &str) -> RawStream {
         let (batches, receiver) = unbounded();
         RawStream {
             batches,
@@ -43,22 +43,26 @@ impl Fixture {
     }
 }
 
-struct RawStream {
+pub struct RawStream {
     batches: UnboundedSender<RequestBatch>,
     replies: Streaming<v1::ReplyBatch>,
 }
 
 impl RawStream {
-    fn send_batch(&self, operations: impl IntoIterator<Item = Operation>) {
+    pub fn send_batch(&self, operations: impl IntoIterator<Item = Operation>) {
+        assert!(self.try_send_batch(operations), "the stream has ended");
+    }
+
+    pub fn try_send_batch(&self, operations: impl IntoIterator<Item = Operation>) -> bool {
         let encode_request =
             |(tag, operation)| v1::StreamRequest { tag, operation: Some(operation) }.encode_to_vec().into();
         self.batches
             .unbounded_send(RequestBatch { requests: (0..).zip(operations).map(encode_request).collect() })
-            .unwrap();
+            .is_ok()
     }
 
     /// Returns `count` results in the order of their tags.
-    async fn receive_results(&mut self, count: usize) -> Vec<OperationResult> {
+    pub async fn receive_results(&mut self, count: usize) -> Vec<OperationResult> {
         let mut replies = Vec::new();
         while replies.len() < count {
             replies.extend(self.replies.message().await.unwrap().expect("the stream ended").replies);
@@ -68,7 +72,7 @@ impl RawStream {
     }
 }
 
-fn authorize_request<M>(token: &str, message: M) -> Request<M> {
+pub fn authorize_request<M>(token: &str, message: M) -> Request<M> {
     let mut request = Request::new(message);
     request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
     request
@@ -82,11 +86,11 @@ fn build_commit(database: &str, bundle: BundleBuilder) -> v1::CommitRequest {
     v1::CommitRequest::new(database.into(), &generate_request_id(), bundle.into())
 }
 
-fn build_read(database: &str, keys: Vec<Key>) -> v1::ReadRequest {
+pub fn build_read(database: &str, keys: Vec<Key>) -> v1::ReadRequest {
     v1::ReadRequest::new(database.into(), ReadRequest { keys, ..ReadRequest::default() })
 }
 
-fn get_reason<T>(result: &Result<T, RequestError>) -> Option<UnknownReason> {
+pub fn get_reason<T>(result: &Result<T, RequestError>) -> Option<UnknownReason> {
     if let Err(RequestError::Unknown(cause)) = result { Some(cause.reason) } else { None }
 }
 
@@ -201,7 +205,8 @@ async fn failed_and_waiting_requests_do_not_affect_their_batch() {
 #[tokio::test]
 async fn byte_budget_refuses_a_batch_and_is_released_by_results() {
     let mut fixture =
-        Fixture::start(GatewayLimits { max_in_flight_bytes: 100_000, ..GatewayLimits::default() }).await;
+        Fixture::start(GatewayLimits { memory: GatewayMemory::new(100_000), ..GatewayLimits::default() })
+            .await;
     let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
     let build_batch = || {
         [Operation::Commit(build_commit("game", BundleBuilder::new().set_value(key!["a"], vec![0; 60_000])))]
@@ -233,24 +238,6 @@ async fn stream_is_not_read_beyond_its_bound() {
     cluster.set_paused(false);
     let request_count = MAX_UNANSWERED_COUNT + BATCH_LENGTH;
     assert_eq!(stream.receive_results(request_count).await.len(), request_count);
-}
-
-#[tokio::test]
-async fn unread_replies_are_bounded() {
-    const READ_COUNT: usize = 40;
-    let mut fixture = Fixture::start(GatewayLimits::default()).await;
-    let _ = fixture.database.commit(BundleBuilder::new().set_value(key!["a"], vec![0; 64 << 10])).await;
-    let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
-    fixture.gateway.cluster.set_paused(true);
-    stream.send_batch(vec![Operation::Read(build_read("game", vec![key!["a"]; 50])); READ_COUNT]);
-    wait_until("all reads are answered", async || fixture.gateway.cluster.count_held_results() == READ_COUNT)
-        .await;
-    fixture.gateway.cluster.set_paused(false);
-    let results = stream.receive_results(READ_COUNT).await;
-    let refusal_count =
-        results.iter().filter(|result| get_reason(result) == Some(UnknownReason::Overloaded)).count();
-    assert!(refusal_count > 0);
-    assert_eq!(results.iter().flatten().count(), READ_COUNT - refusal_count);
 }
 
 #[tokio::test]

@@ -6,3 +6,4 @@ mod grpc;
 mod harness;
 mod kv_connect;
 mod local_cluster;
+mod memory;

@@ -45,6 +45,7 @@ pub fn build_config(authority: &ClusterAuthority, node: NodeId) -> TransportConf
         listen_address: SocketAddr::from(([127, 0, 0, 1], 0)),
         credentials: authority.issue_node_credentials(node).unwrap(),
         redundancy: RedundancyConfig::default(),
+        max_queued_bytes: 128 << 20,
         emulation: None,
     }
 }

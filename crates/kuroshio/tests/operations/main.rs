@@ -8,6 +8,7 @@ mod deployment;
 mod formats;
 mod full_disk;
 mod load;
+mod memory;
 mod restart;
 mod tls;
 mod visibility;

@@ -1,0 +1,81 @@
+//! The bodies of the calls that can return large messages.
+//!
+//! `tonic` encodes the messages of a call into one buffer, which keeps the capacity of the largest until the call
+//! ends, and which no reservation can follow. These calls therefore give `tonic` a placeholder, and their actual body in
+//! an extension of the response. Each message of that body has its own buffer, which holds its reservation.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::HeaderMap;
+use bytes::{BufMut, Bytes};
+use futures::{Stream, StreamExt, stream};
+use http_body::Frame;
+use http_body_util::StreamBody;
+use kuroshio_budget::Reservation;
+use parking_lot::Mutex;
+use prost::Message;
+use tonic::{Response, Status};
+
+/// The compression flag and the length.
+const MESSAGE_PREFIX_BYTES: usize = 5;
+
+/// The placeholder of a stream of messages.
+pub type EmptyStream<M> = stream::Empty<Result<M, Status>>;
+
+#[derive(Clone)]
+struct ReplyBody(Arc<Mutex<Body>>);
+
+/// Answers a unary call with `message`.
+pub fn reply_with_message<M: Message + Default>(message: &M, reservation: Reservation) -> Response<M> {
+    build_response(M::default(), stream::iter([Ok(encode_message(message, reservation))]))
+}
+
+/// Answers a streaming call with `messages`, which an error ends.
+pub fn reply_with_stream<M: Message>(
+    messages: impl Stream<Item = Result<(M, Reservation), Status>> + Send + 'static,
+) -> Response<EmptyStream<M>> {
+    let buffers =
+        messages.map(|item| item.map(|(message, reservation)| encode_message(&message, reservation)));
+    build_response(stream::empty(), buffers)
+}
+
+/// Replaces the placeholder in the `response` of the generated server, if it has one.
+pub fn install_reply_body(response: &mut axum::response::Response) {
+    if let Some(ReplyBody(body)) = response.extensions_mut().remove() {
+        *response.body_mut() = std::mem::take(&mut body.lock());
+    }
+}
+
+fn build_response<T>(
+    placeholder: T,
+    buffers: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
+) -> Response<T> {
+    let frames = stream::unfold(Some(Box::pin(buffers)), async |buffers| {
+        let mut buffers = buffers?;
+        let status = match buffers.next().await {
+            Some(Ok(buffer)) => return Some((Frame::data(buffer), Some(buffers))),
+            Some(Err(status)) => status,
+            None => Status::ok(""),
+        };
+        let mut trailers = HeaderMap::new();
+        status
+            .add_header(&mut trailers)
+            .expect("the message and the details are percent-encoded and in base64");
+        Some((Frame::trailers(trailers), None))
+    });
+    let body = Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>)));
+    let mut response = Response::new(placeholder);
+    response.extensions_mut().insert(ReplyBody(Arc::new(Mutex::new(body))));
+    response
+}
+
+fn encode_message(message: &impl Message, reservation: Reservation) -> Bytes {
+    let message_bytes = message.encoded_len();
+    let mut buffer = Vec::with_capacity(MESSAGE_PREFIX_BYTES + message_bytes);
+    buffer.put_u8(0);
+    buffer.put_u32(message_bytes as u32);
+    message.encode_raw(&mut buffer);
+    reservation.hold_buffer(buffer)
+}

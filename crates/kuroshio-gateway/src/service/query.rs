@@ -1,0 +1,171 @@
+//! Reads and feed pages, whose results can be far larger than their requests.
+//!
+//! No result above [`SMALL_RESULT_BYTES`] reaches this node before its memory is reserved. Reserving the upper bound of
+//! every query would waste the budget, because most results are small. So a query is first sent in a form that the
+//! replica answers with `ResultTooLarge` instead of a large result. It then waits for the upper bound, and is sent
+//! again. While the budget is mostly free, a query that is probably large reserves first, and saves that round trip.
+
+use std::time::Duration;
+
+use kuroshio_budget::Reservation;
+use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
+use kuroshio_proto::{
+    ChangesRequest, ChangesResponse, Operation, OperationResult, ReadRequest, ReadResponse, RequestError,
+    Response, Route, Unknown, codec,
+};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{Service, describe_unexpected_response};
+
+/// The number of entries from which a read is probably large.
+const LARGE_READ_ENTRY_COUNT: usize = 128;
+/// Results that are only probably large take at most one part in this many of the budget.
+const SPECULATIVE_DIVISOR: usize = 4;
+/// The time for which a large result waits for memory before it is refused.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Polling keeps every release of memory, such as that of a commit, free of notifications.
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const WAIT_QUEUE_COUNT: usize = 64;
+
+/// The queries that wait for memory, in first-in, first-out queues to which tokens are hashed. Only the head of a queue
+/// polls the budget, so a token's backlog delays no other token.
+pub(super) struct WaitQueues([Mutex<()>; WAIT_QUEUE_COUNT]);
+
+impl WaitQueues {
+    pub fn new() -> Self {
+        Self(std::array::from_fn(|_| Mutex::new(())))
+    }
+
+    async fn wait_for_memory(&self, reservation: &mut Reservation, size_bytes: usize) -> Result<(), Unknown> {
+        let deadline = Instant::now() + RESERVATION_TIMEOUT;
+        // Earlier waiters have earlier deadlines, so this wait also ends by `deadline`.
+        let _head = self.0[reservation.get_share_index().unwrap_or(0) % WAIT_QUEUE_COUNT].lock().await;
+        loop {
+            match reservation.resize_to_bulk(size_bytes) {
+                Err(_) if Instant::now() < deadline => sleep(RESERVATION_POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+}
+
+/// Returns whether `request` should reserve memory before its first attempt.
+pub fn is_probably_large(request: &ReadRequest) -> bool {
+    request.count_max_entries() >= LARGE_READ_ENTRY_COUNT
+}
+
+/// Returns whether the result of `request` can exceed the size that needs no reservation.
+pub fn can_be_large(request: &ReadRequest) -> bool {
+    request.get_max_result_bytes() > SMALL_RESULT_BYTES
+}
+
+impl Service {
+    /// Validates and performs a read. Afterwards `reservation` has the size of the result.
+    pub async fn read_entries(
+        &self,
+        route: Route,
+        request: ReadRequest,
+        reservation: &mut Reservation,
+    ) -> Result<ReadResponse, RequestError> {
+        request.validate_limits()?;
+        let operation =
+            if can_be_large(&request) { Operation::SmallRead(request) } else { Operation::Read(request) };
+        match self.run_query(route, operation, reservation).await? {
+            Response::Read(response) => Ok(response),
+            _ => Err(describe_unexpected_response("a read result")),
+        }
+    }
+
+    /// Reads one page of the change feed from the shard itself. Afterwards `reservation` has the size of the page.
+    pub(super) async fn fetch_changes(
+        &self,
+        name: &str,
+        request: ChangesRequest,
+        reservation: &mut Reservation,
+    ) -> Result<ChangesResponse, RequestError> {
+        let route = self.catalog.resolve_database(name).await?.route;
+        match self.run_query(route, Operation::SmallChanges(request), reservation).await? {
+            Response::Changes(response) => Ok(response),
+            _ => Err(describe_unexpected_response("a page of changes")),
+        }
+    }
+
+    async fn run_query(
+        &self,
+        route: Route,
+        operation: Operation,
+        reservation: &mut Reservation,
+    ) -> OperationResult {
+        let should_reserve = match &operation {
+            Operation::SmallRead(request) => is_probably_large(request),
+            // A long poll would hold the memory while it waits.
+            Operation::SmallChanges(request) => request.after.is_some() && request.wait_ms == 0,
+            _ => false,
+        };
+        if should_reserve
+            && let max_result_bytes = get_max_result_bytes(&operation)
+            && self.budget.get_reserved_bytes() + max_result_bytes
+                <= self.budget.get_max_bytes() / SPECULATIVE_DIVISOR
+            && reservation.resize_to_bulk(max_result_bytes).is_ok()
+        {
+            return self.fetch_reserved_result(route, operation, reservation).await;
+        }
+        match self.cluster.call_operation(route, &operation, self.request_timeout).await? {
+            Response::ResultTooLarge => self.fetch_large_result(route, operation, reservation).await,
+            response => fit_reservation(reservation, response),
+        }
+    }
+
+    /// Repeats an `operation` that was answered with `ResultTooLarge`, once `reservation` covers its result.
+    pub async fn fetch_large_result(
+        &self,
+        route: Route,
+        operation: Operation,
+        reservation: &mut Reservation,
+    ) -> OperationResult {
+        self.reserve_result(reservation, get_max_result_bytes(&operation)).await?;
+        self.fetch_reserved_result(route, operation, reservation).await
+    }
+
+    /// Resizes `reservation` for a result of `size_bytes`. A large one waits for the memory.
+    pub(super) async fn reserve_result(
+        &self,
+        reservation: &mut Reservation,
+        size_bytes: usize,
+    ) -> Result<(), Unknown> {
+        if size_bytes <= SMALL_RESULT_BYTES {
+            return reservation.resize_to(size_bytes);
+        }
+        self.wait_queues.wait_for_memory(reservation, size_bytes).await
+    }
+
+    async fn fetch_reserved_result(
+        &self,
+        route: Route,
+        operation: Operation,
+        reservation: &mut Reservation,
+    ) -> OperationResult {
+        let operation = match operation {
+            Operation::SmallRead(request) => Operation::Read(request),
+            Operation::SmallChanges(request) => Operation::Changes(ChangesRequest { wait_ms: 0, ..request }),
+            operation => operation,
+        };
+        fit_reservation(
+            reservation,
+            self.cluster.call_operation(route, &operation, self.request_timeout).await?,
+        )
+    }
+}
+
+fn get_max_result_bytes(operation: &Operation) -> usize {
+    match operation {
+        Operation::SmallRead(request) => request.get_max_result_bytes(),
+        _ => RESERVED_FEED_PAGE_BYTES,
+    }
+}
+
+fn fit_reservation(reservation: &mut Reservation, response: Response) -> OperationResult {
+    reservation.resize_to(codec::measure_encoding(&response))?;
+    Ok(response)
+}

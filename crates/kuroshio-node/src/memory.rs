@@ -1,0 +1,60 @@
+//! The division of `memory_mib`, and the release of freed memory. `docs/configuration.md` explains each share.
+
+use std::time::Duration;
+
+use crate::activity::read_memory_bytes;
+use crate::node::Node;
+
+/// The memory of an idle client connection with TLS.
+const CONNECTION_BYTES: usize = 32 << 10;
+/// The part of `memory_mib` above which freed memory is returned to the operating system.
+const RELEASE_PERCENT: usize = 75;
+/// The intervals between two measurements below half of `memory_mib`, and above it.
+const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const FAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The bytes of each consumer. The remaining 15% are for the program, the catalog, the links and fragmentation.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct MemoryShares {
+    pub total_bytes: usize,
+    pub store_bytes: usize,
+    pub pipeline_bytes: usize,
+    /// The gateway's other budgets add a quarter of this.
+    pub gateway_in_flight_bytes: usize,
+    pub router_bytes: usize,
+    pub send_queue_bytes: usize,
+    pub max_connection_count: usize,
+}
+
+impl MemoryShares {
+    pub fn new(memory_mib: usize) -> Self {
+        let total_bytes = memory_mib << 20;
+        let get_share = |percent: usize| total_bytes / 100 * percent;
+        Self {
+            total_bytes,
+            store_bytes: get_share(25),
+            pipeline_bytes: get_share(25),
+            gateway_in_flight_bytes: get_share(8),
+            router_bytes: get_share(5),
+            send_queue_bytes: get_share(5),
+            max_connection_count: get_share(5) / CONNECTION_BYTES,
+        }
+    }
+}
+
+impl Node {
+    /// Calls `release_freed_memory` while the resident memory is near `memory_mib`. The allocator keeps freed memory
+    /// otherwise, so the resident memory would be the sum of the peaks of all sizes of allocations.
+    pub(crate) async fn monitor_memory(&self, release_freed_memory: fn()) {
+        loop {
+            let used_percent = read_memory_bytes() as usize / (self.memory.total_bytes / 100);
+            if used_percent >= RELEASE_PERCENT {
+                self.background_pool
+                    .spawn_blocking(release_freed_memory)
+                    .await
+                    .expect("a panic ends the process");
+            }
+            tokio::time::sleep(if used_percent < 50 { SLOW_POLL_INTERVAL } else { FAST_POLL_INTERVAL }).await;
+        }
+    }
+}
