@@ -304,6 +304,7 @@ paths:
                 drain_node: {type: string}
                 resume_node: {type: string}
                 remove_node: {type: string}
+                retire_region: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Topology"}
         default: {$ref: "#/components/responses/Error"}

@@ -356,7 +356,9 @@ fn validate_definitions(
                 return Err(build_error("the name occurs twice, expected unique names".into()));
             }
             settings.validate_ranges().map_err(|error| build_error(error.message))?;
-            topology.parse_home_region(home_region).map_err(|error| build_error(error.message))
+            topology
+                .parse_current_region("home_region", home_region)
+                .map_err(|error| build_error(error.message))
         });
     home_regions.collect()
 }

@@ -24,6 +24,7 @@ mod record;
 mod regional;
 mod relay;
 mod replication;
+mod retirement;
 mod spec;
 mod storage;
 mod token;

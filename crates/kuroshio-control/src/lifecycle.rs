@@ -267,19 +267,22 @@ impl Lifecycle {
             .enumerate()
             .filter_map(|(index, name)| Some((index, name.get_pending_record()?.clone())))
             .collect();
+        // A lost shard never answers, and has no state that could contradict the record.
+        let topology = self.cache.get_topology();
+        let (mut confirmed, pending): (Vec<_>, Vec<_>) =
+            pending.into_iter().partition(|(_, record)| topology.is_shard_lost(record.route.shard));
         let requests: Vec<_> = pending
             .iter()
             .map(|(_, record)| ShardRequest::new(record.route, &record.build_shard_operation()))
             .collect();
-        let (mut confirmed, mut first_error) = (Vec::new(), None);
+        let mut first_error = None;
         for ((index, record), result) in pending.into_iter().zip(self.client.call_requests(&requests).await) {
             let is_absent = matches!(
                 &result,
                 Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound
             );
             if result.is_ok() || (is_absent && record.state == DatabaseState::Deleting) {
-                confirmed
-                    .push((index, DatabaseRecord { state: record.state.get_confirmed_state(), ..record }));
+                confirmed.push((index, record));
             } else if is_absent {
                 // A later revision has deleted the database.
                 progress[index].is_fresh = false;
@@ -292,6 +295,7 @@ impl Lifecycle {
                 });
             }
         }
+        confirmed.iter_mut().for_each(|(_, record)| record.state = record.state.get_confirmed_state());
         self.swap_records(progress, confirmed).await?;
         first_error.map_or(Ok(()), Err)
     }

@@ -1,6 +1,7 @@
-//! The changes that an operator makes: a region or a node joins, a node drains, a drained node leaves.
+//! The changes that an operator makes: a region or a node joins, a node drains, a drained node leaves, a
+//! destroyed region is retired.
 //!
-//! Each is one fenced write, planned from a current topology, and is safe to repeat. The controllers do the rest.
+//! Each is a fenced write, planned from a current topology, and is safe to repeat. The controllers do the rest.
 //! A controller never gives a replica to a draining node, so a node that is draining and in no shard stays so.
 
 use std::sync::Arc;
@@ -8,10 +9,11 @@ use std::sync::Arc;
 use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, RequestError, Unknown, UnknownReason};
 use serde::{Deserialize, Serialize};
 
-use crate::fence::commit_fenced_records;
+use crate::fence::{Author, commit_fenced_records};
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::plan::REPLICA_COUNT;
 use crate::record::{Record, Table};
+use crate::retirement::plan_retirement;
 use crate::spec::{validate_nodes, validate_regions};
 use crate::{
     Catalog, NodeRecord, NodeSpec, RegionSpec, ShardPurpose, ShardRecord, SpecError, Survive, Topology,
@@ -46,9 +48,11 @@ pub enum MembershipChange {
     ResumeNode(String),
     /// Removes the named node, which must be drained.
     RemoveNode(String),
+    /// Removes all nodes of the named region, which must be silent, and gives up its zone-survivable databases.
+    RetireRegion(String),
 }
 
-fn build_conflict(message: String) -> RequestError {
+pub(crate) fn build_conflict(message: String) -> RequestError {
     Unknown::new(UnknownReason::Conflict, message).into()
 }
 
@@ -72,6 +76,7 @@ impl MembershipChange {
             Self::RemoveNode(name) => {
                 topology.find_node(name).map_or(Ok(Vec::new()), |node| plan_removal(topology, node))
             }
+            Self::RetireRegion(name) => plan_retirement(topology, name),
         }
     }
 }
@@ -80,6 +85,9 @@ fn plan_region(topology: &Topology, region: &RegionSpec) -> Result<Vec<Record>, 
     let RegionSpec { name, rtt_ms } = region;
     if let Some(id) = topology.find_region(name) {
         return match topology.regions[&id].rtt_ms.starts_with(rtt_ms) {
+            _ if topology.is_region_retired(id) => {
+                Err(build_conflict(format!("region {name:?} is retired, expected a new name")))
+            }
             true => Ok(Vec::new()),
             false => Err(build_conflict(format!("region {name:?} exists with other values of rtt_ms"))),
         };
@@ -100,10 +108,7 @@ fn plan_region(topology: &Topology, region: &RegionSpec) -> Result<Vec<Record>, 
 fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Record>, RequestError> {
     let NodeDefinition { name, region: region_name, zone, peer_address, client_url, disk, core_count } =
         definition.clone();
-    let region = topology.find_region(&region_name).ok_or_else(|| {
-        let expected: Vec<_> = topology.regions.values().map(|region| &region.name).collect();
-        InvalidRequest::new(format!("region is {region_name:?}, expected one of {expected:?}"))
-    })?;
+    let region = topology.parse_current_region("region", &region_name)?;
     let used_ids = topology.nodes.keys().chain(&topology.removed_nodes);
     let last_index = used_ids.filter(|id| id.get_region() == region).map(|id| id.get_index()).max();
     let index = last_index.map_or(Some(0), |index| index.checked_add(1)).ok_or_else(|| {
@@ -177,17 +182,26 @@ impl Catalog {
 
     /// Makes `change`, and returns a topology that includes it.
     pub async fn change_membership(&self, change: &MembershipChange) -> Result<Arc<Topology>, RequestError> {
+        if let MembershipChange::RetireRegion(name) = change {
+            self.require_silent_region(name).await?;
+        }
         for round_index in 0..MAX_ROUND_COUNT {
             let topology = self.fetch_topology().await?;
             let records = change.plan_records(&topology)?;
             if records.is_empty() {
                 return Ok(topology);
             }
-            if let Some(sequence) = commit_fenced_records(&self.client, &topology, None, &records).await? {
-                tracing::info!(?change, "changed the membership");
-                return Ok(self.wait_for_sequence(sequence).await?);
+            match commit_fenced_records(&self.client, &topology, Author::Operator, &records).await? {
+                Some(sequence) => {
+                    tracing::info!(?change, "changed the membership");
+                    let topology = self.wait_for_sequence(sequence).await?;
+                    // The retirement of a large region takes several writes.
+                    if !matches!(change, MembershipChange::RetireRegion(_)) {
+                        return Ok(topology);
+                    }
+                }
+                None => self.client.sleep_backoff(round_index).await,
             }
-            self.client.sleep_backoff(round_index).await;
         }
         Err(build_contention_error().into())
     }
@@ -282,6 +296,26 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn retirement_of_a_large_region_takes_several_writes_and_is_final() {
+        let mut topology = build_topology(&[3, 300]);
+        topology.shards.get_mut(&kuroshio_proto::ShardId::CATALOG).unwrap().members = vec![NodeId(0)];
+        let retirement = RetireRegion("region-1".into());
+        retirement.plan_records(&topology).unwrap().iter().for_each(|record| topology.apply_record(record));
+        apply_change(&mut topology, &retirement);
+        assert_eq!((topology.nodes.len(), topology.removed_nodes.len()), (3, 300));
+        for (change, expected) in [
+            (
+                AddNode(define_node("new", "region-1")),
+                r#"region is "region-1", expected one of ["region-0"]"#,
+            ),
+            (AddRegion(RegionSpec { name: "region-1".into(), rtt_ms: vec![50.0] }), "is retired"),
+        ] {
+            let error = change.plan_records(&topology).unwrap_err().to_string();
+            assert!(error.contains(expected), "{change:?}: {error}");
+        }
+    }
+
+    #[test]
     fn refusals_name_their_cause() {
         let mut topology = build_topology(&[4]);
         apply_change(&mut topology, &DrainNode("node-0.0".into()));
@@ -294,6 +328,8 @@ pub(crate) mod tests {
             (RemoveNode("node-0.0".into()), "still has replicas of shards 0."),
             (AddNode(define_node("node-0.1", "region-0")), "exists with another disk"),
             (AddNode(define_node("new", "mars")), r#"region is "mars""#),
+            (RetireRegion("mars".into()), r#"name is "mars""#),
+            (RetireRegion("region-0".into()), "shard 0.0 still has a replica"),
             (AddNode(taken_address), "occurs twice"),
             (AddRegion(RegionSpec { name: "new".into(), rtt_ms: vec![-1.0] }), "contains -1"),
             (

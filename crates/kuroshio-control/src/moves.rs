@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::build_not_found_error;
 use crate::catalog_client::Stored;
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
+use crate::membership::build_conflict;
 use crate::move_driver::build_step_request;
 use crate::record::{Record, Table};
 use crate::{Catalog, DatabaseRecord, DatabaseState, Survive, validate_database_name};
@@ -68,7 +69,7 @@ impl Catalog {
         home_region: &str,
         survive: Option<Survive>,
     ) -> Result<(), RequestError> {
-        let region = self.get_topology().parse_home_region(home_region)?;
+        let region = self.get_topology().parse_current_region("home_region", home_region)?;
         self.start_move(name, Destination::Placement(region, survive), false).await
     }
 
@@ -223,6 +224,13 @@ impl Catalog {
         destination: Destination,
     ) -> Result<Option<Arc<DatabaseRecord>>, RequestError> {
         let (record, topology) = (&*stored.record, self.get_topology());
+        if topology.is_shard_lost(record.route.shard) {
+            return Err(build_conflict(format!(
+                "database {:?} was lost with the retired region {:?}; its name cannot be moved or used again",
+                record.name,
+                topology.get_region_name(record.home_region)
+            )));
+        }
         let target = match destination {
             Destination::Shard(shard) => {
                 let shard_record = topology
@@ -252,17 +260,33 @@ impl Catalog {
         let stored = self.read_database(name).await?;
         let record = &*stored.record;
         let Some(target) = record.move_target else { return Ok(stored) };
-        let status = self.client.call_step(build_export_request(record, target)).await?;
-        if !status.has_export_ended(record.move_count) {
-            return Ok(stored);
-        }
+        let Some(is_activated) = self.fetch_move_result(record, target).await? else { return Ok(stored) };
         let mut ended = DatabaseRecord { move_target: None, ..record.clone() };
-        if status.generation == record.move_count {
+        if is_activated {
             (ended.route.shard, ended.home_region) = (target.shard, target.shard.get_region());
             ended.survive = target.survive;
         }
         self.swap_database(&stored, ended).await?;
         self.read_database(name).await
+    }
+
+    /// Performs step 2. Once the move has ended, it returns whether the target was activated.
+    async fn fetch_move_result(
+        &self,
+        record: &DatabaseRecord,
+        target: MoveTarget,
+    ) -> Result<Option<bool>, RequestError> {
+        let (topology, generation) = (self.get_topology(), record.move_count);
+        if !topology.is_shard_lost(record.route.shard) {
+            let status = self.client.call_step(build_export_request(record, target)).await?;
+            return Ok(status.has_export_ended(generation).then_some(status.generation == generation));
+        }
+        let request =
+            build_step_request(Route { shard: target.shard, ..record.route }, generation, MoveStep::Describe);
+        Ok(Some(
+            !topology.is_shard_lost(target.shard)
+                && self.client.call_step(request).await?.generation == generation,
+        ))
     }
 
     async fn read_database(&self, name: &str) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {

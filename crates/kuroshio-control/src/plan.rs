@@ -11,9 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use kuroshio_proto::{NodeId, RegionId, ShardId};
 
 use crate::spec::{require, validate_founding_nodes, validate_regions};
-use crate::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, SpecError, Survive, TokenHash};
+use crate::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, SpecError, Survive, TokenHash, get_control_shard};
 
 pub(crate) const REPLICA_COUNT: usize = 3;
+/// Every repair in a region needs its control shard, so in a large region that shard tolerates two failures.
+const CONTROL_REPLICA_COUNT: usize = 5;
+const LARGE_REGION_NODE_COUNT: usize = 12;
 /// Index 0 is reserved for the catalog, and one index for the region-survivable shard.
 const MAX_ZONE_SHARD_COUNT: usize = u16::MAX as usize - 1;
 
@@ -59,12 +62,14 @@ impl ClusterSpec {
             wide_shard_ids.extend(next_shard_ids);
         }
         for id in wide_shard_ids {
-            let nearest_regions =
-                list_nearest_regions(&regions[usize::from(id.get_region().0)].rtt_ms, id.get_region());
+            let rtts_ms = regions[usize::from(id.get_region().0)].rtt_ms.iter().copied();
+            let nearest_regions = list_nearest_regions((0..).map(RegionId).zip(rtts_ms), id.get_region());
             let leader = planner.choose_node(&[], &[id.get_region()]).expect("every region has a node");
             let survive = if regions.len() >= REPLICA_COUNT { Survive::Region } else { Survive::Zone };
             planner.place_shard(id, survive, leader, &nearest_regions);
         }
+
+        planner.add_control_replicas();
 
         let mut shards = planner.shards;
         shards.sort_by_key(|shard| shard.id);
@@ -81,10 +86,23 @@ impl ClusterSpec {
     }
 }
 
-/// Returns `home` and up to two other regions, nearest first. `home_rtts_ms` is indexed by region.
-pub(crate) fn list_nearest_regions(home_rtts_ms: &[f64], home: RegionId) -> Vec<RegionId> {
-    let mut by_distance: Vec<_> = (0..).map(RegionId).zip(home_rtts_ms).collect();
-    by_distance.sort_by(|a, b| (a.0 != home).cmp(&(b.0 != home)).then(a.1.total_cmp(b.1)));
+/// Returns the number of replicas that `shard` should have if its home region has `node_count` nodes.
+pub(crate) fn get_replica_count(shard: ShardId, node_count: usize) -> usize {
+    let is_control_shard = shard == get_control_shard(shard.get_region());
+    if is_control_shard && node_count >= LARGE_REGION_NODE_COUNT {
+        CONTROL_REPLICA_COUNT
+    } else {
+        REPLICA_COUNT
+    }
+}
+
+/// Returns `home` and up to two other regions of `home_rtts_ms`, nearest first.
+pub(crate) fn list_nearest_regions(
+    home_rtts_ms: impl Iterator<Item = (RegionId, f64)>,
+    home: RegionId,
+) -> Vec<RegionId> {
+    let mut by_distance: Vec<_> = home_rtts_ms.collect();
+    by_distance.sort_by(|a, b| (a.0 != home).cmp(&(b.0 != home)).then(a.1.total_cmp(&b.1)));
     by_distance.into_iter().take(REPLICA_COUNT).map(|(region, _)| region).collect()
 }
 
@@ -115,6 +133,27 @@ impl<'a> Planner<'a> {
             self.peers.extend([(leader.id, node.id), (node.id, leader.id)]);
         }
         self.shards.push(ShardSpec { id, survive, founders: founders.iter().map(|node| node.id).collect() });
+    }
+
+    /// Adds the further replicas of the control shards. They come last, so that they displace no other replica.
+    fn add_control_replicas(&mut self) {
+        for index in 0..self.shards.len() {
+            let ShardSpec { id, founders, .. } = &self.shards[index];
+            if *id != get_control_shard(id.get_region()) {
+                continue;
+            }
+            let (id, region_nodes) =
+                (*id, self.nodes.iter().filter(|node| node.id.get_region() == id.get_region()));
+            let replica_count = get_replica_count(id, region_nodes.clone().count());
+            let mut founders: Vec<_> = region_nodes.filter(|node| founders.contains(&node.id)).collect();
+            while founders.len() < replica_count
+                && let Some(node) = self.choose_node(&founders, &[id.get_region()])
+            {
+                founders.push(node);
+                *self.replica_counts.entry(node.id).or_default() += 1;
+                self.shards[index].founders.push(node.id);
+            }
+        }
     }
 
     /// Returns the best node in `regions` that is not among `founders`.

@@ -43,6 +43,8 @@ pub enum ShardState {
     Changing,
     /// The founding did not finish. The shard never held a database, and nodes discard its replicas.
     Abandoned,
+    /// All replicas were in a region that is now retired.
+    Lost,
 }
 
 /// The databases that a shard is for.
@@ -171,14 +173,6 @@ impl Topology {
     /// Returns the node with the given name.
     pub fn find_node(&self, name: &str) -> Option<&NodeRecord> {
         self.nodes.values().find(|node| node.spec.name == name)
-    }
-
-    /// Like [`Self::find_region`], for the `home_region` of a request.
-    pub(crate) fn parse_home_region(&self, name: &str) -> Result<RegionId, InvalidRequest> {
-        self.find_region(name).ok_or_else(|| {
-            let expected: Vec<_> = self.regions.values().map(|region| &region.name).collect();
-            InvalidRequest::new(format!("home_region is {name:?}, expected one of {expected:?}"))
-        })
     }
 
     /// Returns the name of a region, or its number if this topology predates it.

@@ -43,13 +43,15 @@ fn zone_shards_span_zones_and_balance_nodes() {
         for shard in spec.shards.iter().filter(|shard| shard.survive == Survive::Zone) {
             let zones: BTreeSet<_> =
                 shard.founders.iter().map(|&id| &spec.get_node(id).unwrap().zone).collect();
-            assert_eq!(zones.len(), usize::from(zone_count.min(3)));
+            let is_large_control_shard = node_count >= 12 && shard.id.get_index() == 1;
+            let replica_count = if is_large_control_shard { 5 } else { node_count.min(3) };
+            assert_eq!(zones.len(), usize::from(zone_count.min(replica_count)));
             assert_eq!(
                 list_founder_regions(&spec, shard.id),
-                vec![shard.id.get_region().0; node_count.min(3).into()]
+                vec![shard.id.get_region().0; replica_count.into()]
             );
             *leader_counts.entry(shard.founders[0]).or_insert(0) += 1;
-            shard.founders.iter().for_each(|&id| *replica_counts.entry(id).or_insert(0u16) += 1);
+            shard.founders.iter().take(3).for_each(|&id| *replica_counts.entry(id).or_insert(0u16) += 1);
         }
         for node in &spec.nodes {
             assert_eq!(leader_counts[&node.id], 2);

@@ -4,7 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_control::RegionSpec;
+use kuroshio_control::{RegionSpec, get_control_shard};
+use kuroshio_proto::{RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// The reply to `GET /v1/node/status`.
@@ -152,7 +153,7 @@ impl NodeAnswer {
 /// The reply to `GET /v1/cluster/status`, and the output of `kuroshio status --json`.
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct ClusterStatus {
-    /// Everything that is unhealthy, as `NODE: CAUSE`. It is empty in a healthy cluster.
+    /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE` or `catalog: CAUSE`. It is empty in a healthy cluster.
     pub problems: Vec<String>,
     /// The regions with their configured round-trip times.
     pub regions: Vec<RegionSpec>,
@@ -160,15 +161,37 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeAnswer>,
 }
 
+/// Names the catalog and the control shards without a ready replica. Nothing is known without an answering node.
+fn list_control_problems(regions: &[RegionSpec], nodes: &[NodeAnswer]) -> Vec<String> {
+    let statuses = || nodes.iter().filter_map(|node| Some((&node.region, node.status.as_ref()?)));
+    let replicas = statuses().flat_map(|(_, status)| &status.replicas);
+    let ready_shards: BTreeSet<_> =
+        replicas.filter(|replica| replica.is_ready).map(|replica| &replica.shard).collect();
+    let has_no_quorum = |shard: ShardId| !ready_shards.contains(&shard.to_string());
+    let mut problems = Vec::new();
+    if statuses().next().is_some() && has_no_quorum(ShardId::CATALOG) {
+        problems.push(format!(
+            "catalog: shard {} has no quorum, so no database can be created and no repair can begin",
+            ShardId::CATALOG
+        ));
+    }
+    for (shard, RegionSpec { name, .. }) in (0..).map(RegionId).map(get_control_shard).zip(regions) {
+        if statuses().any(|(region, _)| region == name) && has_no_quorum(shard) {
+            problems.push(format!(
+                "region {name}: control shard {shard} has no quorum, so nothing there is repaired or balanced"
+            ));
+        }
+    }
+    problems
+}
+
 impl ClusterStatus {
     /// Diagnoses the cluster from the answers of its `nodes`.
     pub fn new(regions: Vec<RegionSpec>, nodes: Vec<NodeAnswer>) -> Self {
-        let mut problems: Vec<_> = nodes
-            .iter()
-            .filter_map(|node| {
-                Some(format!("{}: the node is unreachable: {}", node.name, node.error.as_ref()?))
-            })
-            .collect();
+        let mut problems = list_control_problems(&regions, &nodes);
+        problems.extend(nodes.iter().filter_map(|node| {
+            Some(format!("{}: the node is unreachable: {}", node.name, node.error.as_ref()?))
+        }));
         let unreachable_names: BTreeSet<_> =
             nodes.iter().filter(|node| node.status.is_none()).map(|node| &node.name).collect();
         let mut unhealthy_shards: BTreeMap<&str, Vec<&str>> = BTreeMap::new();

@@ -66,6 +66,7 @@ pub enum RarePath {
     MovedToDedicatedShard,
     MovedFromDedicatedShard,
     MovedBetweenSharedShards,
+    RegionRetired,
 }
 
 /// Something that the simulator counts.

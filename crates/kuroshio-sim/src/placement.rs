@@ -8,7 +8,7 @@ use std::time::Duration;
 use kuroshio_checker::Summary;
 use kuroshio_control::{
     Catalog, ClusterSpec, DatabaseDefinition, MembershipChange, NodeDefinition, PlacementConfig,
-    ShardPurpose, ShardState, Survive, Topology,
+    ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
 };
 use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError, Route};
 use rand::Rng;
@@ -139,6 +139,60 @@ impl Simulation {
         self.destroy_node(node);
     }
 
+    /// Stops all nodes of `region` for ever.
+    pub fn destroy_region(&mut self, region: RegionId) {
+        let nodes = self.list_nodes().into_iter().filter(|node| node.get_region() == region);
+        nodes.for_each(|node| self.destroy_node(node));
+    }
+
+    /// Waits until every shard that spans regions has 3 voters outside `region`, which liveness requires.
+    pub fn wait_until_evacuated(&mut self, region: RegionId) {
+        self.poll_until(|simulation| {
+            let topology = simulation.fetch_topology();
+            let shards = topology
+                .shards
+                .values()
+                .filter(|shard| shard.survive == Survive::Region && shard.is_founded());
+            let is_evacuated = |shard: &&ShardRecord| {
+                let has_voters = |&node: &NodeId| {
+                    simulation
+                        .get_status(shard.id, node)
+                        .is_some_and(|status| status.is_ready && status.voters.len() == 3)
+                };
+                shard.iter_nodes().all(|node| node.get_region() != region)
+                    && shard.members.iter().all(has_voters)
+            };
+            let remaining: Vec<_> = shards.filter(|shard| !is_evacuated(shard)).collect();
+            remaining.is_empty().then_some(()).ok_or_else(|| format!("{remaining:?} are not evacuated"))
+        });
+    }
+
+    /// Retires the destroyed `region` as soon as that is permitted.
+    pub fn retire_region(&mut self, region: RegionId) {
+        let change = MembershipChange::RetireRegion(self.fetch_topology().get_region_name(region));
+        self.poll_until(|simulation| {
+            simulation.change_membership(change.clone()).map(drop).map_err(|error| error.to_string())
+        });
+        for shard in self.fetch_topology().iter_region_shards(region) {
+            self.environment.auditor.record_shard(shard);
+        }
+        self.environment.coverage.record_path(RarePath::RegionRetired);
+    }
+
+    /// Moves the database `name` to `home` through the catalog, again after each abort.
+    pub fn move_database(&mut self, name: &str, home: RegionId) -> Result<(), RequestError> {
+        let (name, home_region) = (name.to_owned(), self.fetch_topology().get_region_name(home));
+        self.call_catalog(|catalog| {
+            let (name, home_region) = (name.clone(), home_region.clone());
+            async move {
+                while catalog.wait_for_move(&name).await?.home_region != home {
+                    catalog.move_database(&name, &home_region, None).await?;
+                }
+                Ok(())
+            }
+        })
+    }
+
     /// Creates a database through the catalog.
     pub fn create_database(&mut self, name: &str, home: RegionId, survive: Survive) -> DatabaseClient {
         let home_region = &self.environment.spec.regions[usize::from(home.0)].name;
@@ -200,7 +254,7 @@ impl Simulation {
         self.fetch_topology()
     }
 
-    /// Fails unless every region has its shards, and each has 3 voters on live nodes that are not draining, in
+    /// Fails unless every region has its shards, and each has its voters on live nodes that are not draining, in
     /// as many failure domains as there are, with its preferred leader.
     fn check_placement(&self, topology: &Topology) -> Result<(), String> {
         let is_live = |node: &NodeId| !self.environment.destroyed_nodes.contains(node);
@@ -216,7 +270,7 @@ impl Simulation {
             let zone_count = nodes.iter().map(|node| &node.spec.zone).collect::<BTreeSet<_>>().len();
             let shards: Vec<_> = topology
                 .iter_region_shards(region)
-                .filter(|shard| shard.state != ShardState::Abandoned)
+                .filter(|shard| !matches!(shard.state, ShardState::Abandoned | ShardState::Lost))
                 .collect();
             if shards.len() < nodes.len() {
                 return Err(format!(
@@ -235,13 +289,15 @@ impl Simulation {
                     }
                 };
                 let leader_status = self.get_status(shard.id, shard.members[0]);
+                let is_adopted = topology.is_region_retired(region);
+                let is_large_control_shard = shard.id == get_control_shard(region) && nodes.len() >= 12;
                 let is_placed = shard.state == ShardState::Stable
                     && is_spread
-                    && shard.members.len() == 3
-                    && shard.members[0].get_region() == region
+                    && shard.members.len() == if is_large_control_shard { 5 } else { 3 }
+                    && (is_adopted || shard.members[0].get_region() == region)
                     && shard.members.iter().all(|node| topology.nodes[node].is_active())
                     && leader_status.is_some_and(|status| {
-                        status.leader == Some(shard.members[0])
+                        (is_adopted || status.leader == Some(shard.members[0]))
                             && BTreeSet::from_iter(&status.voters) == BTreeSet::from_iter(&shard.members)
                     });
                 if !is_placed {
@@ -254,12 +310,15 @@ impl Simulation {
 }
 
 fn has_dedicated_shard(topology: &Topology) -> bool {
-    topology.shards.values().any(|shard| matches!(shard.purpose, ShardPurpose::Dedicated(_)))
+    topology
+        .shards
+        .values()
+        .any(|shard| shard.is_founded() && matches!(shard.purpose, ShardPurpose::Dedicated(_)))
 }
 
 /// Draws a cluster with controllers, and with the tuning of `config`.
 pub(crate) fn draw_managed_config(config: SimulationConfig, random: &mut Random) -> SimulationConfig {
-    let layouts: [&[u16]; 5] = [&[3], &[4], &[6], &[4, 3], &[4, 3, 3]];
+    let layouts: [&[u16]; 6] = [&[3], &[4], &[6], &[4, 3], &[4, 3, 3], &[3, 3, 3, 3]];
     let spec = SimulationConfig::new(random.choose_value(&layouts), random.choose_value(&[10.0, 100.0])).spec;
     let defaults = SimulationConfig::new(&[1], 0.0);
     // A limit that is smaller than one write of the topology would stop the controllers.
@@ -269,8 +328,6 @@ pub(crate) fn draw_managed_config(config: SimulationConfig, random: &mut Random)
         max_in_flight_bytes: defaults.max_in_flight_bytes,
         ..config
     };
-    // With a small bound on the log, a snapshot never catches up with the continuous load.
-    config.replica.max_log_bytes = defaults.replica.max_log_bytes;
     // The rates of the loads lie on both sides of the first two thresholds.
     let hot_requests_per_s = random.choose_value(&[12, 12, 100, 20_000]);
     config.add_placement(PlacementConfig { hot_requests_per_s, ..build_fast_placement() });
@@ -339,5 +396,36 @@ pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut
     for load in loads {
         history.merge_counts(&load.check_history(simulation));
     }
+    if regions.len() >= 3 && random.random() {
+        history.merge_counts(&simulate_region_loss(simulation, &regions, random));
+    }
     history
+}
+
+/// Destroys the home region of a region-survivable database under load. Once its replication is restored, it retires
+/// the region, and moves the database under faults. An earlier restart could stop the shard, by the restart rule.
+fn simulate_region_loss(simulation: &mut Simulation, regions: &[RegionId], random: &mut Random) -> Summary {
+    let home_index = random.random_range(0..regions.len());
+    let (home, new_home) = (regions[home_index], regions[(home_index + 1) % regions.len()]);
+    let client = simulation.create_database("survivor", home, Survive::Region);
+    let load =
+        Load::start(simulation, client, LoadOptions { operations_per_s: 10, ..LoadOptions::default() });
+    simulation.wait_until_placed();
+    simulation.destroy_region(home);
+    simulation.wait_until_evacuated(home);
+    simulation.retire_region(home);
+    simulation.wait_until_placed();
+    let (node, home_region) =
+        (random.choose_value(&simulation.list_nodes()), format!("region-{}", new_home.0));
+    let catalog = simulation.get_catalog(node).expect("every node runs");
+    simulation
+        .spawn_task(Some(node), async move { catalog.move_database("survivor", &home_region, None).await });
+    simulation.start_fault_schedule();
+    simulation.run_for(Duration::from_secs(3));
+    simulation.end_faults();
+    // With a small bound on the move log, every move under load is aborted.
+    load.stop_operations();
+    simulation.move_database("survivor", new_home).expect("the move is valid");
+    simulation.wait_until_placed();
+    load.check_history(simulation)
 }

@@ -8,7 +8,7 @@ use kuroshio_control::{
 };
 use kuroshio_proto::{NodeId, RegionId, ShardId};
 use kuroshio_sim::{
-    LinkFault, Load, LoadOptions, Simulation, SimulationConfig, build_fast_placement, enable_trace,
+    LinkFault, Load, LoadOptions, RarePath, Simulation, SimulationConfig, build_fast_placement, enable_trace,
 };
 
 #[global_allocator]
@@ -55,6 +55,19 @@ fn describe_progress(simulation: &Simulation) -> Vec<u64> {
     progress
 }
 
+/// Runs until `describe` has changed `step_count` times. Returns false if it stays the same for `timeout`.
+fn run_to_step(
+    simulation: &mut Simulation,
+    step_count: usize,
+    timeout: Duration,
+    describe: impl Fn(&Simulation) -> Vec<u64>,
+) -> bool {
+    (0..step_count).all(|_| {
+        let previous = describe(simulation);
+        simulation.run_until(timeout, |simulation| describe(simulation) != previous)
+    })
+}
+
 /// Joins a node, which founds a shard, and drains the controller's node. At step `crash_step` of that, it cuts the
 /// power of the nodes that `choose_failed_nodes` returns. Returns false if the change has fewer steps.
 fn crash_during_replacement(
@@ -66,11 +79,8 @@ fn crash_during_replacement(
     simulation.run_for(SECOND);
     let (old_node, new_node) = (NodeId::new(HOME, 0), simulation.join_node(HOME, "zone-0"));
     simulation.change_membership(MembershipChange::DrainNode(format!("node-{old_node}"))).unwrap();
-    for _ in 0..crash_step {
-        let previous = describe_progress(&simulation);
-        if !simulation.run_until(3 * SECOND, |simulation| describe_progress(simulation) != previous) {
-            return false;
-        }
+    if !run_to_step(&mut simulation, crash_step, 3 * SECOND, describe_progress) {
+        return false;
     }
     let failed_nodes = choose_failed_nodes(&simulation, new_node);
     failed_nodes.iter().for_each(|&node| simulation.cut_power(node));
@@ -132,25 +142,126 @@ fn founding_whose_founder_is_destroyed_is_abandoned() {
 }
 
 #[test]
-fn isolated_region_changes_no_placement_of_its_own_and_recovers() {
+fn isolated_region_loses_its_region_survivable_replicas_and_gets_them_back() {
     let mut simulation = start_cluster(&[3, 3, 3, 3], build_fast_placement());
     let load = start_load(&mut simulation, "game", HOME, Survive::Region);
     let before = simulation.wait_until_placed();
     let home_nodes: Vec<_> = before.iter_region_nodes(HOME).map(|node| node.spec.id).collect();
     simulation.partition_nodes(&home_nodes, LinkFault::Drop);
-    simulation.run_for(20 * SECOND);
+    simulation.run_for(30 * SECOND);
 
-    // The other regions have moved their replicas out of the isolated one.
     let during = simulation.get_catalog(NodeId::new(RegionId(1), 0)).unwrap().get_topology();
+    assert!(during.iter_region_nodes(HOME).eq(before.iter_region_nodes(HOME)));
     for shard in during.shards.values() {
-        match shard.id.get_region() {
-            HOME => assert_eq!(*shard, before.shards[&shard.id]),
+        match (shard.id.get_region(), shard.survive) {
+            (HOME, Survive::Zone) => assert_eq!(*shard, before.shards[&shard.id]),
             _ => assert!(shard.iter_nodes().all(|node| node.get_region() != HOME), "{shard:?}"),
         }
     }
     simulation.heal_network();
     simulation.wait_until_placed();
     assert!(load.check_history(&mut simulation).committed_count > 0);
+}
+
+/// Destroys the first region. At each step of the adoption in turn, it restarts every node that the restart rule
+/// permits, which includes the new members, and pauses the others.
+#[test]
+fn nodes_fail_at_every_step_of_an_adoption() {
+    let fail_at_step = |&failure_step: &usize| {
+        let mut simulation = start_cluster(&[3, 3, 3], build_fast_placement());
+        let load = start_load(&mut simulation, "game", HOME, Survive::Region);
+        let before = simulation.wait_until_placed();
+        simulation.destroy_region(HOME);
+        if !run_to_step(&mut simulation, failure_step, 10 * SECOND, describe_progress) {
+            return false;
+        }
+        let is_needed =
+            |node: &NodeId| before.iter_node_shards(*node).any(|shard| shard.survive == Survive::Region);
+        let (paused_nodes, restarted_nodes): (Vec<_>, Vec<_>) =
+            simulation.list_nodes().into_iter().partition(is_needed);
+        paused_nodes.iter().for_each(|&node| simulation.pause_node(node, false));
+        restarted_nodes.iter().for_each(|&node| simulation.cut_power(node));
+        simulation.run_for(SECOND / 2);
+        restarted_nodes.iter().for_each(|&node| simulation.start_node(node));
+        paused_nodes.iter().for_each(|&node| simulation.resume_node(node));
+        simulation.wait_until_evacuated(HOME);
+        simulation.retire_region(HOME);
+        simulation.move_database("game", RegionId(1)).unwrap();
+        simulation.wait_until_placed();
+        assert!(load.check_history(&mut simulation).committed_count > 0);
+        true
+    };
+    let step_count = (0..).take_while(fail_at_step).count();
+    assert!(step_count > 30, "the adoption has only {step_count} steps");
+}
+
+#[test]
+fn moves_from_a_retired_region_end_and_its_lost_databases_can_only_be_deleted() {
+    let (mut simulation, lost_region) = (start_cluster(&[3, 3, 3], build_fast_placement()), RegionId(2));
+    for name in ["resident", "activated"] {
+        simulation.create_database(name, lost_region, Survive::Zone);
+    }
+    let refusal =
+        simulation.change_membership(MembershipChange::RetireRegion("region-2".into())).unwrap_err();
+    assert!(refusal.to_string().contains("answers, expected all its nodes to be stopped"), "{refusal}");
+    let catalog = simulation.get_catalog(NodeId(0)).unwrap();
+    let requester = catalog.clone();
+    simulation.spawn_task(None, async move { requester.move_database("activated", "region-0", None).await });
+    simulation.wait_until("the target is activated", |simulation| {
+        simulation.list_move_steps().contains(&RarePath::TargetActivated)
+    });
+    simulation.destroy_region(lost_region);
+    simulation.wait_until_evacuated(lost_region);
+    assert_eq!(catalog.get_cached_database("activated").unwrap().home_region, lost_region);
+    simulation.retire_region(lost_region);
+    simulation.wait_until("the move is published", |_| {
+        catalog.get_cached_database("activated").unwrap().home_region == HOME
+    });
+
+    simulation.block_on(async move {
+        assert_eq!(catalog.describe_database("activated").await.unwrap().sequence, Some(1));
+        let create_database =
+            async |name, region| catalog.create_databases(vec![DatabaseDefinition::new(name, region)]).await;
+        let error = create_database("new", "region-2").await.unwrap_err().to_string();
+        assert!(error.contains(r#"expected one of ["region-0", "region-1"]"#), "{error}");
+        let move_error = catalog.move_database("resident", "region-0", None).await.unwrap_err();
+        catalog.delete_database("resident").await.unwrap();
+        for error in [move_error, create_database("resident", "region-0").await.unwrap_err()] {
+            assert!(error.to_string().contains("was lost with the retired region"), "{error}");
+        }
+    });
+}
+
+/// A database becomes hot, and then idle. At each step of its two moves in turn, every node loses power.
+#[test]
+fn every_node_crashes_at_every_step_of_a_dedication() {
+    let crash_at_step = |&crash_step: &usize| {
+        let placement = PlacementConfig { hot_requests_per_s: 12, ..build_fast_placement() };
+        let mut simulation = start_cluster(&[3], placement);
+        simulation.create_neighbor("game", HOME, Survive::Zone);
+        let load = start_load(&mut simulation, "game", HOME, Survive::Zone);
+        let has_step = run_to_step(&mut simulation, crash_step, 15 * SECOND, |simulation| {
+            let move_steps = simulation.list_move_steps();
+            if move_steps.contains(&RarePath::SourceReleased) {
+                load.stop_operations();
+            }
+            let step_count = move_steps.iter().filter(|&&step| step != RarePath::MoveChunkWritten).count();
+            [describe_progress(simulation), vec![step_count as u64]].concat()
+        });
+        simulation.list_nodes().into_iter().for_each(|node| simulation.cut_power(node));
+        simulation.list_nodes().into_iter().for_each(|node| simulation.start_node(node));
+        let count_moves = |simulation: &Simulation| {
+            simulation.list_move_steps().iter().filter(|&&step| step == RarePath::SourceReleased).count()
+        };
+        simulation
+            .wait_until("the database has a shard of its own", |simulation| count_moves(simulation) > 0);
+        load.stop_operations();
+        simulation.wait_until_released();
+        assert!(count_moves(&simulation) >= 2 && load.check_history(&mut simulation).committed_count > 0);
+        has_step
+    };
+    let step_count = (0..).take_while(crash_at_step).count();
+    assert!(step_count > 20, "the dedication has only {step_count} steps");
 }
 
 #[test]

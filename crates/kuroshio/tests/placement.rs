@@ -14,6 +14,7 @@ use kuroshio_client::{
 };
 use kuroshio_control::{ShardPurpose, ShardState, Survive, Topology};
 use kuroshio_node::NodeStatus;
+use kuroshio_proto::{RegionId, ShardId};
 use serde_json::json;
 use tokio::task::JoinHandle;
 
@@ -108,6 +109,22 @@ impl TestCluster {
         self.file = ClusterFile::load(self.get_cluster_path()).unwrap();
         let decode_text = |bytes| String::from_utf8(bytes).unwrap();
         if output.status.success() { Ok(decode_text(output.stdout)) } else { Err(decode_text(output.stderr)) }
+    }
+
+    /// Runs `kuroshio status`, and returns its output.
+    async fn run_status(&self, arguments: &[&str]) -> String {
+        let mut command = tokio::process::Command::new(PROGRAM);
+        command.args(["status", "--cluster"]).arg(self.get_cluster_path()).args(arguments);
+        String::from_utf8(command.output().await.unwrap().stdout).unwrap()
+    }
+
+    /// Waits until the node's stored copy of the catalog has all earlier changes. The node stores its copy in order,
+    /// so a later change that it serves proves them durable.
+    async fn wait_for_stored_catalog(&mut self, name: &str) {
+        let rtts_ms = vec!["1"; self.file.regions.len()].join(",");
+        self.run_command(&format!("add-region unused --rtt-ms={rtts_ms}")).await.unwrap();
+        wait_until("the node has the catalog", async || self.get_json::<Topology>(name, "/v1/cluster").await)
+            .await;
     }
 
     async fn register_node(&mut self, name: &str, region: &str, zone: &str, port: u16) {
@@ -328,9 +345,8 @@ async fn databases_commit_without_the_catalog_across_a_node_restart() {
     let regions = cluster.file.regions.clone();
     let databases = cluster.create_databases(&regions[2], Survive::Zone, 3, &regions[2]).await;
     let restarted_name = format!("{}-1", regions[2]);
-    // The node stores its copy in order, so this later change proves the databases durable there.
-    cluster.run_command("add-region unused --rtt-ms=1,1,1").await.unwrap();
-    for index in 1..=3 {
+    cluster.wait_for_stored_catalog(&restarted_name).await;
+    for index in 2..=3 {
         let name = format!("{}-{index}", regions[2]);
         wait_until("the node has the catalog", async || {
             cluster.get_json::<Topology>(&name, "/v1/cluster").await
@@ -353,6 +369,8 @@ async fn databases_commit_without_the_catalog_across_a_node_restart() {
         cluster.send_request(&restarted_name, "POST", &path, Some(json!({"keys": [["value", 1]]}))).await;
     assert_eq!(status, 200);
     assert_eq!(cluster.send_request(&restarted_name, "GET", "/v1/databases", None).await.0, 503);
+    let status = cluster.run_status(&[]).await;
+    assert!(status.contains("catalog: shard 0.0 has no quorum"), "{status}");
     writer.stop_and_verify().await;
 }
 
@@ -389,6 +407,103 @@ async fn region_survivable_databases_outlive_their_home_region() {
     }
     wait_for_leader(false).await;
     writer.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn destroyed_region_is_replaced_unaided_and_then_retired() {
+    let mut cluster = start_cluster(3, 3).await;
+    let regions = cluster.file.regions.clone();
+    let (home, new_home) = (&regions[0], &regions[1]);
+    let databases = cluster.create_databases(home, Survive::Region, 2, &regions[2]).await;
+    let writer = Writer::start_with_moves(databases, 1);
+    let lost_name = cluster.create_databases(home, Survive::Zone, 1, home).await[0].get_name().to_owned();
+    let retirement = format!("retire-region {home} --new-home={new_home}");
+    let error = cluster.run_command(&format!("{retirement} --accept-data-loss")).await.unwrap_err();
+    assert!(error.contains("expected all its nodes to be stopped"), "{error}");
+
+    for index in 1..=3 {
+        cluster.destroy_node(&format!("{home}-{index}")).await;
+    }
+    let catalog_members = wait_until("no shard that spans regions has a replica there", async || {
+        let topology = cluster.fetch_topology().await;
+        let mut wide_shards = topology.shards.values().filter(|shard| shard.survive == Survive::Region);
+        let is_restored = wide_shards
+            .all(|shard| shard.members.len() == 3 && shard.iter_nodes().all(|node| node.get_region().0 != 0));
+        let members = topology.shards[&ShardId::CATALOG].members.iter();
+        is_restored.then(|| members.map(|&node| topology.get_node_name(node)).collect::<Vec<_>>())
+    })
+    .await;
+    // With 2 replicas, this second failure would stop the catalog.
+    cluster.kill_node(&catalog_members[0]).await;
+    let other_databases = cluster.create_databases(new_home, Survive::Zone, 1, &regions[2]).await;
+    cluster.restart_node(&catalog_members[0]);
+
+    let error = cluster.run_command(&retirement).await.unwrap_err();
+    assert!(error.contains("holds the only replicas of 1 databases"), "{error}");
+    let error = cluster.run_command(&format!("retire-region {home} --new-home={home}")).await.unwrap_err();
+    assert!(error.contains("expected a region with nodes other than"), "{error}");
+    for moved_count in [2, 0] {
+        let output = cluster.run_command(&format!("{retirement} --accept-data-loss")).await.unwrap();
+        assert!(output.contains(&format!("Moved {moved_count} ")) && output.contains(&lost_name), "{output}");
+    }
+    let client = cluster.connect_client(new_home).await;
+    client.delete_database(&lost_name).await.unwrap();
+    let (records, _) = client.list_databases(None, 10).await.unwrap();
+    assert!(
+        records.len() == 3 && records.iter().all(|record| record.home_region == *new_home),
+        "{records:?}"
+    );
+    writer.stop_and_verify().await;
+
+    assert_eq!(cluster.file.nodes.len(), 6);
+    let status = cluster.run_status(&["--wait-s=120"]).await;
+    assert!(status.contains("The cluster is healthy"), "{status}");
+    Writer::start(other_databases).stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn databases_commit_without_a_controller_across_a_node_restart() {
+    let mut cluster = start_cluster(2, 6).await;
+    let topology = cluster.wait_for_placement("the cluster is placed", |_| true).await;
+    let databases = cluster.create_databases("us-west", Survive::Zone, 6, "us-west").await;
+    // The databases are placed on shards 1 to 6 in turn, and shard 1 is the control shard.
+    let get_members = |index: u16| &topology.shards[&ShardId::new(RegionId(1), index)].members;
+    let failed_nodes = &get_members(1)[..2];
+    let unaffected_indexes: Vec<_> =
+        (2..=6).filter(|&index| failed_nodes.iter().all(|node| !get_members(index).contains(node))).collect();
+    let restarted_name = topology.get_node_name(get_members(unaffected_indexes[0])[0]);
+    let select_databases =
+        |indexes: &[u16]| indexes.iter().map(|&index| databases[usize::from(index) - 1].clone()).collect();
+    let writer = Writer::start(select_databases(&unaffected_indexes));
+    cluster.wait_for_stored_catalog(&restarted_name).await;
+
+    for &node in failed_nodes {
+        cluster.kill_node(&topology.get_node_name(node)).await;
+    }
+    wait_until("the status names the control shard", async || {
+        let expected = "region us-west: control shard 1.1 has no quorum";
+        cluster.run_status(&[]).await.contains(expected).then_some(())
+    })
+    .await;
+    cluster.kill_node(&restarted_name).await;
+    cluster.restart_node(&restarted_name);
+    let path = format!("/v1/databases/us-west-zone-{}/read", unaffected_indexes[0] - 1);
+    wait_until("the node serves", async || {
+        cluster.get_json::<NodeStatus>(&restarted_name, "/v1/node/status").await
+    })
+    .await;
+    wait_until("the node answers a read", async || {
+        let body = Some(json!({"keys": [["count"]]}));
+        (cluster.send_request(&restarted_name, "POST", &path, body).await.0 == 200).then_some(())
+    })
+    .await;
+    writer.stop_and_verify().await;
+
+    for &node in failed_nodes {
+        cluster.restart_node(&topology.get_node_name(node));
+    }
+    let status = cluster.run_status(&["--wait-s=120"]).await;
+    assert!(status.contains("The cluster is healthy"), "{status}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,7 +13,7 @@ use super::hysteresis::Hysteresis;
 use super::inventory::Inventory;
 use super::liveness::Liveness;
 use super::planner::{Observation, Plan, plan_round, requires_remote_reports};
-use crate::fence::commit_fenced_records;
+use crate::fence::{Author, commit_fenced_records};
 use crate::regional::RegionalDatabase;
 use crate::{ShardState, Topology, get_control_shard};
 
@@ -91,16 +91,21 @@ impl Placement<'_> {
         observer: &mut Observer,
     ) -> Result<Option<Observation>, RequestError> {
         let shards = topology.iter_region_shards(region).filter(|shard| shard.state != ShardState::Abandoned);
-        let statuses = self.call_shards(shards.map(|shard| (shard.id, ShardOperation::Describe))).await;
+        let mut statuses = self.call_shards(shards.map(|shard| (shard.id, ShardOperation::Describe))).await;
         let local_reports = self.read_reports(region, SHARD_TIMEOUT).await?;
         let Some(reports) = observer.local.select_live_reports(self.read_time_ms(), local_reports) else {
             return Ok(None);
         };
+        let led_shards = reports.values().flat_map(|report| report.shards.keys().copied());
+        let foreign_shards =
+            led_shards.filter(|shard| shard.get_region() != region && topology.shards.contains_key(shard));
+        let calls: Vec<_> = foreign_shards.map(|shard| (shard, ShardOperation::Describe)).collect();
+        statuses.extend(self.call_shards(calls.into_iter()).await);
         let databases = Inventory::from_cache(&self.catalog.cache, topology, region, &reports);
         let mut observation = Observation { reports, has_remote_reports: false, statuses, databases };
         if requires_remote_reports(topology, region, &self.config, &observation) {
-            let other_regions = topology.regions.keys().filter(|&&other| other != region);
-            let reads = other_regions.map(|&other| self.read_reports(other, SHARD_TIMEOUT));
+            let other_regions = topology.iter_current_regions().filter(|&other| other != region);
+            let reads = other_regions.map(|other| self.read_reports(other, SHARD_TIMEOUT));
             // The nodes of a region that does not answer are silent.
             let stored_reports = future::join_all(reads).await.into_iter().flatten().flatten().collect();
             let liveness = observer.remote.get_or_insert_with(|| Liveness::new(self.config.interval_ms));
@@ -147,7 +152,9 @@ impl Placement<'_> {
             return Ok(());
         }
         let client = &self.catalog.client;
-        if let Some(sequence) = commit_fenced_records(client, topology, Some(region), &plan.records).await? {
+        if let Some(sequence) =
+            commit_fenced_records(client, topology, Author::Controller(region), &plan.records).await?
+        {
             for record in &plan.records {
                 tracing::info!(?record, "changed the placement");
             }

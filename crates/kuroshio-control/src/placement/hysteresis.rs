@@ -1,8 +1,12 @@
-//! The time for which each condition has held without interruption. The planner acts only on conditions that last.
+//! The time for which each condition has held without interruption. The planner acts only on conditions that last,
+//! and repeats a move with exponential backoff.
 
 use std::collections::BTreeMap;
 
-use kuroshio_proto::{DatabaseId, NodeId, ShardId};
+use kuroshio_proto::{DatabaseId, NodeId, Route, ShardId};
+
+/// The bound on the growth of a move's backoff, as a power of two.
+const MAX_BACKOFF_EXPONENT: u32 = 5;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Condition {
@@ -36,12 +40,23 @@ pub(super) struct Hysteresis {
     /// The start times of the conditions that held in the previous round, and in this one so far.
     previous: BTreeMap<Condition, u64>,
     current: BTreeMap<Condition, u64>,
+    /// The recent moves, by their source.
+    move_backoffs: BTreeMap<(DatabaseId, ShardId), MoveBackoff>,
+}
+
+#[derive(Debug, Default)]
+struct MoveBackoff {
+    attempt_count: u32,
+    end_ms: u64,
+    /// The time at which a further attempt counts as the first.
+    expiry_ms: u64,
 }
 
 impl Hysteresis {
     /// Removes the conditions that the round that ended did not observe.
     pub fn begin_round(&mut self, now_ms: u64) {
         (self.now_ms, self.previous) = (now_ms, std::mem::take(&mut self.current));
+        self.move_backoffs.retain(|_, backoff| backoff.expiry_ms > now_ms);
     }
 
     /// Records that `condition` holds, and returns whether it has held in every round for `delay_ms`.
@@ -49,6 +64,23 @@ impl Hysteresis {
         let start_ms = self.previous.get(&condition).copied().unwrap_or(self.now_ms);
         self.current.insert(condition, start_ms);
         self.now_ms - start_ms >= delay_ms.into()
+    }
+
+    /// Records a move from `route`. If the database is there again, as after an abort, the next move waits for
+    /// `delay_ms`, which doubles with each attempt.
+    pub fn record_move(&mut self, route: Route, delay_ms: u32) {
+        let backoff = self.move_backoffs.entry((route.database, route.shard)).or_default();
+        backoff.end_ms =
+            self.now_ms + (u64::from(delay_ms) << backoff.attempt_count.min(MAX_BACKOFF_EXPONENT));
+        backoff.expiry_ms = backoff.end_ms + (u64::from(delay_ms) << MAX_BACKOFF_EXPONENT);
+        backoff.attempt_count += 1;
+    }
+
+    /// Returns whether the backoff of the moves from `route` has ended.
+    pub fn permits_move(&self, route: Route) -> bool {
+        self.move_backoffs
+            .get(&(route.database, route.shard))
+            .is_none_or(|backoff| backoff.end_ms <= self.now_ms)
     }
 
     /// Makes `condition` last for its whole delay again.

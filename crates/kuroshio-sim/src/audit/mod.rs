@@ -37,12 +37,12 @@ impl Auditor {
         Self { shards: audits.collect(), abandoned_shards: BTreeSet::new(), moves: MoveAudit::default() }
     }
 
-    /// Records a shard that a controller may have founded or abandoned, and returns whether it is new.
+    /// Records a shard that a controller may have founded, or that is abandoned or lost, and returns whether it is new.
     pub fn record_shard(&mut self, shard: &ShardRecord) -> bool {
         let is_new = !self.shards.contains_key(&shard.id);
         let list_founders = || shard.founders.iter().map(|&(node, _)| node).collect();
         self.shards.entry(shard.id).or_insert_with(|| ShardAudit::new(shard.id, list_founders()));
-        if shard.state == ShardState::Abandoned {
+        if matches!(shard.state, ShardState::Abandoned | ShardState::Lost) {
             self.abandoned_shards.insert(shard.id);
         }
         is_new

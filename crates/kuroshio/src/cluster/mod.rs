@@ -3,6 +3,7 @@
 //! The commands work on the directory that `init` or `dev` wrote, and keep its files current. Each is safe to repeat.
 
 mod join;
+mod retirement;
 mod rotation;
 mod session;
 
@@ -59,6 +60,8 @@ enum ClusterCommand {
         /// The node's name.
         name: String,
     },
+    /// Give up a destroyed region for ever, and move its region-survivable databases to another.
+    RetireRegion(retirement::RetirementArguments),
     /// Replace the certificates, their authorities or the admin token, without downtime.
     Rotate(rotation::RotationArguments),
 }
@@ -122,6 +125,9 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             println!("Added region {name}. It accepts databases once its first node runs.");
         }
         ClusterCommand::AddNode(arguments) => join::add_node(&mut session, &arguments).await?,
+        ClusterCommand::RetireRegion(arguments) => {
+            retirement::retire_region(&mut session, &arguments).await?
+        }
         ClusterCommand::Rotate(arguments) => rotation::rotate_secrets(&mut session, &arguments).await?,
         ClusterCommand::Drain { name, no_wait } => {
             let topology = session.change_membership(&MembershipChange::DrainNode(name.clone())).await?;

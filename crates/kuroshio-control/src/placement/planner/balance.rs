@@ -54,7 +54,7 @@ impl Planner<'_> {
                         || self.improves_balance(source, target, weights, |load| load.replica_weight)
                 });
                 if !candidates.nodes.is_empty()
-                    && candidates.cost <= self.compute_domain_cost(source, &other_members)
+                    && candidates.cost <= self.compute_domain_cost(shard, source, &other_members)
                     && self
                         .hysteresis
                         .confirm_condition(Condition::ReplicaSurplus(source), self.config.balance_delay_ms)

@@ -63,6 +63,7 @@ impl<'a> Planner<'a> {
                 self.changeable_shards.remove(&shard);
                 self.hysteresis.restart_condition(Condition::SettledShard(shard));
             }
+            self.hysteresis.record_move(database.route, self.config.balance_delay_ms);
             self.plan.moves.push((database.name.clone(), database.route.shard, target));
         }
     }
@@ -84,6 +85,7 @@ impl<'a> Planner<'a> {
                 None => self.find_lightest_shared_shard(source),
             };
             if let Some(target) = target.filter(|&target| target != source.id)
+                && self.hysteresis.permits_move(database.route)
                 && self.is_ready_for_move(source.id)
                 && self.is_ready_for_move(target)
             {

@@ -5,6 +5,9 @@
 //! It changes each shard at most once
 //! and by at most one member, and only while that shard has a leader. A node sends and receives at most one
 //! snapshot at a time, so a large repair runs on many nodes at once and loads none heavily.
+//!
+//! A shard belongs to the controller of its home region. While that whole region is silent, the controller of the
+//! region that has the shard's leader adopts it, for repair and spread only.
 
 mod balance;
 mod databases;
@@ -23,7 +26,7 @@ use super::PlacementConfig;
 use super::hysteresis::{Condition, Hysteresis};
 use super::inventory::Inventory;
 use super::report::{NodeReport, ShardReport};
-use crate::plan::{REPLICA_COUNT, list_nearest_regions};
+use crate::plan::REPLICA_COUNT;
 use crate::record::Record;
 use crate::{NodeRecord, ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard};
 
@@ -39,7 +42,7 @@ pub(super) struct Observation {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// Whether `reports` covers the other regions too.
     pub has_remote_reports: bool,
-    /// The region's shards that have a leader.
+    /// The region's shards that have a leader, and the other regions' shards that its nodes report to lead.
     pub statuses: BTreeMap<ShardId, ShardStatus>,
     pub databases: Inventory,
 }
@@ -70,7 +73,7 @@ pub(super) fn requires_remote_reports(
     observation: &Observation,
 ) -> bool {
     let Observation { statuses, databases, .. } = observation;
-    let nearest_regions = list_nearest_regions(&topology.regions[&region].rtt_ms, region);
+    let nearest_regions = topology.list_nearest_current_regions(region);
     let get_rtt_ms = |other| topology.get_rtt_ms(region, other);
     let max_rtt_ms = nearest_regions.iter().copied().map(get_rtt_ms).fold(0.0, f64::max);
     let is_ideal = |shard: &ShardRecord, status: &ShardStatus| {
@@ -89,7 +92,8 @@ pub(super) fn requires_remote_reports(
                 .get_shard_report(shard.id)
                 .is_some_and(|report| has_dominant_database(config, report))
     };
-    lacks_region_shard(topology, region)
+    statuses.keys().any(|shard| shard.get_region() != region)
+        || lacks_region_shard(topology, region)
         || has_region_shard_shortage(topology, region, config, observation)
         || iter_shared_shards(topology, region, Survive::Region).any(may_isolate_database)
         || wide_shards.any(|shard| statuses.get(&shard.id).is_some_and(|status| !is_ideal(shard, status)))
@@ -109,7 +113,7 @@ fn iter_shared_shards(
 }
 
 fn lacks_region_shard(topology: &Topology, region: RegionId) -> bool {
-    topology.regions.len() >= REPLICA_COUNT
+    topology.iter_current_regions().count() >= REPLICA_COUNT
         && iter_shared_shards(topology, region, Survive::Region).next().is_none()
 }
 
@@ -124,12 +128,13 @@ pub(super) fn plan_round(
 ) -> Plan {
     let mut planner = Planner::new(topology, region, config, observation, hysteresis);
     planner.mark_dead_nodes();
-    for shard in topology.iter_region_shards(region) {
+    for shard in topology.iter_region_shards(region).chain(planner.list_adopted_shards()) {
         planner.advance_shard(shard);
     }
     planner.repair_shards();
     planner.found_shards(shards_per_node);
     planner.improve_spread();
+    planner.changeable_shards.retain(|shard| shard.get_region() == region);
     planner.place_databases();
     planner.balance_databases(Survive::Zone);
     planner.balance_databases(Survive::Region);
@@ -275,6 +280,19 @@ impl<'a> Planner<'a> {
                 self.plan.records.push(Record::Node(Box::new(NodeRecord { is_dead, ..record.clone() })));
             }
         }
+    }
+
+    /// Returns the shards whose leader is in this region, and whose home region has only dead nodes.
+    fn list_adopted_shards(&self) -> Vec<&'a ShardRecord> {
+        let is_adopted = |home: RegionId, status: &ShardStatus| {
+            home != self.region
+                && status.leader.get_region() == self.region
+                && self.topology.iter_region_nodes(home).all(|node| self.dead_nodes.contains(&node.spec.id))
+        };
+        let statuses =
+            self.observation.statuses.iter().filter(|(id, status)| is_adopted(id.get_region(), status));
+        let shards = statuses.map(|(id, _)| &self.topology.shards[id]);
+        shards.filter(|shard| shard.state != ShardState::Abandoned).collect()
     }
 
     /// Returns whether both the reports and the shard's leader consider `node` lost.

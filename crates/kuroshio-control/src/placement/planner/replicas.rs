@@ -6,14 +6,15 @@ use kuroshio_proto::{NodeId, ShardId, ShardStatus};
 
 use super::{Planner, has_region_shard_shortage, iter_shared_shards, lacks_region_shard};
 use crate::placement::hysteresis::Condition;
-use crate::plan::REPLICA_COUNT;
-use crate::{ShardPurpose, ShardRecord, ShardState, Survive};
+use crate::plan::{REPLICA_COUNT, get_replica_count};
+use crate::{ShardPurpose, ShardRecord, ShardState, Survive, get_control_shard};
 
 /// How poorly a node complements the other members of a shard. Lower is better.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct DomainCost {
     same_region_count: usize,
     same_zone_count: usize,
+    is_remote: bool,
     home_rtt_us: u64,
 }
 
@@ -24,33 +25,43 @@ pub(super) struct Candidates {
 }
 
 impl Planner<'_> {
-    pub(super) fn compute_domain_cost(&self, node: NodeId, other_members: &[NodeId]) -> DomainCost {
+    pub(super) fn compute_domain_cost(
+        &self,
+        shard: &ShardRecord,
+        node: NodeId,
+        other_members: &[NodeId],
+    ) -> DomainCost {
+        let home = shard.id.get_region();
         let get_zone = |node: NodeId| &self.topology.nodes[&node].spec.zone;
         let same_region = || other_members.iter().filter(|other| other.get_region() == node.get_region());
         DomainCost {
             same_region_count: same_region().count(),
             same_zone_count: same_region().filter(|&&other| get_zone(other) == get_zone(node)).count(),
-            home_rtt_us: (self.topology.get_rtt_ms(self.region, node.get_region()) * 1000.0) as u64,
+            is_remote: node.get_region() != home,
+            home_rtt_us: (self.topology.get_rtt_ms(home, node.get_region()) * 1000.0) as u64,
         }
     }
 
-    /// Returns the nodes that could join `other_members` in `shard`. One member is always in the home region.
+    /// Returns the nodes that could join `other_members` in `shard`. One member is in the home region, unless
+    /// the shard is adopted.
     pub(super) fn find_candidates(
         &self,
         shard: &ShardRecord,
         other_members: &[NodeId],
     ) -> Option<Candidates> {
-        let allows_other_region =
-            shard.spans_regions() && other_members.iter().any(|node| node.get_region() == self.region);
+        let home = shard.id.get_region();
+        let allows_other_region = shard.spans_regions()
+            && (home != self.region || other_members.iter().any(|node| node.get_region() == home));
         let size_bytes = self.observation.get_shard_report(shard.id).map_or(0, |report| report.size_bytes);
         let eligible_nodes = self.observation.reports.iter().filter(|&(&node, report)| {
-            (allows_other_region || node.get_region() == self.region)
+            (allows_other_region || node.get_region() == home)
                 && report.spare_bytes > size_bytes
                 && !shard.members.contains(&node)
                 && self.is_available(node)
         });
-        let costs: Vec<_> =
-            eligible_nodes.map(|(&node, _)| (self.compute_domain_cost(node, other_members), node)).collect();
+        let costs: Vec<_> = eligible_nodes
+            .map(|(&node, _)| (self.compute_domain_cost(shard, node, other_members), node))
+            .collect();
         let (cost, _) = *costs.iter().min()?;
         let weight = self.get_weights(shard.id).replica_weight;
         let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight + weight);
@@ -75,30 +86,54 @@ impl Planner<'_> {
         };
         self.senders.insert(status.leader);
         self.receivers.insert(receiver);
-        let mut members = list_other_members(shard, old_member);
-        members.push(receiver);
-        if old_member == Some(shard.members[0]) {
-            // The current leader stays if it can, which saves a transfer of the leadership.
-            members.sort_by_key(|&node| {
-                (node.get_region() != self.region, node != status.leader, node != receiver)
-            });
-        }
-        self.set_members(shard, members);
+        self.replace_member(shard, status, old_member, Some(receiver));
         true
     }
 
-    /// Replaces failed and draining members, and adds missing ones. The shards with the fewest healthy replicas
-    /// go first.
+    fn replace_member(
+        &mut self,
+        shard: &ShardRecord,
+        status: &ShardStatus,
+        old_member: Option<NodeId>,
+        new_member: Option<NodeId>,
+    ) {
+        let (mut members, preferred) = (list_other_members(shard, old_member), shard.members[0]);
+        members.extend(new_member);
+        // Without the preferred leader, the current one stays if it can, which saves a transfer of the leadership.
+        let leader = if old_member == Some(preferred) { status.leader } else { preferred };
+        let get_rank = |node: NodeId| {
+            (node.get_region() != shard.id.get_region(), node != leader, Some(node) != new_member)
+        };
+        let first_index = (0..members.len()).min_by_key(|&index| get_rank(members[index]));
+        members[..=first_index.expect("a shard keeps a member")].rotate_right(1);
+        self.set_members(shard, members);
+    }
+
+    /// Replaces failed and draining members, and adds missing ones. The control shard and the catalog go first,
+    /// because every other repair needs them, and then the shards with the fewest healthy replicas.
     pub(super) fn repair_shards(&mut self) {
         let mut shards = self.list_changeable_shards();
         shards.retain(|(shard, _)| !shard.spans_regions() || self.observation.has_remote_reports);
-        shards.sort_by_key(|(_, status)| status.healthy_nodes.len());
+        shards.sort_by_key(|(shard, status)| {
+            (
+                shard.id != get_control_shard(self.region),
+                shard.id != ShardId::CATALOG,
+                status.healthy_nodes.len(),
+            )
+        });
+        let node_count =
+            self.topology.iter_region_nodes(self.region).filter(|node| !node.is_draining).count();
         for (shard, status) in shards {
             let failed_members = shard.members.iter().filter(|&&node| self.has_failed(status, node));
             let draining_members = shard.members.iter().filter(|node| self.topology.nodes[node].is_draining);
-            let addition = (shard.members.len() < REPLICA_COUNT).then_some(None);
-            let mut old_members = failed_members.chain(draining_members).copied().map(Some).chain(addition);
-            let replacement = old_members.find_map(|old_member| {
+            let old_members: Vec<_> = failed_members.chain(draining_members).copied().map(Some).collect();
+            let replica_count = get_replica_count(shard.id, node_count);
+            if let Some(&old_member) = old_members.first().filter(|_| shard.members.len() > replica_count) {
+                self.replace_member(shard, status, old_member, None);
+                continue;
+            }
+            let addition = (shard.members.len() < replica_count).then_some(None);
+            let replacement = old_members.into_iter().chain(addition).find_map(|old_member| {
                 Some((old_member, self.find_candidates(shard, &list_other_members(shard, old_member))?))
             });
             if let Some((old_member, candidates)) = replacement {
@@ -117,15 +152,17 @@ impl Planner<'_> {
     /// Moves replicas out of a shared zone or region once a better one is available.
     pub(super) fn improve_spread(&mut self) {
         for (shard, status) in self.list_changeable_shards() {
-            // The last members come first, so that the leader stays.
-            let improvement = shard.members.iter().rev().find_map(|&member| {
+            let improvements = shard.members.iter().filter_map(|&member| {
                 let other_members = list_other_members(shard, Some(member));
-                let cost = Some(self.compute_domain_cost(member, &other_members))
+                let cost = Some(self.compute_domain_cost(shard, member, &other_members))
                     .filter(|&cost| cost > DomainCost::default())?;
                 let candidates = self.find_candidates(shard, &other_members)?;
-                (candidates.cost < cost).then_some((member, candidates))
+                (candidates.cost < cost).then_some((cost, member, candidates))
             });
-            if let Some((member, candidates)) = improvement.filter(|_| Self::is_fully_healthy(shard, status))
+            // Among equals this is the last member, so that the leader stays.
+            let improvement = improvements.max_by_key(|&(cost, ..)| cost);
+            if let Some((_, member, candidates)) =
+                improvement.filter(|_| Self::is_fully_healthy(shard, status))
             {
                 if self
                     .hysteresis

@@ -177,6 +177,7 @@ impl<'a> Planner<'a> {
             Some((&**record, build_load(load.requests_per_s, load.stored_bytes), load.stored_bytes))
         });
         let mut databases: Vec<_> = databases.collect();
+        databases.retain(|(record, ..)| self.hysteresis.permits_move(record.route));
         databases.sort_by(|(_, a, _), (_, b, _)| b.get_max_component().total_cmp(&a.get_max_component()));
         let member_reports = shard.members.iter().filter_map(|member| reports.get(member));
         let settling_ms = SETTLING_INTERVAL_COUNT.saturating_mul(self.config.interval_ms);

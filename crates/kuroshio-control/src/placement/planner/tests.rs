@@ -20,6 +20,8 @@ const ROUND_MS: u64 = 2_000;
 
 struct Model {
     topology: Topology,
+    /// The region whose controller plans.
+    region: RegionId,
     config: PlacementConfig,
     hysteresis: Hysteresis,
     now_ms: u64,
@@ -32,6 +34,7 @@ struct Model {
     /// The highest relative deviation of a sample from a database's request rate.
     rate_noise: f64,
     random: StdRng,
+    aborts_moves: bool,
     move_count: usize,
     /// The number of replicas that have been copied.
     transfer_count: usize,
@@ -41,6 +44,7 @@ impl Model {
     fn new(node_counts: &[u16]) -> Self {
         let mut model = Self {
             topology: build_topology(node_counts),
+            region: HOME,
             config: PlacementConfig::default(),
             hysteresis: Hysteresis::default(),
             now_ms: 0,
@@ -51,6 +55,7 @@ impl Model {
             databases: Vec::new(),
             rate_noise: 0.0,
             random: StdRng::seed_from_u64(0),
+            aborts_moves: false,
             move_count: 0,
             transfer_count: 0,
         };
@@ -131,7 +136,7 @@ impl Model {
 
     fn observe_cluster(&mut self) -> Observation {
         let mut observation = Observation::default();
-        for shard in self.topology.iter_region_shards(HOME).filter(|shard| !shard.members.is_empty()) {
+        for shard in self.topology.shards.values().filter(|shard| !shard.members.is_empty()) {
             let voters = shard.members.clone();
             let initial = ShardStatus {
                 leader: voters[0],
@@ -148,15 +153,17 @@ impl Model {
                 if !status.healthy_nodes.contains(&status.leader) {
                     status.leader = *status.healthy_nodes.last().unwrap();
                 }
-                observation.statuses.insert(shard.id, status.clone());
+                if [shard.id.get_region(), status.leader.get_region()].contains(&self.region) {
+                    observation.statuses.insert(shard.id, status.clone());
+                }
             }
         }
         self.observe_databases(&mut observation.databases);
-        self.add_reports(&mut observation, |node| node.get_region() == HOME);
+        self.add_reports(&mut observation, |node| node.get_region() == self.region);
         observation.has_remote_reports =
-            requires_remote_reports(&self.topology, HOME, &self.config, &observation);
+            requires_remote_reports(&self.topology, self.region, &self.config, &observation);
         if observation.has_remote_reports {
-            self.add_reports(&mut observation, |node| node.get_region() != HOME);
+            self.add_reports(&mut observation, |node| node.get_region() != self.region);
         }
         observation
     }
@@ -184,7 +191,8 @@ impl Model {
         let observation = self.observe_cluster();
         self.now_ms += ROUND_MS;
         self.hysteresis.begin_round(self.now_ms);
-        let plan = plan_round(&self.topology, HOME, 1, &self.config, &observation, &mut self.hysteresis);
+        let plan =
+            plan_round(&self.topology, self.region, 1, &self.config, &observation, &mut self.hysteresis);
         let (mut senders, mut receivers) = (BTreeSet::new(), BTreeSet::new());
         for (shard, operation) in &plan.operations {
             let status = self.statuses.get_mut(shard).unwrap();
@@ -193,7 +201,7 @@ impl Model {
                     let added_nodes: Vec<_> =
                         nodes.iter().filter(|node| !status.voters.contains(node)).collect();
                     assert!(
-                        added_nodes.len() <= 1 && nodes.len() >= status.voters.len(),
+                        added_nodes.len() <= 1 && nodes.len() >= status.voters.len().min(REPLICA_COUNT),
                         "{nodes:?} follows {status:?}"
                     );
                     for node in added_nodes {
@@ -212,7 +220,7 @@ impl Model {
         for (name, source, target) in &plan.moves {
             let (record, ..) = self.databases.iter_mut().find(|(record, ..)| record.name == *name).unwrap();
             assert!(record.route.shard == *source && self.topology.shards[target].is_founded());
-            record.route.shard = *target;
+            record.route.shard = if self.aborts_moves { *source } else { *target };
             self.move_count += 1;
         }
         let keys: BTreeSet<_> = plan.records.iter().map(Record::build_key).collect();
@@ -228,6 +236,22 @@ impl Model {
 
     fn run_until_quiet(&mut self) {
         assert!((0..20).any(|_| !self.run_for(150_000)), "the planner does not reach a fixed point");
+    }
+
+    /// Runs the controller of each of `regions` in turn.
+    fn run_controllers(&mut self, regions: &[u16]) {
+        for &region in regions {
+            (self.region, self.hysteresis) = (RegionId(region), Hysteresis::default());
+            self.run_until_quiet();
+        }
+    }
+
+    /// Returns the regions of a shard's members, with that of the preferred leader first.
+    fn list_member_regions(&self, shard: ShardId) -> Vec<u16> {
+        let members = self.topology.shards[&shard].members.iter();
+        let mut regions: Vec<_> = members.map(|node| node.get_region().0).collect();
+        regions[1..].sort_unstable();
+        regions
     }
 
     fn count_replicas(&self, node: NodeId) -> usize {
@@ -292,7 +316,7 @@ fn lost_zone_is_replaced_and_used_again_when_it_returns() {
     model.stopped_nodes.extend((0..111).step_by(3).map(NodeId));
     model.run_for(50_000);
     assert!(model.stopped_nodes.iter().all(|&node| model.count_replicas(node) == 0));
-    assert!(model.statuses.values().all(|status| status.healthy_nodes.len() == 3));
+    assert!(model.statuses.values().all(|status| status.healthy_nodes == status.voters));
     assert_eq!(model.count_min_zones(), 2);
     model.stopped_nodes.clear();
     model.run_until_quiet();
@@ -403,6 +427,91 @@ fn region_survivable_shard_keeps_three_regions_and_its_leader_at_home() {
 }
 
 #[test]
+fn shards_of_a_silent_region_are_adopted_until_it_returns() {
+    for (node_counts, expected) in [(&[3, 3, 3][..], [2, 1, 1]), (&[3, 3, 3, 3], [2, 1, 3])] {
+        let (mut model, shards) = (Model::new(node_counts), [ShardId::CATALOG, ShardId::new(HOME, 4)]);
+        model.stopped_nodes.extend((0..3).map(NodeId));
+        model.run_controllers(&[1]);
+        assert_eq!(shards.map(|shard| model.list_member_regions(shard)), [[0, 1, 2]; 2]);
+        model.run_controllers(&[2]);
+        assert_eq!(shards.map(|shard| model.list_member_regions(shard)), [expected; 2]);
+
+        (model.stopped_nodes, model.transfer_count) = (BTreeSet::new(), 0);
+        model.run_controllers(&[0]);
+        assert_eq!(shards.map(|shard| model.list_member_regions(shard)), [[0, 1, 2]; 2]);
+        assert!(shards.iter().all(|shard| model.statuses[shard].leader.get_region() == HOME));
+        assert_eq!(model.transfer_count, 2);
+    }
+}
+
+#[test]
+fn shard_is_not_adopted_while_its_home_region_has_a_live_node() {
+    let mut model = Model::new(&[3, 3, 3]);
+    let catalog = model.topology.shards[&ShardId::CATALOG].clone();
+    model.stopped_nodes.insert(catalog.members[0]);
+    model.run_controllers(&[1, 2]);
+    assert_eq!(model.topology.shards[&ShardId::CATALOG], catalog);
+}
+
+#[test]
+fn retired_region_has_no_nodes_and_its_adopted_shards_are_still_repaired() {
+    let (mut model, retirement) =
+        (Model::new(&[3, 4, 4, 4]), MembershipChange::RetireRegion("region-0".into()));
+    model.stopped_nodes.extend((0..3).map(NodeId));
+    assert!(retirement.plan_records(&model.topology).is_err());
+    model.run_controllers(&[1, 2, 3]);
+    model.change_membership(&retirement);
+    assert_eq!(retirement.plan_records(&model.topology), Ok(Vec::new()));
+    assert!(
+        model.topology.is_region_retired(HOME) && model.topology.iter_region_nodes(HOME).next().is_none()
+    );
+
+    let failed_node = model.topology.shards[&ShardId::CATALOG].members[1];
+    model.stopped_nodes.insert(failed_node);
+    model.run_controllers(&[1, 2, 3]);
+    assert_eq!(
+        (model.count_replicas(failed_node), model.list_member_regions(ShardId::CATALOG)),
+        (0, vec![2, 1, 3])
+    );
+    model.region = RegionId(1);
+    assert!(!model.observe_cluster().has_remote_reports);
+}
+
+#[test]
+fn control_shard_is_repaired_first() {
+    let (mut model, control_shard) = (Model::new(&[6]), get_control_shard(HOME));
+    // Another shard has fewer healthy replicas, and the same leader, which sends one snapshot at a time.
+    let members = model.topology.shards[&control_shard].members.clone();
+    let other_shard = ShardId::new(HOME, 2);
+    model.topology.shards.get_mut(&other_shard).unwrap().members = members[..2].to_vec();
+    let status = model.statuses.get_mut(&other_shard).unwrap();
+    (status.leader, status.voters) = (members[0], members[..2].to_vec());
+    model.change_membership(&MembershipChange::DrainNode(model.topology.get_node_name(members[2])));
+    model.run_round();
+    let states = [control_shard, other_shard].map(|shard| model.topology.shards[&shard].state);
+    assert_eq!(states, [ShardState::Changing, ShardState::Stable]);
+}
+
+#[test]
+fn control_shard_of_a_large_region_tolerates_two_failures_and_shrinks_with_the_region() {
+    let (mut model, control_shard) = (Model::new(&[11]), get_control_shard(HOME));
+    let get_members = |model: &Model| model.topology.shards[&control_shard].members.clone();
+    assert_eq!(get_members(&model).len(), 3);
+    model.add_node("zone-2", 1);
+    model.run_until_quiet();
+    model.stopped_nodes.extend(&get_members(&model)[..2]);
+    model.run_until_quiet();
+    assert_eq!(model.statuses[&control_shard].healthy_nodes.len(), 5);
+
+    model.stopped_nodes.clear();
+    for index in 0..9 {
+        model.change_membership(&MembershipChange::DrainNode(format!("node-0.{index}")));
+    }
+    model.run_until_quiet();
+    assert_eq!((get_members(&model).len(), model.count_replicas(NodeId(0))), (3, 0));
+}
+
+#[test]
 fn hot_or_large_database_gets_its_own_shard_unless_it_is_alone() {
     for (shard_index, requests_per_s, size_bytes) in [(1, 50_000.0, 0), (1, 1.0, 5 << 30), (4, 50_000.0, 0)] {
         let mut model = Model::new(&[3, 3, 3]);
@@ -471,6 +580,20 @@ fn negligible_or_indivisible_load_moves_nothing() {
             .for_each(|&(requests_per_s, size_bytes)| model.add_database(1, requests_per_s, size_bytes));
         model.run_until_quiet();
         assert_eq!(model.move_count, 0);
+    }
+}
+
+#[test]
+fn aborted_move_is_repeated_with_exponential_backoff() {
+    for rates in [[50_000.0, 10.0], [5_000.0, 5_000.0]] {
+        let mut model = Model::new(&[3]);
+        rates.into_iter().for_each(|requests_per_s| model.add_database(1, requests_per_s, 0));
+        model.aborts_moves = true;
+        model.run_for(3_600_000);
+        assert!((6..=12).contains(&model.move_count), "{} attempts", model.move_count);
+        model.aborts_moves = false;
+        model.run_for(1_920_000);
+        assert_ne!(model.get_shard(0).id, model.get_shard(1).id);
     }
 }
 
