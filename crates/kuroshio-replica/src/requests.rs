@@ -1,13 +1,17 @@
-//! Directs each request to the pipeline, to a bounded queue, to an eventual read or back to its router.
+//! Directs each request to the pipeline, to a bounded queue, to a follower's read or back to its router.
 
-use kuroshio_pipeline::{ResultLimit, serve_eventual_read};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_pipeline::{ResultLimit, serve_eventual_read, serve_follower_changes};
 use kuroshio_proto::{
-    Consistency, DatabaseId, NodeId, Now, Operation, ReadRequest, ReplyAddress, ShardReply, ShardRequest,
-    Unknown, UnknownReason, codec,
+    ChangesRequest, Consistency, DatabaseId, NodeId, Now, Operation, ReadRequest, ReplyAddress, ShardReply,
+    ShardRequest, Unknown, UnknownReason, codec,
 };
 use raft::StateRole;
 
 use crate::Replica;
+use crate::entry_log::collect_entries;
 use crate::job::{Completion, JobKind};
 use crate::request_queue::{MAX_DELAY_US, QueuedRequest, RequestQueue, measure_request_bytes};
 
@@ -19,6 +23,30 @@ const REFUSAL_COST_BYTES: usize = 16;
 const MAX_READ_COUNT: usize = 1 << 13;
 const READS_PER_JOB: usize = 64;
 
+/// A request that a follower may answer.
+enum FollowerRead {
+    Keys(ReadRequest),
+    Changes(ChangesRequest),
+}
+
+impl FollowerRead {
+    /// Returns the read in `operation`, with whether its result must be small.
+    fn from_operation(operation: Operation) -> Option<(Self, bool)> {
+        let is_small_only = matches!(operation, Operation::SmallRead(_) | Operation::SmallChanges(_));
+        match operation {
+            Operation::Read(read) | Operation::SmallRead(read)
+                if read.consistency == Consistency::Eventual =>
+            {
+                Some((Self::Keys(read), is_small_only))
+            }
+            Operation::Changes(changes) | Operation::SmallChanges(changes) => {
+                Some((Self::Changes(changes), is_small_only))
+            }
+            _ => None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Requests {
     /// The requests that wait for a later iteration, for the result of an election or a transfer, or for the
@@ -28,9 +56,9 @@ pub(crate) struct Requests {
     iteration_bytes: usize,
     /// The last time at which the replica did not serve. Earlier waiting is no sign of overload.
     interrupted_us: u64,
-    /// The eventual reads that are not yet in a job.
-    reads: Vec<(ReplyAddress, DatabaseId, ReadRequest, ResultLimit)>,
-    /// The eventual reads that are not yet answered.
+    /// A follower's reads that are not yet in a job.
+    reads: Vec<(ReplyAddress, DatabaseId, FollowerRead, ResultLimit)>,
+    /// A follower's reads that are not yet answered.
     read_count: usize,
 }
 
@@ -49,9 +77,7 @@ impl Replica {
         } else if request.allows_follower
             && self.requests.read_count < MAX_READ_COUNT
             && let Ok(operation) = codec::decode(&request.operation)
-            && let is_small_only = matches!(operation, Operation::SmallRead(_))
-            && let Operation::Read(read) | Operation::SmallRead(read) = operation
-            && read.consistency == Consistency::Eventual
+            && let Some((read, is_small_only)) = FollowerRead::from_operation(operation)
         {
             self.requests.read_count += 1;
             let limit = self.budget.build_result_limit(address.node, is_small_only);
@@ -166,15 +192,35 @@ impl Replica {
         }
         // The view is taken here, so that an install or a removal that begins later does not affect it.
         let (shard, view) = (self.config.shard, self.store.handle.take_snapshot());
+        let has_feed_read = reads.iter().any(|(_, _, read, _)| matches!(read, FollowerRead::Changes(_)));
+        let entries = if has_feed_read { self.list_unapplied_data() } else { Arc::default() };
         while !reads.is_empty() {
-            let (reads, view) = (reads.split_off(reads.len().saturating_sub(READS_PER_JOB)), view.clone());
+            let reads = reads.split_off(reads.len().saturating_sub(READS_PER_JOB));
+            let (view, entries) = (view.clone(), entries.clone());
             self.outbox.start_job(JobKind::Read, move || {
                 let replies = reads.into_iter().map(|(address, database, read, limit)| {
-                    serve_eventual_read(shard, &*view, database, &read, limit).map(|reply| (address, reply))
+                    let reply = match read {
+                        FollowerRead::Keys(read) => {
+                            serve_eventual_read(shard, &*view, database, &read, limit)
+                        }
+                        FollowerRead::Changes(changes) => {
+                            serve_follower_changes(shard, &*view, &entries, database, &changes, limit)
+                        }
+                    };
+                    reply.map(|reply| (address, reply))
                 });
                 replies.collect::<Result<_, _>>().map(Completion::ReadsServed)
             });
         }
+    }
+
+    /// Returns the terms and the data of the first committed entries that are not applied.
+    fn list_unapplied_data(&self) -> Arc<[(u64, Bytes)]> {
+        let applied_index = self.store.applied.index;
+        let entries = self.raft.store().iter_cached(applied_index + 1).expect("unapplied entries are cached");
+        let entries = entries.take(self.raft.raft_log.committed.saturating_sub(applied_index) as usize);
+        let entries = collect_entries(entries, 2 * self.config.apply_threshold_bytes);
+        entries.iter().filter_map(|entry| Some((entry.get_term(), entry.get_data()?))).collect()
     }
 
     pub(crate) fn handle_reads_served(&mut self, replies: Vec<(ReplyAddress, Option<ShardReply>)>) {

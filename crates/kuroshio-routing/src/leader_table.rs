@@ -4,6 +4,7 @@ use kuroshio_proto::{NodeId, ShardId};
 
 use crate::DeterministicMap;
 use crate::message::GroupView;
+use crate::router::FeedOffload;
 
 #[derive(Default)]
 pub(crate) struct ShardState {
@@ -21,6 +22,7 @@ pub(crate) struct ShardState {
     pub last_reply_us: u64,
     /// The earliest time of the next `QueryGroup`.
     pub next_query_us: u64,
+    pub feed_offload: FeedOffload,
 }
 
 impl ShardState {

@@ -138,6 +138,7 @@ impl SimulationConfig {
                 ingress_count: random.random_range(1..=3),
                 prefers_leader: random.random(),
                 max_pending_bytes: random.choose_value(&[8 << 10, 256 << 20, 256 << 20]),
+                large_feed_page_bytes: random.choose_value(&[0, 8 << 10]),
             },
             moves: MoveConfig {
                 max_snapshot_bytes_per_s: random.choose_value(&[32 << 10, 48 << 20]),

@@ -1,6 +1,7 @@
 //! The state machine that tracks each request from its arrival to its result.
 
 mod admission;
+mod feed_offload;
 mod leaders;
 mod peek;
 mod replies;
@@ -19,6 +20,7 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::feed_offload::FeedOffload;
 pub use self::peek::{is_ok_result, is_tenant_commit};
 use self::windows::{Permit, Windows};
 use crate::ingress_table::IngressTable;
@@ -60,11 +62,19 @@ pub struct RouterConfig {
     /// is still free, so an overloaded one leaves a third to the others.
     #[serde(skip)]
     pub max_pending_bytes: usize,
+    /// The size of a feed page from which the next polls of its shard try a follower first.
+    #[serde(skip)]
+    pub large_feed_page_bytes: usize,
 }
 
 impl Default for RouterConfig {
     fn default() -> Self {
-        Self { ingress_count: 3, prefers_leader: false, max_pending_bytes: 256 << 20 }
+        Self {
+            ingress_count: 3,
+            prefers_leader: false,
+            max_pending_bytes: 256 << 20,
+            large_feed_page_bytes: 8 << 10,
+        }
     }
 }
 

@@ -6,6 +6,8 @@ use kuroshio_proto::{ShardRequest, codec};
 const COMMIT_VARIANT: u32 = 0;
 const READ_VARIANT: u32 = 3;
 const OK_VARIANT: u32 = 0;
+/// Those of `Operation::Changes` and `Operation::SmallChanges`.
+const CHANGES_VARIANTS: [u32; 2] = [4, 12];
 
 fn has_variant(encoded: &[u8], variant: u32) -> bool {
     codec::decode_prefix::<u32>(encoded).is_ok_and(|(index, _)| index == variant)
@@ -19,6 +21,12 @@ pub fn is_tenant_commit(request: &ShardRequest) -> bool {
 /// Returns whether `request` is a read of a tenant's database.
 pub(super) fn is_tenant_read(request: &ShardRequest) -> bool {
     has_variant(&request.operation, READ_VARIANT) && !request.route.database.is_system()
+}
+
+/// Returns whether `request` polls the feed of a tenant's database.
+pub(super) fn is_tenant_feed_poll(request: &ShardRequest) -> bool {
+    CHANGES_VARIANTS.iter().any(|&variant| has_variant(&request.operation, variant))
+        && !request.route.database.is_system()
 }
 
 /// Returns whether an encoded `OperationResult` is `Ok`.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use kuroshio_proto::{Forwarding, NodeId, Now, ReplyAddress, ShardReply};
 
 use super::admission::{get_memory_bytes, get_share_index};
+use super::peek::is_tenant_feed_poll;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, is_ok_result};
 use crate::message::{Header, encode_reply};
 
@@ -45,6 +46,9 @@ impl<C> Router<C> {
             Target::Ingress(_) if state.local_view.is_none() => state.leader = leader.or(state.leader),
             _ if state.leader == Some(sender) => state.last_reply_us = now_us,
             _ => {}
+        }
+        if result.len() >= self.config.large_feed_page_bytes && is_tenant_feed_poll(&request) {
+            state.feed_offload.record_large_page(now_us);
         }
         let known_leader = state.leader;
         self.deliver_result(origin, known_leader, result);

@@ -1,6 +1,6 @@
 //! Chooses the target of a request and sends it.
 
-use kuroshio_proto::{ReplyAddress, ShardId};
+use kuroshio_proto::{ReplyAddress, ShardId, ShardRequest};
 
 use super::{
     OVERLOAD_MARGIN_US, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router, RouterOutput, Target,
@@ -46,11 +46,16 @@ impl<C> Router<C> {
     }
 
     pub(super) fn transmit_request(&mut self, now_us: u64, token: u64, target: Target) {
+        let feed_follower = self.choose_feed_follower(now_us, token, target);
+        let target = feed_follower.map_or(target, Target::Replica);
         let pending = self.pending.get_mut(&token).expect("only a pending request is transmitted");
-        let request = &pending.request;
+        let follower_request =
+            feed_follower.map(|_| ShardRequest { allows_follower: true, ..pending.request.clone() });
+        let request = follower_request.as_ref().unwrap_or(&pending.request);
         let wait_us = u64::from(request.wait_ms) * 1000;
         let (peer, relay, base_timeout_us, hold_us) = match target {
             Target::Parked => return self.park_request(now_us, token),
+            Target::Replica(peer) if feed_follower.is_some() => (peer, None, DIRECT_RESEND_US / 2, 0),
             Target::Replica(peer) if request.allows_follower => (peer, None, RELAY_MARGIN_US, 0),
             Target::Replica(peer) if peer.get_region() == self.node.get_region() => {
                 (peer, None, DIRECT_RESEND_US, wait_us)

@@ -1,7 +1,9 @@
 //! The change feed under failovers, trimming and overload.
 
+use std::time::Duration;
+
 use kuroshio_proto::{
-    ChangesRequest, FeedEvent, Mutation, Operation, RequestError, Response, UnknownReason, key,
+    ChangesRequest, FeedEvent, Mutation, NodeId, Operation, RequestError, Response, UnknownReason, Value, key,
 };
 use kuroshio_sim::LinkFault;
 
@@ -74,5 +76,65 @@ fn no_event_at_or_below_a_position_follows_it_under_overload() {
         }
     }
     assert!(scenario.get_metrics(A).pipeline.unwrap().refused_count > 0);
+    scenario.finish();
+}
+
+fn commit_large_value(scenario: &mut Scenario) {
+    let value = Value::Bytes(vec![7; 10_000].into());
+    scenario.commit_mutations(vec![Mutation::Set { key: key!["large"], value, expiry: None }]);
+}
+
+fn pause_node_for(scenario: &mut Scenario, node: NodeId, duration: Duration) {
+    scenario.simulation.pause_node(node, false);
+    scenario.simulation.schedule_action(duration, move |simulation| simulation.resume_node(node));
+}
+
+/// Returns the sequence numbers of the page after `after`, and the virtual time that its poll took.
+fn poll_feed(scenario: &mut Scenario, gateway: NodeId, after: u64) -> (Vec<u64>, Duration) {
+    let request = ChangesRequest { after: Some(after), limit: 100, wait_ms: 0, prefix: None };
+    let operation = [Operation::Changes, Operation::SmallChanges][after as usize % 2](request);
+    let start_us = scenario.simulation.get_time_us();
+    let page = expect_page(scenario.call_operation(gateway, &operation));
+    (list_sequences(&page.events), Duration::from_micros(scenario.simulation.get_time_us() - start_us))
+}
+
+#[test]
+fn followers_serve_a_feed_while_its_pages_are_large() {
+    for gateway in [GATEWAY, B] {
+        let mut scenario = Scenario::start(|setup| setup.config.replica.apply_interval_us = 1_000_000);
+        commit_large_value(&mut scenario);
+        commit_large_value(&mut scenario);
+        scenario.commit_increments(1);
+        scenario.simulation.run_for(300 * MILLISECOND);
+        assert_eq!(poll_feed(&mut scenario, gateway, 0).0, [1, 2, 3]);
+        // The follower has no further event, so the leader confirms the end of the feed.
+        assert!(poll_feed(&mut scenario, gateway, 3).0.is_empty());
+
+        // A poll that reached the leader would wait for the end of its pause.
+        pause_node_for(&mut scenario, A, 50 * MILLISECOND);
+        for (after, expected) in [(0, &[1, 2, 3][..]), (1, &[2, 3])] {
+            let (sequences, duration) = poll_feed(&mut scenario, gateway, after);
+            assert_eq!(sequences, expected);
+            assert!(duration < 20 * MILLISECOND, "the poll took {duration:?}");
+        }
+
+        scenario.simulation.run_for(2 * SECOND);
+        pause_node_for(&mut scenario, A, 50 * MILLISECOND);
+        let (sequences, duration) = poll_feed(&mut scenario, gateway, 2);
+        assert_eq!(sequences, [3]);
+        assert!(duration >= 50 * MILLISECOND, "the poll of a quiet feed took {duration:?}");
+        scenario.finish();
+    }
+}
+
+#[test]
+fn silent_follower_delays_one_poll_of_a_busy_feed() {
+    let mut scenario = Scenario::start(|_| {});
+    commit_large_value(&mut scenario);
+    scenario.simulation.run_for(500 * MILLISECOND);
+    pause_node_for(&mut scenario, C, 4 * SECOND);
+    let polls: Vec<_> = (0..20).map(|_| poll_feed(&mut scenario, GATEWAY, 0)).collect();
+    assert!(polls.iter().all(|(sequences, _)| sequences == &[1]));
+    assert_eq!(polls.iter().filter(|(_, duration)| *duration > 100 * MILLISECOND).count(), 1);
     scenario.finish();
 }
