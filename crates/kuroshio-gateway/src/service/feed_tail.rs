@@ -7,12 +7,14 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, FeedEvent};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use super::Service;
 
@@ -20,6 +22,10 @@ use super::Service;
 const WINDOW_BYTES: usize = 2 * 1024 * 1024;
 /// The `wait_ms` of a tail's poll, which is also the time for which a tail outlives its last subscriber.
 const POLL_WAIT_MS: u32 = 10_000;
+/// The least time from a poll with a page of `BUSY_PAGE_BYTES` to the next. A busy feed then takes few polls, and a
+/// follower has learned of new events before each.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const BUSY_PAGE_BYTES: usize = 4 * 1024;
 /// The `limit` of a stream's polls.
 pub const STREAM_PAGE_EVENT_COUNT: u32 = 10_000;
 
@@ -143,8 +149,12 @@ impl Service {
     }
 
     async fn run_tail(self: Arc<Self>, name: Arc<str>, window: watch::Sender<Window>) {
-        let mut wait_ms = POLL_WAIT_MS;
+        let (mut wait_ms, mut next_poll_time) = (POLL_WAIT_MS, None);
         loop {
+            if let Some(time) = next_poll_time {
+                sleep_until(time).await;
+            }
+            let start_time = Instant::now();
             let after = Some(window.borrow().get_last_sequence());
             let request = ChangesRequest { after, limit: STREAM_PAGE_EVENT_COUNT, wait_ms, prefix: None };
             let mut reservation = self.budget.create_reservation(None);
@@ -155,6 +165,8 @@ impl Service {
                     can_continue = (!has_events && wait_ms == 0) || window.append_events(page.events);
                     has_events
                 });
+                next_poll_time = (reservation.get_size_bytes() >= BUSY_PAGE_BYTES)
+                    .then(|| start_time + BUSY_POLL_INTERVAL);
                 // The next page of a busy database is probably large too, and a long poll would need two round trips.
                 wait_ms =
                     if reservation.get_size_bytes() > SMALL_RESULT_BYTES / 2 { 0 } else { POLL_WAIT_MS };

@@ -1,6 +1,6 @@
 //! Server-sent events and long polls.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kuroshio_proto::Operation;
@@ -79,6 +79,22 @@ async fn subscribers_that_have_caught_up_share_one_poll() {
     // Each subscriber polls about twice to catch up. Without sharing it would poll once per event.
     let poll_count = count_polls(&gateway);
     assert!(poll_count < 5 * SUBSCRIBER_COUNT, "poll_count is {poll_count}");
+}
+
+#[tokio::test]
+async fn busy_feed_is_polled_at_intervals() {
+    let gateway = TestGateway::start().await;
+    let mut stream = EventStream::open(request_changes(&gateway, "after=now")).await;
+    let start_time = Instant::now();
+    for sequence in 1..=200 {
+        gateway.set_key(json!([sequence]), &"x".repeat(5000)).await;
+    }
+    for sequence in 1..=200 {
+        stream.read_event(sequence).await;
+    }
+    // An interval of 10 ms has one poll with events, and at most one without.
+    let (poll_count, max_count) = (count_polls(&gateway), 10 + start_time.elapsed().as_millis() as usize / 5);
+    assert!(poll_count <= max_count, "poll_count is {poll_count}, expected at most {max_count}");
 }
 
 #[tokio::test]

@@ -33,3 +33,24 @@ pub(super) fn is_tenant_feed_poll(request: &ShardRequest) -> bool {
 pub fn is_ok_result(encoded_result: &[u8]) -> bool {
     has_variant(encoded_result, OK_VARIANT)
 }
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::{ChangesRequest, DatabaseId, Operation, ReadRequest, Route, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn only_both_forms_of_changes_are_feed_polls() {
+        let changes = ChangesRequest { after: Some(0), limit: 1, wait_ms: 0, prefix: None };
+        let route = Route { shard: ShardId(1), database: DatabaseId::FIRST_TENANT };
+        for (operation, expected) in [
+            (Operation::Changes(changes.clone()), true),
+            (Operation::SmallChanges(changes), true),
+            (Operation::SmallRead(ReadRequest::default()), false),
+            (Operation::Describe, false),
+        ] {
+            assert_eq!(is_tenant_feed_poll(&ShardRequest::new(route, &operation)), expected, "{operation:?}");
+        }
+    }
+}

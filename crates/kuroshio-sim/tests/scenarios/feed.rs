@@ -91,10 +91,8 @@ fn pause_node_for(scenario: &mut Scenario, node: NodeId, duration: Duration) {
 
 /// Returns the sequence numbers of the page after `after`, and the virtual time that its poll took.
 fn poll_feed(scenario: &mut Scenario, gateway: NodeId, after: u64) -> (Vec<u64>, Duration) {
-    let request = ChangesRequest { after: Some(after), limit: 100, wait_ms: 0, prefix: None };
-    let operation = [Operation::Changes, Operation::SmallChanges][after as usize % 2](request);
     let start_us = scenario.simulation.get_time_us();
-    let page = expect_page(scenario.call_operation(gateway, &operation));
+    let page = expect_page(scenario.call_operation(gateway, &build_changes(after, 100, 0)));
     (list_sequences(&page.events), Duration::from_micros(scenario.simulation.get_time_us() - start_us))
 }
 
