@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use kuroshio_pipeline::UNRESERVED_RESULT_BYTES;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{NodeId, Now};
+use kuroshio_replica::Replica;
 use kuroshio_routing::{
     ClusterClient, GatewayAffinity, ResultSink, Router, RouterOutput, Submission, is_bulk_request,
     is_result_message,
@@ -138,6 +139,9 @@ impl Node {
                 }
                 RouterOutput::ReplicaMessage(sender, shard, message) => {
                     self.deliver_replica_message(sender, shard, message);
+                }
+                RouterOutput::LeaderQuery(shard) => {
+                    self.send_shard_input(shard, ShardInput::Call(Box::new(Replica::handle_leader_query)));
                 }
                 RouterOutput::Result((sink, tag, _), result) => {
                     push_to_group(&mut results, sink, (tag, result), Arc::ptr_eq);

@@ -31,6 +31,8 @@ const MIN_OFFLOADED_REPLY_COUNT: usize = 64;
 /// The replies that are routed under one hold of the router's lock, for which all other shards wait.
 const MAX_ROUTED_REPLY_COUNT: usize = 512;
 const REPORT_INTERVAL_US: u64 = 20_000;
+/// A loop that may wait longer than this, as a quiescent one does, reports first.
+const MAX_REPORT_AGE_US: u64 = 500_000;
 
 pub(crate) type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now) + Send>;
 
@@ -166,12 +168,12 @@ impl ShardTask {
             if self.node.config.worker_thread_count.get() > 1 && meter.choose_mode(now.monotonic_us) != mode {
                 return Ok(ControlFlow::Continue(()));
             }
-            if now.monotonic_us >= next_report_us {
+            let release_us = if self.held_requests.is_empty() { u64::MAX } else { self.next_release_us };
+            let deadline_us = self.replica.get_next_deadline_us().min(release_us);
+            if now.monotonic_us >= next_report_us || deadline_us > now.monotonic_us + MAX_REPORT_AGE_US {
                 next_report_us = now.monotonic_us + REPORT_INTERVAL_US;
                 *self.handle.report.lock() = ShardReport::from_replica(&self.replica);
             }
-            let release_us = if self.held_requests.is_empty() { u64::MAX } else { self.next_release_us };
-            let deadline_us = self.replica.get_next_deadline_us().min(release_us);
             if deadline_us <= now.monotonic_us || !self.inbox.is_empty() {
                 // The tasks that send this iteration's outputs may be queued on this thread.
                 tokio::task::yield_now().await;

@@ -119,13 +119,14 @@ impl Replica {
 
     /// Returns the longest duration of a running or recent fsync or write to the store.
     pub(crate) fn get_recent_storage_delay_us(&self) -> u64 {
-        self.get_storage_delay_us().max(self.storage_durations.get_duration_us(self.clock.time_us))
+        self.get_storage_delay_us().max(self.storage_durations.get_duration_us(self.clock.age_us))
     }
 
     /// Records the completion of an fsync or an apply. The limit keeps one long stall from counting for minutes.
     pub(crate) fn record_storage_duration(&mut self, start_us: Option<u64>) {
         let (time_us, max_us) = (self.clock.time_us, 2 * self.config.timing.stall_timeout_us);
-        self.storage_durations.record_duration(time_us, (time_us - start_us.unwrap_or(time_us)).min(max_us));
+        let duration_us = (time_us - start_us.unwrap_or(time_us)).min(max_us);
+        self.storage_durations.record_duration(self.clock.age_us, duration_us);
     }
 
     pub(crate) fn is_storage_stalled(&self) -> bool {
@@ -212,7 +213,7 @@ impl Replica {
         }
         let (store, log) = (&mut self.store, self.raft.store());
         let is_due = store.is_compaction_requested
-            || self.clock.time_us >= store.flush_us
+            || self.clock.age_us >= store.flush_us
             || log.measure_bytes(store.flush_index, store.applied.index) >= self.config.flush_threshold_bytes;
         if !is_due || store.is_flushing {
             return;
@@ -221,7 +222,7 @@ impl Replica {
         // by another shard, or by the store itself, make this one unnecessary.
         let required_index =
             if store.is_compaction_requested { store.applied.index } else { store.flush_index };
-        store.flush_us = self.clock.time_us + self.config.flush_interval_us;
+        store.flush_us = self.clock.age_us + self.config.flush_interval_us;
         store.flush_index = store.applied.index;
         if required_index <= store.durable_index {
             return self.compact_log();

@@ -10,6 +10,8 @@ use kuroshio_proto::{DiskId, NodeId, ShardId};
 pub struct Timing {
     /// The interval between the leader's heartbeats.
     pub heartbeat_interval_us: u64,
+    /// The time that a shard with nothing to do adds to that interval. It adds 1.5 times as much to the election timeout.
+    pub quiescent_interval_us: u64,
     /// The time without a message from the leader after which the first follower campaigns.
     pub election_timeout_us: u64,
     /// The additional delay of each further follower, which avoids split votes.
@@ -32,6 +34,7 @@ impl Timing {
         let round_trip_us = max_round_trip.as_micros() as u64;
         Self {
             heartbeat_interval_us: 75_000 + round_trip_us / 4,
+            quiescent_interval_us: 2_000_000,
             election_timeout_us: 300_000 + 2 * round_trip_us,
             election_stagger_us: 40_000 + 3 * round_trip_us / 2,
             retransmit_timeout_us: 60_000 + 5 * round_trip_us / 4,

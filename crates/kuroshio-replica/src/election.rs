@@ -100,7 +100,7 @@ impl Replica {
         if !should_defer && !self.writes.is_holding_vote() {
             if self.election.pre_vote_count > 0 {
                 for voter in &self.membership.voters {
-                    self.outbox.mark_urgent(voter.node, self.clock.time_us);
+                    self.outbox.mark_urgent(voter.node, self.clock.age_us);
                 }
             }
             self.election.pre_vote_count = self.election.pre_vote_count.saturating_add(1);
@@ -128,6 +128,9 @@ impl Replica {
         is_pre_vote: bool,
         last: Position,
     ) {
+        // The sender may have missed the heartbeats of a quiescent shard, or noticed its leader's silence first.
+        self.handle_heartbeat_request();
+        self.request_heartbeat();
         let timing = self.config.timing;
         let is_leader_alive = self.get_leader().is_some_and(|leader| leader != sender.node)
             && self.get_leaderless_us() < self.detector.timeout_us * 2 / 3;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use kuroshio_proto::NodeId;
 
 use crate::Timing;
+use crate::clock::Clock;
 
 const HALF_LIFE_US: u64 = 20_000_000;
 /// The election timeout is this multiple of the recent delay of a heartbeat.
@@ -76,18 +77,18 @@ impl FailureDetector {
     }
 
     /// Ends the silence of `node`, and updates `timeout_us`.
-    pub fn record_message(&mut self, node: NodeId, time_us: u64) {
+    pub fn record_message(&mut self, node: NodeId, clock: &Clock) {
+        let Clock { time_us, age_us, .. } = *clock;
         if let Some(Watch { start_us, is_leader }) = self.watches.remove(&node)
             && let max_silence_factor =
                 if is_leader { MAX_LEADER_SILENCE_FACTOR } else { MAX_FOLLOWER_SILENCE_FACTOR }
             && time_us - start_us <= max_silence_factor * self.timeout_us
         {
             let delay_us = (time_us - start_us).saturating_sub(self.timing.heartbeat_interval_us);
-            self.required_timeout
-                .record_duration(time_us, (DELAY_FACTOR * delay_us).min(2 * self.timeout_us));
+            self.required_timeout.record_duration(age_us, (DELAY_FACTOR * delay_us).min(2 * self.timeout_us));
         }
         let min_us = self.timing.election_timeout_us;
         self.timeout_us =
-            self.required_timeout.get_duration_us(time_us).clamp(min_us, MAX_TIMEOUT_FACTOR * min_us);
+            self.required_timeout.get_duration_us(age_us).clamp(min_us, MAX_TIMEOUT_FACTOR * min_us);
     }
 }

@@ -60,6 +60,7 @@ impl Replica {
             tracing::info!(shard = %self.config.shard, term, leader = %sender.node, "following a leader");
         }
         self.raft.leader_id = sender.id;
+        self.clock.resume_time();
         self.record_leader_contact(sender);
         self.detector.watch_leader(sender.node, self.clock.time_us);
         self.absorb_raft_changes();
@@ -134,6 +135,7 @@ impl Replica {
             storage_delay_us: self.get_recent_storage_delay_us(),
             install: self.get_install_state(),
             is_disk_full: self.budget.is_disk_full(),
+            is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
         };
         self.outbox.send_message(leader, self.raft.term, &Body::HeartbeatReply(reply));
     }

@@ -150,7 +150,7 @@ impl Replica {
         match self.leadership.as_mut().filter(|leadership| leadership.term == term) {
             Some(Leadership { pipeline: Some(pipeline), running_jobs, .. }) => {
                 if let Some(start_us) = running_jobs.remove(&job_number) {
-                    self.job_durations.record_duration(self.clock.time_us, self.clock.time_us - start_us);
+                    self.job_durations.record_duration(self.clock.age_us, self.clock.time_us - start_us);
                 }
                 pipeline.handle_job_result(self.clock.now, result)
             }
@@ -202,7 +202,8 @@ impl Replica {
     /// by its age, up to a limit, so that the time is current although heartbeats are rare.
     fn compute_quorum_time_ms(&self) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
-        let max_age_us = 2 * self.config.timing.election_timeout_us;
+        let max_age_us =
+            2 * self.config.timing.election_timeout_us + self.config.timing.quiescent_interval_us;
         self.membership.find_quorum_value(|voter| match leadership.peers.get(&voter.id) {
             Some(peer) => peer.wall_clock.map_or(0, |reading| {
                 reading.wall_ms + (self.clock.now.monotonic_us - reading.monotonic_us).min(max_age_us) / 1000

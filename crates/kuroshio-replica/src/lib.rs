@@ -34,6 +34,7 @@ mod leader;
 mod membership;
 mod message;
 mod outbox;
+mod quiescence;
 mod reconfiguration;
 mod records;
 mod recovery;

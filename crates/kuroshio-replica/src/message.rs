@@ -41,6 +41,8 @@ pub(crate) enum Body {
     },
     Heartbeat(Heartbeat),
     HeartbeatReply(HeartbeatReply),
+    /// The sender is no longer quiescent, and its election timeout is running.
+    HeartbeatRequest,
     /// Answers a heartbeat for a replica that is lost or cannot complete its recovery.
     ReplicaUnavailable,
     VoteRequest {
@@ -94,6 +96,8 @@ pub(crate) struct Heartbeat {
     pub replicated_index: u64,
     /// The index after which the log is retained for a member that is catching up.
     pub releasable_index: u64,
+    /// Whether the next heartbeat may come a quiescent interval later, if every follower agrees.
+    pub is_quiescent: bool,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -106,6 +110,8 @@ pub(crate) struct HeartbeatReply {
     pub install: InstallState,
     /// Whether the sender's disk is at its free-space reserve.
     pub is_disk_full: bool,
+    /// Whether the sender has suspended its election timeout.
+    pub is_quiescent: bool,
 }
 
 /// Whether a follower's store holds an incomplete snapshot.
@@ -238,6 +244,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         Body::MembershipNotice { membership, .. } => membership.is_valid(),
         Body::AppendAccepted { .. }
         | Body::HeartbeatReply(_)
+        | Body::HeartbeatRequest
         | Body::ReplicaUnavailable
         | Body::SnapshotReply(..)
         | Body::Recover { .. }

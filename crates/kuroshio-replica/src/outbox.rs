@@ -90,12 +90,12 @@ impl Outbox {
     }
 
     /// Lets small messages to `node` bypass the appends, requests and replies that are queued for it.
-    pub fn mark_urgent(&mut self, node: NodeId, time_us: u64) {
-        self.urgent_nodes.insert(node, time_us + URGENT_DURATION_US);
+    pub fn mark_urgent(&mut self, node: NodeId, age_us: u64) {
+        self.urgent_nodes.insert(node, age_us + URGENT_DURATION_US);
     }
 
-    pub fn expire_urgent_nodes(&mut self, time_us: u64) {
-        self.urgent_nodes.retain(|_, end_us| time_us < *end_us);
+    pub fn expire_urgent_nodes(&mut self, age_us: u64) {
+        self.urgent_nodes.retain(|_, end_us| age_us < *end_us);
     }
 
     pub fn send_message(&mut self, to: Address, term: u64, body: &Body) {

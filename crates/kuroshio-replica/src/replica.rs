@@ -96,11 +96,11 @@ impl Replica {
         if is_addressed
             && !matches!(body, Body::VoteRequest { .. } | Body::Snapshot(_) | Body::SnapshotReply(..))
         {
-            self.detector.record_message(from, self.clock.time_us);
+            self.detector.record_message(from, &self.clock);
         }
         // Only a request extends the urgency, so that two replicas do not keep each other in it.
         if header.is_urgent && matches!(body, Body::Heartbeat(_) | Body::VoteRequest { .. }) {
-            self.outbox.mark_urgent(from, self.clock.time_us);
+            self.outbox.mark_urgent(from, self.clock.age_us);
         }
         match body {
             Body::Recover { nonce, first_version } => self.handle_recover(sender, nonce, first_version),
@@ -131,6 +131,7 @@ impl Replica {
             _ if !self.accept_follower(sender, header) => {}
             Body::AppendAccepted { index } => self.handle_append_accepted(sender, index),
             Body::AppendRejected { index, hint } => self.handle_append_rejected(sender, index, hint),
+            Body::HeartbeatRequest => self.handle_heartbeat_request(),
             Body::HeartbeatReply(reply) => self.handle_heartbeat_reply(sender, reply),
         }
     }
@@ -186,7 +187,7 @@ impl Replica {
     /// inputs, and at `get_next_deadline_us`. An error is a failure of the local storage.
     pub fn advance(&mut self, now: Now, outputs: &mut Vec<ReplicaOutput>) -> Result<(), StorageError> {
         self.update_time(now);
-        self.outbox.expire_urgent_nodes(self.clock.time_us);
+        self.outbox.expire_urgent_nodes(self.clock.age_us);
         self.advance_admission();
         if self.admission.removal.is_none() {
             self.advance_recovery();
@@ -201,6 +202,7 @@ impl Replica {
             self.report_group();
         }
         self.advance_requests();
+        self.advance_quiescence();
         outputs.extend(self.writes.submit_records(self.clock.time_us, self.raft.term));
         outputs.append(&mut self.outbox.outputs);
         if !self.outbox.replies.is_empty() {

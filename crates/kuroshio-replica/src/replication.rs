@@ -33,6 +33,8 @@ pub(crate) struct Peer {
     pub can_lead: bool,
     pub storage_delay_us: u64,
     pub is_disk_full: bool,
+    /// Whether the peer became quiescent in `answered_round`.
+    pub is_quiescent: bool,
     /// Whether the peer's node has reported it lost or unable to recover.
     pub is_unavailable: bool,
     is_disconnected: bool,
@@ -60,6 +62,7 @@ impl Peer {
             can_lead: false,
             storage_delay_us: 0,
             is_disk_full: false,
+            is_quiescent: false,
             is_unavailable: false,
             is_disconnected: false,
             install: InstallState::None,
@@ -188,6 +191,7 @@ impl Replica {
         {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
             (peer.is_disk_full, peer.storage_delay_us) = (reply.is_disk_full, reply.storage_delay_us);
+            peer.is_quiescent = reply.is_quiescent;
             if reply.round > peer.installed_round {
                 peer.record_install(self.clock.time_us, reply.install);
             }
@@ -319,17 +323,22 @@ impl Replica {
             return;
         }
         self.store.releasable_index = self.get_releasable_index().min(self.raft.raft_log.committed);
+        let is_quiescent = self.leadership.as_ref().is_some_and(|leadership| self.can_quiesce(leadership));
         let Some(mut leadership) = self.leadership.take() else { return };
         leadership.round += 1;
         leadership.round_started_us = time_us;
-        leadership.heartbeat_us = time_us + self.config.timing.heartbeat_interval_us;
+        let timing = self.config.timing;
+        // Quiescent followers need another round only if this one is lost, and between regions it outlasts the interval.
+        let awaits_replies = is_quiescent && leadership.peers.values().all(|peer| peer.is_quiescent);
+        let reply_timeout_us = if awaits_replies { timing.retransmit_timeout_us } else { 0 };
+        leadership.heartbeat_us = time_us + timing.heartbeat_interval_us.max(reply_timeout_us);
         let commit_index = self.raft.raft_log.committed;
         let matched_indexes = leadership.peers.keys().map(|&id| self.get_matched_index(id));
         self.store.replicated_index = matched_indexes.fold(commit_index, u64::min);
-        let late_us = self.config.timing.heartbeat_interval_us + self.config.timing.retransmit_timeout_us;
+        let late_us = timing.heartbeat_interval_us + timing.retransmit_timeout_us;
         for peer in leadership.peers.values() {
             if time_us - peer.contact_us >= late_us {
-                self.outbox.mark_urgent(peer.address.node, time_us);
+                self.outbox.mark_urgent(peer.address.node, self.clock.age_us);
             }
             let heartbeat = Heartbeat {
                 round: leadership.round,
@@ -337,6 +346,7 @@ impl Replica {
                 leader_commit_index: (commit_index >= leadership.first_index).then_some(commit_index),
                 replicated_index: self.store.replicated_index,
                 releasable_index: self.store.releasable_index,
+                is_quiescent,
             };
             self.outbox.send_message(peer.address, leadership.term, &Body::Heartbeat(heartbeat));
         }

@@ -95,7 +95,7 @@ impl Replica {
         }
         let job_delay_us = leadership.running_jobs.values().next().map_or(0, |start_us| time_us - start_us);
         let storage_delay_us = self.get_storage_delay_us();
-        if time_us - self.stall_backoff.last_stall_us > STALL_BACKOFF_RESET_US {
+        if self.clock.age_us - self.stall_backoff.last_stall_us > STALL_BACKOFF_RESET_US {
             self.stall_backoff.exponent = 0;
         }
         let timeout_us = timing.stall_timeout_us << self.stall_backoff.exponent;
@@ -104,7 +104,7 @@ impl Replica {
             return;
         }
         let usual_delay_us =
-            self.job_durations.get_duration_us(time_us).max(self.get_recent_storage_delay_us());
+            self.job_durations.get_duration_us(self.clock.age_us).max(self.get_recent_storage_delay_us());
         let is_job_stalled = job_delay_us >= timeout_us.max(JOB_STALL_FACTOR * usual_delay_us);
         let faster_successor = self
             .find_successor(storage_delay_us / STORAGE_STALL_FACTOR)
@@ -116,7 +116,7 @@ impl Replica {
             tracing::warn!(shard = %self.config.shard, job_delay_us, storage_delay_us, "the leader has stalled");
             self.metrics.stall_count += 1;
             let exponent = (self.stall_backoff.exponent + 1).min(5);
-            self.stall_backoff = StallBackoff { exponent, last_stall_us: time_us };
+            self.stall_backoff = StallBackoff { exponent, last_stall_us: self.clock.age_us };
             if successor.is_none() {
                 self.step_down();
             }

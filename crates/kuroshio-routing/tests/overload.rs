@@ -104,6 +104,7 @@ impl Model {
         for output in self.router.take_outputs() {
             match output {
                 RouterOutput::Request(address, _) => self.queue.push_back(address),
+                RouterOutput::LeaderQuery(_) => {}
                 RouterOutput::Result(call, result) => {
                     let is_refused = !is_ok_result(&result);
                     assert!(

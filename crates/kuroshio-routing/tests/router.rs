@@ -29,6 +29,8 @@ struct Network {
     silent_nodes: BTreeSet<NodeId>,
     leader: Option<NodeId>,
     is_sealed: bool,
+    /// The nodes whose replicas were told of unanswered requests.
+    queried_nodes: BTreeSet<NodeId>,
     /// The operations that a leader executed.
     executed: Vec<Bytes>,
     /// The completion time and the result of each caller.
@@ -113,6 +115,7 @@ impl Network {
                     RouterOutput::Result(caller, result) => {
                         assert_eq!(self.results.insert(caller, (now.monotonic_us, result)), None);
                     }
+                    RouterOutput::LeaderQuery(_) => _ = self.queried_nodes.insert(node),
                     RouterOutput::ReplicaMessage(..) => panic!("no replica sends messages"),
                 }
             }
@@ -218,6 +221,18 @@ fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
     network.run_for_ms(100);
     assert!(network.get_completion_ms(1) < 10);
     assert!((400..=450).contains(&network.get_completion_ms(2)));
+}
+
+#[test]
+fn followers_hear_of_requests_only_if_the_leader_is_silent() {
+    let mut network = Network::new(build_config());
+    network.submit_request(MEMBERS[0], 1, false);
+    network.run_for_ms(500);
+    assert_eq!(network.queried_nodes, [].into());
+    network.silent_nodes.insert(MEMBERS[1]);
+    network.submit_request(MEMBERS[0], 2, false);
+    network.run_for_ms(50);
+    assert_eq!(network.queried_nodes, [MEMBERS[0], MEMBERS[2]].into());
 }
 
 #[test]

@@ -252,23 +252,25 @@ mod tests {
         fn handle_disconnect(&self, _peer: NodeId) {}
     }
 
+    fn start_transport(authority: &ClusterAuthority, node: NodeId) -> Transport {
+        let config = TransportConfig {
+            node,
+            listen_address: ([127, 0, 0, 1], 0).into(),
+            credentials: authority.issue_node_credentials(node).unwrap(),
+            redundancy: RedundancyConfig::default(),
+            emulation: None,
+            max_queued_bytes: 128 << 20,
+        };
+        Transport::start(config, Arc::new(DiscardingHandler)).unwrap()
+    }
+
     /// Connects with TLS configurations that the public API would refuse, and returns the initiator's error.
     async fn wait_for_refusal(
         acceptor_node: NodeId,
         modify: impl Fn(&ClusterAuthority, &mut TlsConfigs),
     ) -> Arc<str> {
         let authority = ClusterAuthority::generate().unwrap();
-        let [initiator, acceptor] = [INITIATOR, acceptor_node].map(|node| {
-            let config = TransportConfig {
-                node,
-                listen_address: ([127, 0, 0, 1], 0).into(),
-                credentials: authority.issue_node_credentials(node).unwrap(),
-                redundancy: RedundancyConfig::default(),
-                emulation: None,
-                max_queued_bytes: 128 << 20,
-            };
-            Transport::start(config, Arc::new(DiscardingHandler)).unwrap()
-        });
+        let [initiator, acceptor] = [INITIATOR, acceptor_node].map(|node| start_transport(&authority, node));
         modify(&authority, &mut initiator.context.tls.write());
         initiator.set_peer_address(acceptor_node, acceptor.get_local_address().to_string());
         initiator.keep_link_warm(acceptor_node);
@@ -279,6 +281,28 @@ mod tests {
                 return error;
             }
         }
+    }
+
+    #[tokio::test]
+    async fn both_directions_share_one_of_two_tcp_connections() {
+        let authority = ClusterAuthority::generate().unwrap();
+        let [lower, higher] = [INITIATOR, ACCEPTORS[0]].map(|node| start_transport(&authority, node));
+        let higher_peer = lower.context.get_or_create_peer(ACCEPTORS[0]);
+        for _ in 0..2 {
+            let address = higher.get_local_address();
+            tcp::connect_to_peer(&lower.context, &higher_peer, Channel::Primary, address).await.unwrap();
+        }
+        let lower_peer = higher.context.get_or_create_peer(INITIATOR);
+        let [first_at_lower, first_at_higher] = [&higher_peer, &lower_peer]
+            .map(|peer| peer.state.lock().get_channel(Channel::Primary).connections[0].clone());
+        assert!(!lower_peer.state.lock().is_selected(Channel::Primary, &first_at_higher));
+
+        higher_peer.state.lock().select_connection(Channel::Primary, &first_at_lower);
+        lower.send_messages(ACCEPTORS[0], Priority::Normal, vec!["message".into()]);
+        while lower_peer.get_status().received_message_count == 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        assert!(lower_peer.state.lock().is_selected(Channel::Primary, &first_at_higher));
     }
 
     #[tokio::test]

@@ -24,6 +24,7 @@ const EPOCH_MS: u64 = 1_800_000_000_000;
 enum Event {
     Message(usize, Bytes),
     Disconnect(usize),
+    LeaderQuery,
     Sync(u64),
     RunJob(Job),
     FinishJob(JobResult),
@@ -102,6 +103,11 @@ pub fn build_read(consistency: Consistency) -> Operation {
 
 pub fn decode_result(reply: &ShardReply) -> Option<OperationResult> {
     if let ShardReply::Done(result) = reply { Some(codec::decode(result).unwrap()) } else { None }
+}
+
+/// Makes an idle shard send heartbeats, and notice delays, as a busy one does.
+pub fn disable_quiescence(config: &mut ReplicaConfig) {
+    config.timing.quiescent_interval_us = 0;
 }
 
 /// Makes the log short, so that a follower that lags needs a snapshot of many chunks.
@@ -398,6 +404,7 @@ impl Cluster {
                     replica.handle_peer_disconnected(now, get_node_id(peer))
                 });
             }
+            Event::LeaderQuery => self.call_replica(index, Replica::handle_leader_query),
             Event::Sync(write_id) => {
                 process.log.sync_records().unwrap();
                 self.call_replica(index, |replica, now| replica.handle_log_durable(now, write_id));
@@ -516,11 +523,23 @@ impl Cluster {
     }
 
     /// Calls `send` for each new leader until one gives a final answer.
+    /// Acts as a router that has sent a request to a silent leader: after 40 ms it asks every node who leads.
+    fn query_leader(&mut self) {
+        if !self.run_until(40 * MS, |cluster| cluster.find_leader().is_some()) {
+            for index in 0..self.nodes.len() {
+                self.schedule_event(self.round_trip_us / 2, index, Event::LeaderQuery);
+            }
+        }
+    }
+
     #[track_caller]
     fn retry_on_leader(&mut self, send: impl Fn(&mut Self, usize) -> u64) -> OperationResult {
         let end_us = self.time_us + 120 * SECOND;
         loop {
             assert!(self.time_us < end_us, "no leader answered: {}", self.describe_replicas());
+            if self.find_leader().is_none() {
+                self.query_leader();
+            }
             self.wait_until(|cluster| cluster.find_leader().is_some());
             let leader = self.find_leader();
             self.replies.clear();

@@ -5,6 +5,7 @@ mod cluster;
 mod elections;
 mod membership;
 mod overload;
+mod quiescence;
 mod random_faults;
 mod replication;
 mod restarts;

@@ -28,7 +28,7 @@ fn commit_waits_for_two_durable_copies() {
 
 #[test]
 fn entry_costs_four_messages_and_applies_are_coalesced() {
-    let mut cluster = Cluster::start(3, |_| {});
+    let mut cluster = Cluster::start(3, disable_quiescence);
     cluster.run_for(SECOND);
     let (start_count, apply_count) = (count_sent_messages(&cluster), cluster.get_metrics(1).apply_count);
     cluster.run_for(3 * SECOND);

@@ -53,7 +53,7 @@ fn messages_are_urgent_only_while_a_peer_is_late() {
 
 #[test]
 fn repeated_delays_of_the_leader_raise_the_timeout_until_they_end() {
-    let mut cluster = Cluster::start(3, |_| {});
+    let mut cluster = Cluster::start(3, disable_quiescence);
     let term = get_term(&cluster);
     (0..60).for_each(|_| pause_leader(&mut cluster, 900 * MS));
     assert!(get_term(&cluster) <= term + 3, "term rose from {term} to {}", get_term(&cluster));
@@ -63,7 +63,7 @@ fn repeated_delays_of_the_leader_raise_the_timeout_until_they_end() {
 
 #[test]
 fn long_pauses_and_restarts_do_not_raise_the_timeout() {
-    let mut cluster = Cluster::start(3, |_| {});
+    let mut cluster = Cluster::start(3, disable_quiescence);
     for _ in 0..5 {
         pause_leader(&mut cluster, 2 * SECOND);
         let leader = cluster.find_leader().unwrap();

@@ -2,7 +2,7 @@
 
 use kuroshio_proto::{NodeId, Now, ShardId};
 
-use super::{QUERY_INTERVAL_US, Router, Target};
+use super::{QUERY_INTERVAL_US, Router, RouterOutput, Target};
 use crate::message::{GroupView, Header};
 
 impl<C> Router<C> {
@@ -50,7 +50,15 @@ impl<C> Router<C> {
             }
         }
         if let Some(view) = local_view {
+            self.outputs.push(RouterOutput::LeaderQuery(shard));
             self.handle_group(now_us, self.node, shard, &view);
+        }
+    }
+
+    pub(super) fn handle_group_query(&mut self, sender: NodeId, shard: ShardId) {
+        if let Some(view) = self.shards.get(&shard).and_then(|state| state.local_view.clone()) {
+            self.outputs.push(RouterOutput::LeaderQuery(shard));
+            self.send_header(sender, &Header::Group(shard, view));
         }
     }
 

@@ -87,6 +87,8 @@ pub enum RouterOutput<C> {
     Request(ReplyAddress, ShardRequest),
     /// Give a message from the node to this node's replica of the shard, and open one if there is none.
     ReplicaMessage(NodeId, ShardId, Bytes),
+    /// Tell this node's replica of the shard that a router has requests which the leader has not answered.
+    LeaderQuery(ShardId),
     /// Give the encoded `OperationResult` to the caller.
     Result(C, Bytes),
 }
@@ -240,11 +242,7 @@ impl<C> Router<C> {
                     pending.resend_at_us = now_us + LARGE_RESULT_US;
                 }
             }
-            Header::QueryGroup(shard) => {
-                if let Some(view) = self.shards.get(&shard).and_then(|state| state.local_view.clone()) {
-                    self.send_header(sender, &Header::Group(shard, view));
-                }
-            }
+            Header::QueryGroup(shard) => self.handle_group_query(sender, shard),
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
             Header::Ping => self.send_header(sender, &Header::Pong),
             Header::Pong => {}

@@ -239,6 +239,9 @@ impl Process {
                 RouterOutput::Request(address, request) => {
                     (request.route.shard, ReplicaInput::Request(address, request))
                 }
+                RouterOutput::LeaderQuery(shard) => {
+                    (shard, ReplicaInput::Call(Box::new(Replica::handle_leader_query)))
+                }
                 RouterOutput::ReplicaMessage(sender, shard, message) => {
                     if should_open_replica(&message)
                         && self.catalog.as_ref().is_none_or(|catalog| catalog.permits_replica(shard))
