@@ -9,4 +9,5 @@ scripts/lint.sh
 # A test of the `kuroshio` package starts a whole cluster, so few run at a time.
 cargo test --workspace --locked --no-fail-fast -- --test-threads "$((($(nproc) + 3) / 4))"
 KUROSHIO_PROGRAM=$(realpath "${CARGO_TARGET_DIR:-target}/debug/kuroshio") scripts/test-typescript.sh
-scripts/check-planted-bugs.sh --dry-run
+KUROSHIO_URL='' scripts/test-rust-packages.sh
+scripts/check-planted-bugs.sh
