@@ -37,12 +37,14 @@ impl Session {
     }
 
     pub async fn fetch_topology(&self) -> Result<Topology> {
-        self.call_any_node(|url| self.http.get(url)).await
+        self.call_any_node(None, |url| self.http.get(url)).await
     }
 
     /// Makes `change`, and records the resulting regions and nodes in the directory.
     pub async fn change_membership(&mut self, change: &MembershipChange) -> Result<Topology> {
-        let topology = self.call_any_node(|url| self.http.post(url).json(change)).await?;
+        // A node is cut off by its own removal, so it would answer only with a timeout.
+        let removed_name = if let MembershipChange::RemoveNode(name) = change { Some(name) } else { None };
+        let topology = self.call_any_node(removed_name, |url| self.http.post(url).json(change)).await?;
         self.founding.spec.later_topology = Some(topology.clone());
         self.save_files()?;
         Ok(topology)
@@ -67,10 +69,11 @@ impl Session {
 
     async fn call_any_node(
         &self,
+        excluded_name: Option<&String>,
         build_request: impl Fn(String) -> reqwest::RequestBuilder,
     ) -> Result<Topology> {
         let (mut last_error, mut refusal_count) = (anyhow!("{CLUSTER_FILE} lists no node"), 0);
-        for node in &self.cluster.nodes {
+        for node in self.cluster.nodes.iter().filter(|node| Some(&node.name) != excluded_name) {
             let request =
                 build_request(format!("{}/v1/cluster", node.url)).bearer_auth(&self.cluster.admin_token);
             match request.send().await {
