@@ -10,7 +10,7 @@ use crate::admin_client::{AdminClient, block_on};
 #[derive(clap::Args)]
 pub struct ForceRecoveryArguments {
     /// The cluster file that `init` or `dev` wrote.
-    #[arg(long, value_name = "FILE", default_value = ".kuroshio/cluster.json")]
+    #[arg(long, value_name = "FILE", env = "KUROSHIO_CLUSTER", default_value = ".kuroshio/cluster.json")]
     cluster: PathBuf,
     /// The nodes for which replicas stop waiting.
     #[arg(long, value_name = "NODE,...", value_delimiter = ',', required = true)]

@@ -30,7 +30,7 @@ const TEXT_COLUMN_COUNT: usize = 3;
 #[derive(clap::Args)]
 pub struct StatusArguments {
     /// The cluster file that `init` or `dev` wrote.
-    #[arg(long, value_name = "FILE", default_value = ".kuroshio/cluster.json")]
+    #[arg(long, value_name = "FILE", env = "KUROSHIO_CLUSTER", default_value = ".kuroshio/cluster.json")]
     cluster: PathBuf,
     /// Print one JSON object instead of a table.
     #[arg(long)]
