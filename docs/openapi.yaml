@@ -148,9 +148,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/Definition"
                 unevaluatedProperties: false
-                required: [moving_to, leader, replicas, sequence, size_bytes]
+                required: [moving_to, move_count, leader, replicas, sequence, size_bytes]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
+                  move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
                   leader: {type: [string, "null"]}
                   replicas: {type: array, items: {type: string}}
                   sequence: {oneOf: [$ref: "#/components/schemas/Int64", type: "null"]}

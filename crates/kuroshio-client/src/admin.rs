@@ -57,6 +57,8 @@ pub struct DatabaseDescription {
     pub size_bytes: Option<u64>,
     /// The home region that an unfinished move leads to.
     pub moving_to: Option<String>,
+    /// The moves that have begun under this name, also automatic ones. Each that completes takes one sequence number.
+    pub move_count: u64,
 }
 
 impl DatabaseDefinition {
@@ -112,10 +114,17 @@ impl Client {
     /// Returns the definition, placement and size of a database.
     pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
         let send = |mut stub: GatewayStub, request| async move { stub.describe_database(request).await };
-        let v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes, moving_to } =
-            self.call_unary(v1::DatabaseName { name: name.into() }, send).await?;
+        let v1::DatabaseDescription {
+            definition,
+            leader,
+            replicas,
+            sequence,
+            size_bytes,
+            moving_to,
+            move_count,
+        } = self.call_unary(v1::DatabaseName { name: name.into() }, send).await?;
         let record = definition.unwrap_or_default().into();
-        Ok(DatabaseDescription { record, leader, replicas, sequence, size_bytes, moving_to })
+        Ok(DatabaseDescription { record, leader, replicas, sequence, size_bytes, moving_to, move_count })
     }
 
     /// Returns up to `limit` databases whose names follow `after`, and the `after` of the next page if there is one.

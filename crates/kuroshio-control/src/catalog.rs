@@ -291,6 +291,7 @@ impl Catalog {
             survive: record.survive,
             settings: record.settings.clone(),
             moving_to: record.move_target.map(|target| topology.get_region_name(target.shard.get_region())),
+            move_count: record.move_count.max(database.as_ref().map_or(0, |status| status.move_count)),
             leader: leader.map(|node| topology.get_node_name(node)),
             replicas: replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
             sequence: database.as_ref().map(|status| status.sequence),

@@ -271,6 +271,8 @@ pub struct DatabaseDescription {
     pub settings: DatabaseSettings,
     /// The name of the home region that an unfinished move leads to.
     pub moving_to: Option<String>,
+    /// The moves that have begun under this name. Each that completes takes one sequence number.
+    pub move_count: u64,
     /// The name of the leader's node, or `None` if no leader answered.
     pub leader: Option<String>,
     /// The names of the voters' nodes.

@@ -19,13 +19,21 @@ pub(crate) struct DevCluster {
 }
 
 impl DevCluster {
-    /// Starts a cluster in `directory`, and waits until it is ready.
-    pub(crate) async fn start(directory: &Path, dev_flags: &[String]) -> Result<Self> {
+    /// Starts a cluster in `directory`, and waits until it is ready. Its controllers move databases within seconds.
+    pub(crate) async fn start(
+        directory: &Path,
+        hot_requests_per_s: u32,
+        dev_flags: &[String],
+    ) -> Result<Self> {
         let log_path = directory.join("dev.log");
         let log_file = File::create(&log_path)?;
         let has_base_port = dev_flags.iter().any(|flag| flag.starts_with("--base-port"));
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg("dev").arg("--data-dir").arg(directory).args(dev_flags);
+        command.arg("dev").arg("--data-dir").arg(directory);
+        command.arg(format!(
+            "--set=placement = {{ interval_ms = 500, balance_delay_ms = 1000, hot_requests_per_s = {hot_requests_per_s} }}"
+        ));
+        command.args(dev_flags);
         command.args((!has_base_port).then_some(DEFAULT_BASE_PORT_FLAG));
         // Ctrl-C must not reach the nodes, which are still needed to complete the histories.
         command.process_group(0).stdout(log_file.try_clone()?).stderr(log_file);

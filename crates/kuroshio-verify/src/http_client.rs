@@ -53,9 +53,19 @@ impl HttpClient {
         })
     }
 
+    fn choose_url(&self) -> &str {
+        self.node_urls.choose(&mut rand::rng()).expect("a cluster has a node")
+    }
+
     fn build_request(&self, method: Method, database: &str, path: &str) -> RequestBuilder {
-        let url = self.node_urls.choose(&mut rand::rng()).expect("a cluster has a node");
+        let url = self.choose_url();
         self.http.request(method, format!("{url}/v1/databases/{database}/{path}")).bearer_auth(&self.token)
+    }
+
+    /// Returns the reply of a random node to `GET /v1/cluster`.
+    pub(crate) async fn fetch_topology(&self) -> Result<Json> {
+        let request = self.http.get(format!("{}/v1/cluster", self.choose_url())).bearer_auth(&self.token);
+        Ok(request.send().await?.error_for_status()?.json().await?)
     }
 
     /// Returns `None` if `operation` has no JSON form, or if `MAX_CALL_COUNT` calls are in flight.

@@ -7,6 +7,7 @@
 
 mod arguments;
 mod backups;
+mod dedications;
 mod dev_cluster;
 mod disk;
 mod fault_kind;

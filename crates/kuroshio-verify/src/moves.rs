@@ -26,9 +26,18 @@ pub(crate) fn allow_deleted<T>(result: Result<T, RequestError>) -> Result<Option
     }
 }
 
+/// Returns the moves that have begun under the name `database`, once its shard's leader confirms that number.
+pub(crate) async fn fetch_move_count(run: &Run, database: &str) -> Result<u64> {
+    let description = run.retry_until_recovered(|client| async {
+        let description = client.describe_database(database).await?;
+        let build_error = || Unknown::new(UnknownReason::Unavailable, "no leader answers").into();
+        description.sequence.map(|_| description.move_count).ok_or_else(build_error)
+    });
+    description.await.with_context(|| format!("cannot describe database {database}"))
+}
+
 impl Move {
     pub(crate) fn plan_move(run: &Run, recorded: &RecordedDatabase, random: &mut impl Rng) -> Self {
-        recorded.record_move();
         let database = recorded.get_name().to_owned();
         let home_region = run.regions.choose(random).expect("a cluster has a region").clone();
         let survives_region = run.can_survive_region() && random.random_ratio(1, 4);

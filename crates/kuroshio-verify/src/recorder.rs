@@ -97,11 +97,6 @@ impl RecordedDatabase {
         sample.into_iter().map(|call| call.operation.clone()).collect()
     }
 
-    /// Permits one more sequence number for the seal of a move.
-    pub fn record_move(&self) {
-        self.history.lock().record_move();
-    }
-
     /// Runs and records `operation`. The future of a commit or cancellation must not be dropped.
     pub async fn run_operation(&self, client: &Client, operation: Operation) -> OperationResult {
         let start_us = self.clock.read_elapsed_us();

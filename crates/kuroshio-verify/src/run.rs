@@ -18,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::VerifyArguments;
+use crate::dedications::count_dedications;
 use crate::dev_cluster::DevCluster;
 use crate::fault_kind::FaultKind;
 use crate::http_client::HttpClient;
@@ -29,6 +30,9 @@ use crate::workload::Workload;
 
 /// The share of the load that goes to long rounds, whose databases live through many more faults.
 const LONG_ROUND_RATE_SHARE: f64 = 0.02;
+/// The rate of a burst, and that of a hot database in the temporary cluster, as shares of the load.
+const BURST_RATE_SHARE: f64 = 0.25;
+const HOT_RATE_SHARE: f64 = 0.16;
 const LONG_ROUND_FACTOR: u32 = 30;
 const PROBE_DATABASES_PER_REGION: usize = 6;
 /// The most by which the quorum's time may trail correct clocks, for example after a pause.
@@ -69,7 +73,9 @@ pub fn run_verify(arguments: VerifyArguments) -> Result<ExitCode> {
         if let Some(cluster_path) = arguments.cluster.clone() {
             return verify_cluster(arguments, &cluster_path, directory.path()).await;
         }
-        let dev_cluster = DevCluster::start(directory.path(), &arguments.dev_flags).await?;
+        let hot_requests_per_s = (f64::from(arguments.rate) * HOT_RATE_SHARE).ceil() as u32;
+        let dev_cluster =
+            DevCluster::start(directory.path(), hot_requests_per_s, &arguments.dev_flags).await?;
         let result = verify_cluster(arguments, &dev_cluster.cluster_path, directory.path()).await;
         dev_cluster.stop_cluster().await.and(result)
     })?;
@@ -90,10 +96,10 @@ async fn verify_cluster(arguments: VerifyArguments, cluster_path: &Path, directo
 
     let (rate, round_duration) =
         (f64::from(run.arguments.rate), Duration::from_secs(run.arguments.round_s.into()));
-    let run_workload = async |name, rate, round_duration, seed_offset| {
+    let run_workload = async |name, rate, burst_rate, round_duration, seed_offset| {
         let random = SmallRng::seed_from_u64(run.seed.wrapping_add(seed_offset));
         run.record_result(
-            Workload { run: run.clone(), name, rate, round_duration, random, deleted: None }
+            Workload { run: run.clone(), name, rate, burst_rate, round_duration, random, deleted: None }
                 .run_rounds()
                 .await,
         );
@@ -105,9 +111,16 @@ async fn verify_cluster(arguments: VerifyArguments, cluster_path: &Path, directo
     };
     let (load_duration, ..) = tokio::join!(
         run.wait_for_end(),
-        run_workload("short", rate * (1.0 - LONG_ROUND_RATE_SHARE), round_duration, 1),
-        run_workload("long", rate * LONG_ROUND_RATE_SHARE, round_duration * LONG_ROUND_FACTOR, 2),
+        run_workload("short", rate * (1.0 - LONG_ROUND_RATE_SHARE), 0.0, round_duration, 1),
+        run_workload(
+            "long",
+            rate * LONG_ROUND_RATE_SHARE,
+            rate * BURST_RATE_SHARE,
+            round_duration * LONG_ROUND_FACTOR,
+            2
+        ),
         run_injector,
+        run.stop.run_until_cancelled(count_dedications(&run)),
     );
     if run.failures.lock().is_empty() {
         run.record_result(run.finish_run().await);

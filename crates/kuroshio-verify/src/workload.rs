@@ -1,7 +1,8 @@
 //! The load, in rounds. A round offers generated operations to fresh databases, open loop and from every
 //! region. Its histories are closed and checked, and its databases deleted, while the next round runs.
 //!
-//! In each round one database is backed up and restored, one reuses a deleted name, and some move.
+//! In each round one database is backed up and restored, one reuses a deleted name, and some move. In a long round one
+//! has bursts, which give it a dedicated shard for a while.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
 use crate::backups::{back_up_database, check_restore};
-use crate::moves::Move;
+use crate::moves::{Move, fetch_move_count};
 use crate::recorder::RecordedDatabase;
 use crate::recreation::DeletedDatabase;
 use crate::run::Run;
@@ -28,12 +29,14 @@ const TICK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_BACKLOG_S: f64 = 5.0;
 /// The load pauses while this many rounds are unchecked, which bounds memory.
 const MAX_UNCHECKED_ROUND_COUNT: usize = 4;
-/// The moves that the placement controller may make in one round. Clients cannot observe them.
-const AUTOMATIC_MOVE_COUNT: usize = 2;
 const SHORT_RETENTION_MS: u64 = 5000;
 /// The indexes within a round of the databases that have these roles.
 const BACKED_UP_INDEX: usize = 0;
 const RECREATED_INDEX: usize = 1;
+const BURSTING_INDEX: usize = 2;
+/// The bursts of that database. Between them it is idle for long enough to lose a dedicated shard.
+const BURST_PERIOD_S: f64 = 40.0;
+const BURST_DURATION_S: f64 = 6.0;
 
 /// One sequence of rounds.
 pub(crate) struct Workload {
@@ -41,6 +44,8 @@ pub(crate) struct Workload {
     /// Distinguishes its databases from those of other workloads.
     pub(crate) name: &'static str,
     pub(crate) rate: f64,
+    /// The additional rate of one database during its bursts.
+    pub(crate) burst_rate: f64,
     pub(crate) round_duration: Duration,
     pub(crate) random: SmallRng,
     /// The database whose name the next round reuses.
@@ -55,6 +60,9 @@ struct DatabaseLoad {
     index: usize,
     seed: u64,
     rate: f64,
+    burst_rate: f64,
+    /// The moves of earlier databases with this name.
+    earlier_move_count: u64,
     has_event_stream: bool,
     /// The times after the start of the round at which the backup and the move begin.
     backup_delay: Option<Duration>,
@@ -108,11 +116,7 @@ impl Workload {
                 }
                 None => DatabaseDefinition::new(name, region),
             };
-            let mut options = HistoryOptions {
-                clock: Some(run.clock_bounds),
-                max_move_count: AUTOMATIC_MOVE_COUNT,
-                ..HistoryOptions::default()
-            };
+            let mut options = HistoryOptions { clock: Some(run.clock_bounds), ..HistoryOptions::default() };
             // The checker cannot recover an effect whose outcome and feed event are both gone.
             match random.random_range(0..6) {
                 0 => {
@@ -132,17 +136,20 @@ impl Workload {
             history_options.push(options);
         }
         run.create_databases(definitions.clone()).await?;
+        let mut earlier_move_count = 0;
         if let Some(deleted) = self.deleted.take() {
+            earlier_move_count = fetch_move_count(run, &deleted.name).await?;
             history_options[RECREATED_INDEX].initial_sequence = deleted.check_successor(run).await?;
         }
         let mut loads = Vec::new();
         for (index, (definition, options)) in definitions.into_iter().zip(history_options).enumerate() {
+            let burst_rate = if index == BURSTING_INDEX { self.burst_rate } else { 0.0 };
             let generator_options = GeneratorOptions {
                 key_count: [2, 8, 200][random.random_range(0..3)],
                 max_ttl_ms: random.random_bool(0.5).then_some(3000),
                 initial_sequence: options.initial_sequence,
                 uses_permanent_ids: index != RECREATED_INDEX,
-                uses_large_values: random.random_ratio(1, 3),
+                uses_large_values: random.random_ratio(1, 3) && burst_rate == 0.0,
             };
             let is_moved = run.regions.len() > 1 && random.random_ratio(1, 6);
             loads.push(Arc::new(DatabaseLoad {
@@ -152,6 +159,8 @@ impl Workload {
                     .then(|| self.round_duration.mul_f64(random.random())),
                 move_delay: is_moved.then(|| self.round_duration.mul_f64(random.random())),
                 index,
+                burst_rate,
+                earlier_move_count: if index == RECREATED_INDEX { earlier_move_count } else { 0 },
                 database: Arc::new(RecordedDatabase::new(definition.name, run.clock, options)),
                 generator: Mutex::new(Generator::new(random.random(), generator_options)),
                 seed: random.random(),
@@ -216,9 +225,13 @@ impl DatabaseLoad {
             while let Some(result) = calls.try_join_next() {
                 result??;
             }
-            let due_count = (start_time.elapsed().as_secs_f64() * self.rate).ceil() as usize;
-            let free_count = ((self.rate * MAX_BACKLOG_S).ceil() as usize).saturating_sub(calls.len());
-            for _ in 0..free_count.min(due_count - scheduled_count) {
+            let elapsed_s = start_time.elapsed().as_secs_f64();
+            let burst_s = elapsed_s.div_euclid(BURST_PERIOD_S) * BURST_DURATION_S
+                + elapsed_s.rem_euclid(BURST_PERIOD_S).min(BURST_DURATION_S);
+            let due_count = (elapsed_s * self.rate + burst_s * self.burst_rate).ceil() as usize;
+            let max_count = ((self.rate + self.burst_rate) * MAX_BACKLOG_S).ceil() as usize;
+            let free_count = max_count.saturating_sub(calls.len());
+            for _ in 0..free_count.min(due_count.saturating_sub(scheduled_count)) {
                 let clients = if random.random_ratio(1, 10) {
                     &self.run.short_timeout_clients
                 } else {
@@ -265,6 +278,12 @@ impl DatabaseLoad {
     async fn check_database(&self) -> Result<()> {
         let (run, name) = (&self.run, self.database.get_name());
         let closing_result = self.database.close_history(&run.clients[0], run.get_recovery_timeout()).await;
+        if closing_result.is_ok() {
+            for _ in self.earlier_move_count..fetch_move_count(run, name).await? {
+                self.database.lock_history().record_move();
+                run.count_event("begun moves");
+            }
+        }
         let violation = match block_in_place(|| self.database.check_history()) {
             Ok(summary) => {
                 run.summary.lock().merge_counts(&summary);

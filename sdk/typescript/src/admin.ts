@@ -30,6 +30,8 @@ export interface DatabaseRecord extends DatabaseSettings {
 export interface DatabaseDescription extends DatabaseRecord {
   /** The target region of a move in progress. */
   movingTo: string | null;
+  /** The moves that have begun under this name, also automatic ones. */
+  moveCount: number;
   leader: string | null;
   replicas: string[];
   sequence: bigint | null;
@@ -66,6 +68,7 @@ export interface WireDatabaseRecord {
 
 interface WireDatabaseDescription extends WireDatabaseRecord {
   moving_to: string | null;
+  move_count: WireInteger;
   leader: string | null;
   replicas: string[];
   sequence: WireInteger | null;
@@ -108,6 +111,7 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
   return {
     ...decodeDatabaseRecord(reply),
     movingTo: reply.moving_to,
+    moveCount: Number(reply.move_count),
     leader: reply.leader,
     replicas: [...reply.replicas],
     sequence: reply.sequence === null ? null : BigInt(reply.sequence),

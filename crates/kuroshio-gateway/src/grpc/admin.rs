@@ -73,10 +73,10 @@ pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDesc
         sequence,
         size_bytes,
         moving_to,
-        ..
+        move_count,
     } = description;
     let definition = Some(build_definition(name, home_region, survive, settings));
-    v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes, moving_to }
+    v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes, moving_to, move_count }
 }
 
 pub fn parse_token_definition(definition: v1::TokenDefinition) -> Result<TokenDefinition, InvalidRequest> {

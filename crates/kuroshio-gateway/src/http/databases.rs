@@ -151,6 +151,7 @@ pub async fn describe_database(
             &database.settings,
         );
         object.add_field("moving_to", &database.moving_to);
+        object.add_field("move_count", &database.move_count);
         object.add_field("leader", &database.leader);
         object.add_field("replicas", &database.replicas);
         object.add_field("sequence", &database.sequence);

@@ -123,6 +123,7 @@ fn convert_description(description: DatabaseDescription) -> Record {
     let mut record = convert_record(description.record);
     record.extend([
         ("moving_to", json!(description.moving_to)),
+        ("move_count", json!(description.move_count)),
         ("leader", json!(description.leader)),
         ("replicas", json!(description.replicas)),
         ("sequence", json!(description.sequence)),

@@ -34,6 +34,18 @@ async fn mixed_faults_break_no_promise() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn hot_database_gets_a_dedicated_shard_under_faults() {
+    let (base_port, _reservation) = reserve_base_port();
+    let port_flag = format!("--base-port={base_port}");
+    // The low threshold makes a database hot however slow the machine is.
+    let threshold_flag = "--set=placement.hot_requests_per_s = 20";
+    let flags = ["--duration-s=30", "--faults=kill", "--", "--regions=1", &port_flag, threshold_flag];
+    let (exit_code, output) = run_verify(&flags).await;
+    assert_eq!(exit_code, Some(0), "{output}");
+    assert!(output.contains("dedicated shards") && output.contains("begun moves"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn unrecorded_write_is_reported_as_a_violation() {
     let cluster = TestCluster::start(&["--regions=1"]).await;
     let client = cluster.connect_client(&cluster.file.regions[0]).await;
