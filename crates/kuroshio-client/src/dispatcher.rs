@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use indexmap::IndexMap;
 use kuroshio_grpc::RequestBatch;
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply, stream_reply};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
@@ -35,6 +36,8 @@ const ROTATION_QUEUE_LENGTH: usize = 256;
 const MIN_PACED_REQUEST_COUNT: usize = 16;
 /// The interval of the test for silent gateways, and the shortest backoff.
 const MAX_TIMER_DELAY_MS: u64 = 10;
+/// The throttles that one run of the timers visits, so that its cost does not grow with the number of databases.
+const MAX_RESUMED_THROTTLE_COUNT: usize = 256;
 
 /// Receives the reply that completes a call, or the reason that there is none.
 pub(crate) type CallSender = oneshot::Sender<Result<StreamReply, Unknown>>;
@@ -80,6 +83,8 @@ struct Call {
     timer_ms: u64,
     attempt_count: u32,
     backoff_count: u32,
+    /// Whether an attempt took a token of the retry budget.
+    has_taken_token: bool,
     last_refusal: Option<Box<Unknown>>,
 }
 
@@ -122,7 +127,7 @@ pub(crate) struct Dispatcher {
     next_gateway: usize,
     timers: BTreeMap<u64, Vec<u64>>,
     retry_budget: RetryBudget,
-    throttles: HashMap<ThrottleKey, Throttle>,
+    throttles: IndexMap<ThrottleKey, Throttle, foldhash::fast::RandomState>,
     metrics: ClientMetrics,
 }
 
@@ -141,7 +146,7 @@ impl Dispatcher {
             next_gateway: rand::random_range(0..config.gateway_urls.len()),
             timers: BTreeMap::new(),
             retry_budget: RetryBudget::new(config.min_retries_per_s),
-            throttles: HashMap::default(),
+            throttles: IndexMap::default(),
             metrics: ClientMetrics::default(),
             config,
         }
@@ -192,6 +197,7 @@ impl Dispatcher {
             timer_ms: 0,
             attempt_count: 0,
             backoff_count: 0,
+            has_taken_token: false,
             last_refusal: None,
         };
         self.metrics.call_count += 1;
@@ -346,7 +352,7 @@ impl Dispatcher {
                     .throttles
                     .get_mut(&call.throttle_key)
                     .map_or(0, |throttle| throttle.record_answer(now_ms));
-                self.retry_budget.record_answer(call.attempt_count > 1 || release_count > 0);
+                self.retry_budget.record_answer(call.has_taken_token);
                 for _ in 0..release_count {
                     self.release_call(now_ms, &call.throttle_key, false);
                 }
@@ -389,24 +395,28 @@ impl Dispatcher {
                 .is_some_and(|call| call.deadline_ms + max_wait_ms < now_ms + total_timeout_ms);
             let index = if is_head_overdue { throttle.tags.len() - 1 } else { 0 };
             let tag = throttle.tags[index];
-            if let Some(&Call { state: CallState::Throttled(first_index), .. }) = self.calls.get(&tag) {
+            if let Some(call) = self.calls.get_mut(&tag)
+                && let CallState::Throttled(first_index) = call.state
+            {
                 if needs_token && !self.retry_budget.take_token(now_ms) {
                     return false;
                 }
+                call.has_taken_token |= needs_token;
                 throttle.tags.remove(index);
                 self.assign_call(now_ms, tag, first_index);
                 return true;
             }
             throttle.tags.remove(index);
         }
-        self.throttles.remove(key);
+        self.throttles.swap_remove(key);
         false
     }
 
-    /// Lets the databases whose refusals have stopped take turns in spending the retry budget.
+    /// Lets a random sample of the databases whose refusals have stopped take turns in spending the retry budget.
     fn resume_throttles(&mut self, now_ms: u64) {
-        let counts =
-            self.throttles.iter().map(|(key, throttle)| (key, throttle.count_timer_releases(now_ms)));
+        let (tail, head) = self.throttles.as_slice().split_at(rand::random_range(0..=self.throttles.len()));
+        let sample = head.iter().chain(tail).take(MAX_RESUMED_THROTTLE_COUNT);
+        let counts = sample.map(|(key, throttle)| (key, throttle.count_timer_releases(now_ms)));
         let mut releases: Vec<_> =
             counts.filter(|(_, count)| *count > 0).map(|(key, count)| (key.clone(), count)).collect();
         releases.shuffle(&mut rand::rng());
@@ -471,6 +481,7 @@ impl Dispatcher {
         }
         match call.state {
             CallState::Sent(index) | CallState::Refused(index) if self.retry_budget.take_token(now_ms) => {
+                call.has_taken_token = true;
                 self.assign_call(now_ms, tag, index + 1);
             }
             CallState::Refused(_) => start_backoff(&mut self.timers, now_ms, tag, call),
@@ -530,6 +541,45 @@ fn get_refusal(reply: &StreamReply) -> Option<Unknown> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns a dispatcher with one waiting call in each of `database_count` throttles. Their tags count from 0.
+    fn build_throttled_dispatcher(database_count: u64) -> Dispatcher {
+        let config =
+            ClientConfig { min_retries_per_s: 0, ..ClientConfig::new(["http://127.0.0.1:1"], "token") };
+        let mut dispatcher = Dispatcher::new(config);
+        dispatcher.handle_connected(0, 0, 0);
+        for tag in 0..database_count {
+            let key = ThrottleKey { database: tag.to_string().into(), is_eventual_read: false };
+            let refusal = Unknown::new(UnknownReason::Overloaded, "refused");
+            dispatcher.throttles.insert(key.clone(), Throttle::new(refusal));
+            dispatcher.start_call(0, tag, key, Bytes::new(), 0, oneshot::channel().0).unwrap();
+        }
+        dispatcher
+    }
+
+    #[test]
+    fn each_run_of_the_timers_resumes_a_bounded_sample_of_the_throttles() {
+        let mut dispatcher = build_throttled_dispatcher(5000);
+        dispatcher.handle_timers(1);
+        assert_eq!(dispatcher.gateways[0].queue.len(), MAX_RESUMED_THROTTLE_COUNT);
+        (0..19).for_each(|_| dispatcher.resume_throttles(1));
+        assert_eq!(dispatcher.gateways[0].queue.len(), 5000);
+    }
+
+    #[test]
+    fn only_a_call_that_took_a_token_returns_one() {
+        for (needs_token, expected_count) in [(true, 110), (false, 10)] {
+            let mut dispatcher = build_throttled_dispatcher(100);
+            for key in dispatcher.throttles.keys().cloned().collect::<Vec<_>>() {
+                assert!(dispatcher.release_call(1, &key, needs_token));
+            }
+            while dispatcher.retry_budget.take_token(1) {}
+            let replies = (0..100).map(|tag| StreamReply { tag, ..StreamReply::default() }).collect();
+            dispatcher.handle_replies(1, 0, ReplyBatch { replies, ..ReplyBatch::default() });
+            let token_count = (0..200).filter(|_| dispatcher.retry_budget.take_token(1)).count();
+            assert!(token_count.abs_diff(expected_count) <= 1, "token_count is {token_count}");
+        }
+    }
 
     #[test]
     fn throttle_releases_the_newest_call_once_the_oldest_is_overdue() {

@@ -36,8 +36,8 @@ impl RetryBudget {
         Self { token_count: capacity, capacity, tokens_per_ms: tokens_per_s / 1000.0, refill_time_ms: 0 }
     }
 
-    pub(crate) fn record_answer(&mut self, was_retried: bool) {
-        self.add_tokens(RETRIES_PER_ANSWER + f64::from(was_retried));
+    pub(crate) fn record_answer(&mut self, has_taken_token: bool) {
+        self.add_tokens(RETRIES_PER_ANSWER + f64::from(has_taken_token));
     }
 
     /// Takes the token for one retry, or returns false if there is none.
