@@ -8,8 +8,8 @@
 //! least halved. After 9 rounds, this link's queue cannot be the cause, and the RTT becomes the new base.
 //! An uncongested round grows the window by 5%, or doubles it after 10 such rounds.
 //!
-//! Heavy loss together with a queue is an overflow, which neither a stall nor an outage causes. One such round
-//! reduces the window, and until 8 s after the last reduction the window grows only while it is in use.
+//! Heavy loss together with a queue is an overflow, which neither a stall nor an outage causes. One short round
+//! of it reduces the window. Until 8 s after the last reduction or full window, the window grows only while it is full.
 //! Delay may then be the reverse direction's queue, so its threshold is 60 ms, and a reduction for delay alone keeps
 //! 90% of the highest delivery rate since.
 
@@ -30,6 +30,8 @@ const MAX_APPLICATION_LIMITED_DELAY: Duration = Duration::from_millis(60);
 const MIN_SIGNIFICANT_BYTES: u64 = 32 << 10;
 /// On a path with a very short RTT, a round still spans the scheduling delays of both nodes.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(25);
+/// The round that confirms an overflow and measures its delivery rate. It spans several delayed acknowledgments.
+const SHORT_ROUND_DURATION: Duration = Duration::from_millis(150);
 const CONGESTED_ROUNDS_PER_REDUCTION: u32 = 3;
 const CONGESTED_ROUNDS_PER_BASE_RTT_RESET: u32 = 9;
 const UNCONGESTED_ROUNDS_BEFORE_DOUBLING: u32 = 10;
@@ -51,12 +53,27 @@ struct Round {
     min_rtt: Duration,
     acknowledged_bytes: u64,
     lost_bytes: u64,
+    /// Whether the round lasts `SHORT_ROUND_DURATION` and not a round trip.
+    is_short: bool,
 }
 
 impl Round {
     fn new(started_at: Instant) -> Self {
-        Self { started_at, min_rtt: Duration::MAX, acknowledged_bytes: 0, lost_bytes: 0 }
+        Self { started_at, min_rtt: Duration::MAX, acknowledged_bytes: 0, lost_bytes: 0, is_short: false }
     }
+
+    fn has_heavy_loss(&self) -> bool {
+        self.lost_bytes > MIN_SIGNIFICANT_BYTES.max((self.acknowledged_bytes + self.lost_bytes) / 10)
+    }
+}
+
+/// The round trip after an overflow. The bytes in flight far exceed the new window, but most are already lost, so the
+/// link would be idle until their loss is detected. Each acknowledgment therefore permits sending at the delivery rate.
+#[derive(Clone)]
+struct Drain {
+    started_at: Instant,
+    updated_at: Instant,
+    window_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -71,6 +88,7 @@ pub(super) struct DelayController {
     /// The highest delivery rate since the last round with heavy loss.
     peak_bytes_per_s: f64,
     bottleneck: Option<Bottleneck>,
+    drain: Option<Drain>,
 }
 
 impl DelayController {
@@ -84,6 +102,7 @@ impl DelayController {
             max_bytes_per_s: 0.0,
             peak_bytes_per_s: 0.0,
             bottleneck: None,
+            drain: None,
         }
     }
 
@@ -95,35 +114,60 @@ impl DelayController {
     fn record_acknowledgment(&mut self, now: Instant, sent_at: Instant, bytes: u64) {
         let rtt = now.saturating_duration_since(sent_at);
         self.base_rtt = self.base_rtt.min(rtt);
+        self.drain.take_if(|drain| sent_at > drain.started_at);
         self.round.min_rtt = self.round.min_rtt.min(rtt);
         self.round.acknowledged_bytes += bytes;
-        if sent_at > self.round.started_at && now >= self.round.started_at + MIN_ROUND_DURATION {
+        let max_rtt = self.base_rtt + MAX_APPLICATION_LIMITED_DELAY;
+        if rtt > max_rtt
+            && self.round.min_rtt <= max_rtt
+            && self.round.has_heavy_loss()
+            && !self.has_recent_overflow(now)
+        {
+            // The acknowledgments from before the overflow would hide it for this round, and lower its delivery rate.
+            self.round = Round { is_short: true, ..Round::new(now) };
+        }
+        let is_complete = match self.round.is_short {
+            true => now >= self.round.started_at + SHORT_ROUND_DURATION,
+            false => sent_at > self.round.started_at && now >= self.round.started_at + MIN_ROUND_DURATION,
+        };
+        if is_complete {
             let round = std::mem::replace(&mut self.round, Round::new(now));
             self.finish_round(now, &round);
         }
     }
 
+    fn has_recent_overflow(&self, now: Instant) -> bool {
+        self.bottleneck.is_some_and(|bottleneck| {
+            bottleneck.has_overflowed && now < bottleneck.measured_at + OVERFLOW_LIFETIME
+        })
+    }
+
     fn finish_round(&mut self, now: Instant, round: &Round) {
         let total_bytes = round.acknowledged_bytes + round.lost_bytes;
         let is_window_used = total_bytes > self.window_bytes / 3;
-        let has_recent_overflow = self.bottleneck.is_some_and(|bottleneck| {
-            bottleneck.has_overflowed && now < bottleneck.measured_at + OVERFLOW_LIFETIME
-        });
+        let has_recent_overflow = self.has_recent_overflow(now);
         let max_delay = if is_window_used && !has_recent_overflow {
             MAX_QUEUE_DELAY
         } else {
             MAX_APPLICATION_LIMITED_DELAY
         };
         let has_queue = total_bytes > MIN_SIGNIFICANT_BYTES && round.min_rtt > self.base_rtt + max_delay;
-        let has_heavy_loss = round.lost_bytes > MIN_SIGNIFICANT_BYTES.max(total_bytes / 10);
+        let has_heavy_loss = round.has_heavy_loss();
         let bytes_per_s = round.acknowledged_bytes as f64 / (now - round.started_at).as_secs_f64();
         self.peak_bytes_per_s = if has_heavy_loss { 0.0 } else { self.peak_bytes_per_s.max(bytes_per_s) };
+        let is_full = total_bytes > self.window_bytes * 3 / 4;
+        if has_recent_overflow
+            && is_full
+            && let Some(bottleneck) = &mut self.bottleneck
+        {
+            bottleneck.measured_at = now;
+        }
         if !has_queue && !has_heavy_loss {
             self.congested_round_count = 0;
             self.uncongested_round_count = self.uncongested_round_count.saturating_add(1);
             self.max_bytes_per_s = 0.0;
             let can_grow = match has_recent_overflow {
-                true => total_bytes > self.window_bytes * 3 / 4,
+                true => is_full,
                 false => self.window_bytes < INITIAL_WINDOW_BYTES || is_window_used,
             };
             if can_grow {
@@ -161,7 +205,15 @@ impl DelayController {
             self.bottleneck = Some(Bottleneck { bytes_per_s, measured_at: now, has_overflowed });
             if is_first_overflow {
                 self.congested_round_count = 0;
+                self.drain = Some(Drain { started_at: now, updated_at: now, window_bytes: 0 });
             }
+        }
+    }
+
+    fn record_bytes_in_flight(&mut self, now: Instant, in_flight_bytes: u64) {
+        if let (Some(drain), Some(bottleneck)) = (&mut self.drain, self.bottleneck) {
+            let elapsed = now - std::mem::replace(&mut drain.updated_at, now);
+            drain.window_bytes = in_flight_bytes + (bottleneck.bytes_per_s * elapsed.as_secs_f64()) as u64;
         }
     }
 }
@@ -178,6 +230,16 @@ impl Controller for DelayController {
         self.record_acknowledgment(now, sent_at, bytes);
     }
 
+    fn on_end_acks(
+        &mut self,
+        now: Instant,
+        in_flight_bytes: u64,
+        _app_limited: bool,
+        _largest_number: Option<u64>,
+    ) {
+        self.record_bytes_in_flight(now, in_flight_bytes);
+    }
+
     fn on_congestion_event(
         &mut self,
         _now: Instant,
@@ -186,6 +248,9 @@ impl Controller for DelayController {
         lost_bytes: u64,
     ) {
         self.round.lost_bytes += lost_bytes;
+        if let Some(drain) = &mut self.drain {
+            drain.window_bytes = drain.window_bytes.saturating_sub(lost_bytes);
+        }
         if is_persistent {
             self.window_bytes = MIN_WINDOW_BYTES;
         }
@@ -194,7 +259,7 @@ impl Controller for DelayController {
     fn on_mtu_update(&mut self, _mtu: u16) {}
 
     fn window(&self) -> u64 {
-        self.window_bytes
+        self.window_bytes.max(self.drain.as_ref().map_or(0, |drain| drain.window_bytes))
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -276,6 +341,45 @@ mod tests {
         assert!(controller.window() < 150_000, "window is {}", controller.window());
         acknowledge_packets(&mut controller, &mut now, 3000, 100, 0);
         assert!(controller.window() >= INITIAL_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn an_overflow_within_a_round_is_detected_in_less_than_its_round_trip() {
+        for offset_ms in [0, 30, 60, 90] {
+            let (mut controller, mut now) = start_controller();
+            acknowledge_packets(&mut controller, &mut now, offset_ms, 100, 0);
+            acknowledge_packets(&mut controller, &mut now, 200, 300, 200);
+            assert!((99_000..=101_000).contains(&controller.window()), "window is {}", controller.window());
+        }
+    }
+
+    #[test]
+    fn sends_at_the_delivery_rate_while_the_bytes_of_an_overflow_are_in_flight() {
+        let (mut controller, mut now) = start_controller();
+        while controller.bottleneck.is_none() {
+            acknowledge_packets(&mut controller, &mut now, 1, 300, 200);
+        }
+        now += Duration::from_millis(10);
+        controller.on_end_acks(now, 2_000_000, false, None);
+        controller.on_congestion_event(now, now, false, 500_000);
+        assert!((1_509_000..=1_511_000).contains(&controller.window()), "window is {}", controller.window());
+        acknowledge_packets(&mut controller, &mut now, 100, 100, 0);
+        assert!(controller.window() < 110_000, "window is {}", controller.window());
+    }
+
+    #[test]
+    fn an_overflow_does_not_expire_while_the_window_is_full() {
+        let (mut controller, mut now) = start_controller();
+        acknowledge_packets(&mut controller, &mut now, 410, 200, 50);
+        for _ in 0..10_000 {
+            now += Duration::from_millis(1);
+            controller.record_acknowledgment(
+                now,
+                now - Duration::from_millis(100),
+                controller.window() / 100,
+            );
+        }
+        assert!(controller.has_recent_overflow(now));
     }
 
     #[test]
