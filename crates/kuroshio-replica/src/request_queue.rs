@@ -1,7 +1,7 @@
 //! The requests that wait for the leader's pipeline, in one queue per database.
 //!
 //! Databases take turns, so a backlog in one delays the others by one turn at most. A database may hold twice
-//! the memory that is still free. A request that has waited longer than [`MAX_DELAY_US`] for the leader's CPU is
+//! the memory that is still free. A request that has waited longer than its [`DelayLimit`] for the leader's CPU is
 //! dropped at the head of its queue: an overloaded leader then serves at its capacity and refuses exactly the
 //! excess, before it has decoded it.
 
@@ -11,7 +11,10 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, ReplyAddress, ShardRequest};
 
-pub(crate) const MAX_DELAY_US: u64 = 100_000;
+const OVERLOAD_DELAY_US: u64 = 100_000;
+const BURST_DELAY_US: u64 = 500_000;
+/// The age at which a backlog is an overload, and the time for which a refusal indicates one.
+const OVERLOAD_INTERVAL_US: u64 = 2_000_000;
 const MAX_QUEUE_BYTES: usize = 64 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// The size of the requests that a database dequeues before the next database's turn.
@@ -26,6 +29,28 @@ pub(crate) struct QueuedRequest {
 /// Returns the memory of a queued `request`, which also estimates the CPU time that it needs.
 pub(crate) fn measure_request_bytes(request: &ShardRequest) -> usize {
     REQUEST_OVERHEAD_BYTES + request.operation.len()
+}
+
+/// The longest wait in the queue. It is short during an overload. Otherwise it is long enough for the burst that follows
+/// a failover or a pause, which the leader serves without a refusal.
+#[derive(Default)]
+pub(crate) struct DelayLimit {
+    /// The last time at which the leader had no backlog, or did not serve.
+    pub idle_us: u64,
+    overload_end_us: u64,
+}
+
+impl DelayLimit {
+    /// Returns the limit if `delay_us` exceeds it, in which case the caller refuses the request.
+    pub fn check_delay(&mut self, now_us: u64, delay_us: u64) -> Result<(), u64> {
+        let is_overloaded = now_us < self.overload_end_us || now_us >= self.idle_us + OVERLOAD_INTERVAL_US;
+        let max_delay_us = if is_overloaded { OVERLOAD_DELAY_US } else { BURST_DELAY_US };
+        if delay_us <= max_delay_us {
+            return Ok(());
+        }
+        self.overload_end_us = now_us + OVERLOAD_INTERVAL_US;
+        Err(max_delay_us)
+    }
 }
 
 #[derive(Default)]
@@ -121,6 +146,18 @@ mod tests {
         assert_eq!(tokens, Vec::from_iter(0..1000));
         assert!(queue.is_empty());
         assert_eq!(queue.size_bytes, 0);
+    }
+
+    #[test]
+    fn delay_limit_is_short_after_a_lasting_backlog_or_a_recent_refusal() {
+        let mut limit = DelayLimit::default();
+        assert_eq!(limit.check_delay(1_900_000, 400_000), Ok(()));
+        assert_eq!(limit.check_delay(2_000_000, 400_000), Err(OVERLOAD_DELAY_US));
+        limit.idle_us = 3_000_000;
+        assert_eq!(limit.check_delay(3_500_000, 400_000), Err(OVERLOAD_DELAY_US));
+        limit.idle_us = 5_000_000;
+        assert_eq!(limit.check_delay(5_500_000, 400_000), Ok(()));
+        assert_eq!(limit.check_delay(5_600_000, 600_000), Err(BURST_DELAY_US));
     }
 
     #[test]

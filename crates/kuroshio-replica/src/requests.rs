@@ -13,7 +13,7 @@ use raft::StateRole;
 use crate::Replica;
 use crate::entry_log::collect_entries;
 use crate::job::{Completion, JobKind};
-use crate::request_queue::{MAX_DELAY_US, QueuedRequest, RequestQueue, measure_request_bytes};
+use crate::request_queue::{DelayLimit, QueuedRequest, RequestQueue, measure_request_bytes};
 
 /// The size of the requests that enter the pipeline between two calls of `advance`: about 1 ms of CPU time. It
 /// keeps a backlog from delaying acknowledgments, heartbeats and replies.
@@ -56,6 +56,7 @@ pub(crate) struct Requests {
     iteration_bytes: usize,
     /// The last time at which the replica did not serve. Earlier waiting is no sign of overload.
     interrupted_us: u64,
+    delay_limit: DelayLimit,
     /// A follower's reads that are not yet in a job.
     reads: Vec<(ReplyAddress, DatabaseId, FollowerRead, ResultLimit)>,
     /// A follower's reads that are not yet answered.
@@ -124,6 +125,9 @@ impl Replica {
     }
 
     fn hold_request(&mut self, address: ReplyAddress, request: ShardRequest) {
+        if !self.has_request_backlog() {
+            self.requests.delay_limit.idle_us = self.clock.time_us;
+        }
         let queued = QueuedRequest { address, request, arrival_us: self.clock.time_us };
         if let Err(queued_bytes) = self.requests.held.push_request(queued) {
             let message =
@@ -138,13 +142,15 @@ impl Replica {
             && self.has_iteration_capacity()
             && let Some(QueuedRequest { address, request, arrival_us }) = self.requests.held.pop_request()
         {
-            if self.clock.time_us - arrival_us.max(self.requests.interrupted_us) <= MAX_DELAY_US {
+            let delay_us = self.clock.time_us - arrival_us.max(self.requests.interrupted_us);
+            let Err(max_delay_us) = self.requests.delay_limit.check_delay(self.clock.time_us, delay_us)
+            else {
                 self.serve_request(address, &request);
                 continue;
-            }
+            };
             let refusal = refusal.get_or_insert_with(|| {
                 let message =
-                    format!("the request waited more than {} ms for the leader", MAX_DELAY_US / 1000);
+                    format!("the request waited more than {} ms for the leader", max_delay_us / 1000);
                 build_unknown_reply(UnknownReason::Overloaded, message)
             });
             self.outbox.replies.push((address, refusal.clone()));
@@ -178,6 +184,7 @@ impl Replica {
         self.requests.iteration_bytes = 0;
         if !self.is_serving() {
             self.requests.interrupted_us = self.clock.time_us;
+            self.requests.delay_limit.idle_us = self.clock.time_us;
         }
         if !self.requests.held.is_empty() && !self.should_hold_requests() {
             self.redirect_held_requests();

@@ -13,9 +13,8 @@ const OTHER_TOKEN: u64 = FIRST_TOKEN + BACKLOG_COUNT;
 
 /// Gives the leader a backlog of reads of one database and then a read of another, and lets each iteration of its
 /// loop take `iteration_us`. Returns the number of refusals.
-fn count_refusals(iteration_us: u64) -> usize {
-    let mut cluster = Cluster::start(1, |_| {});
-    cluster.commit_once();
+fn count_refusals(cluster: &mut Cluster, iteration_us: u64) -> usize {
+    let previous_count = cluster.get_metrics(0).shed_request_count;
     cluster.replies.clear();
     cluster.call_replica(0, |replica, now| {
         for token in FIRST_TOKEN..=OTHER_TOKEN {
@@ -40,14 +39,20 @@ fn count_refusals(iteration_us: u64) -> usize {
         matches!(decode_result(reply), Some(Err(RequestError::Unknown(cause))) if cause.reason == UnknownReason::Overloaded)
     });
     let refusal_count = refusals.count();
-    assert_eq!(cluster.get_metrics(0).shed_request_count, refusal_count as u64);
+    assert_eq!(cluster.get_metrics(0).shed_request_count - previous_count, refusal_count as u64);
     refusal_count
 }
 
 #[test]
 fn backlog_is_served_in_steps_and_shed_only_after_the_delay_limit() {
-    assert_eq!(count_refusals(MS), 0);
-    let refusal_count = count_refusals(10 * MS);
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.commit_once();
+    cluster.run_for(3 * SECOND);
+    // A burst may wait for 500 ms. After a refusal, the limit is 100 ms.
+    assert_eq!(count_refusals(&mut cluster, 10 * MS), 0);
+    assert!(count_refusals(&mut cluster, 20 * MS) > 0);
+    assert_eq!(count_refusals(&mut cluster, MS), 0);
+    let refusal_count = count_refusals(&mut cluster, 10 * MS);
     assert!((10_000..18_000).contains(&refusal_count), "refusal_count is {refusal_count}");
 }
 
