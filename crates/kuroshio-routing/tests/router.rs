@@ -31,6 +31,8 @@ struct Network {
     is_sealed: bool,
     /// The nodes whose replicas were told of unanswered requests.
     queried_nodes: BTreeSet<NodeId>,
+    /// The time that is added to each message to the gateway.
+    queue_delay_us: u64,
     /// The operations that a leader executed.
     executed: Vec<Bytes>,
     /// The completion time and the result of each caller.
@@ -106,6 +108,7 @@ impl Network {
                 match output {
                     RouterOutput::Send(peer, message) => {
                         let delay_us = if peer.get_region() == node.get_region() { 1 } else { RTT_US / 2 };
+                        let delay_us = delay_us + if peer == GATEWAY { self.queue_delay_us } else { 0 };
                         self.in_flight.push((now.monotonic_us + delay_us, node, peer, message));
                     }
                     RouterOutput::Request(address, request) => {
@@ -376,6 +379,25 @@ fn large_result_of_a_replica_is_announced_and_defers_the_retransmission() {
     network.get_router(MEMBERS[0]).handle_message(Now::default(), leader, announcement);
     network.run_for_ms(2900);
     assert_eq!(network.get_router(MEMBERS[0]).get_metrics().retransmitted_count, 0);
+}
+
+#[test]
+fn requests_that_are_as_late_as_recent_answers_are_not_retransmitted() {
+    let mut network = Network::new(RouterConfig::default());
+    let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
+    let request = ShardRequest::new(route, &Operation::new_commit("id".parse().unwrap(), Bundle::default()));
+    let mut retransmitted_counts = Vec::new();
+    for (phase, queue_delay_us) in [(0, 0), (1, 150_000), (2, 150_000)] {
+        network.queue_delay_us = queue_delay_us;
+        for caller in 100 * phase..100 * (phase + 1) {
+            let now = network.now;
+            network.get_router(GATEWAY).submit_request(now, caller, request.clone(), TIMEOUT_US);
+            network.run_for_ms(10);
+        }
+        retransmitted_counts.push(network.get_router(GATEWAY).get_metrics().retransmitted_count);
+    }
+    assert!(retransmitted_counts[1] > 0);
+    assert_eq!(retransmitted_counts[2], retransmitted_counts[1]);
 }
 
 proptest! {

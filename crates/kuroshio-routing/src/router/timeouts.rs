@@ -65,8 +65,17 @@ impl<C> Router<C> {
             return self.expire_request(now_us, token);
         }
         let permit_start_us = pending.permit.as_ref().map(|permit| permit.start_us);
+        // While answers are late, a request that is as late is probably queued, and its ingress alive.
+        let queue_margin_us = match target {
+            Target::Ingress(_) => (2 * self.windows.get_mean_delay_us(shard)).saturating_sub(RELAY_MARGIN_US),
+            Target::Parked | Target::Replica(_) => 0,
+        };
+        let queue_margin_us = queue_margin_us.min(2 * OVERLOAD_MARGIN_US);
         if pending.resend_at_us > now_us {
             self.schedule_check(now_us, token);
+        } else if pending.resend_at_us + queue_margin_us > now_us {
+            pending.check_at_us = (pending.resend_at_us + queue_margin_us).min(pending.deadline_us);
+            self.timers.schedule_token(pending.check_at_us, token);
         } else if let Target::Ingress(peer) = target
             && let Some(start_us) = permit_start_us
             && now_us >= start_us + self.ingresses.get_rtt_us(peer) + MAX_OVERLOADED_AGE_US
@@ -74,7 +83,8 @@ impl<C> Router<C> {
         {
             return self.abandon_request(now_us, token, peer);
         } else if let Target::Ingress(peer) = target
-            && let margin_us = if self.is_path_overloaded(shard, peer) { 2 * OVERLOAD_MARGIN_US } else { 0 }
+            && let margin_us =
+                if self.is_path_overloaded(shard, peer) { 2 * OVERLOAD_MARGIN_US } else { queue_margin_us }
             && let state = self.ingresses.get_peer(peer)
             && !state.is_suspect
             && state.last_message_us + RELAY_MARGIN_US + margin_us <= now_us

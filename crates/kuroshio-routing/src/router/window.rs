@@ -79,6 +79,8 @@ pub(super) struct Window {
     in_flight_count: u32,
     round: Round,
     usual_latency_us: Option<f64>,
+    /// The mean latency of the latest round minus the usual latency.
+    mean_delay_us: u64,
     onset: Onset,
     limit: Option<Limit>,
 }
@@ -104,6 +106,11 @@ impl Window {
             limit.quiet_round_count = 0;
         }
         has_capacity
+    }
+
+    /// Returns the mean time by which the latest answers were late. It is at most `LOST_DELAY_US`.
+    pub fn get_mean_delay_us(&self) -> u64 {
+        self.mean_delay_us
     }
 
     pub fn is_limited(&self) -> bool {
@@ -149,7 +156,9 @@ impl Window {
         let min_latency_us = round.min_latency_us as f64;
         let usual_latency_us = self.usual_latency_us.get_or_insert(min_latency_us);
         let delay_us = min_latency_us - *usual_latency_us;
-        let jitter_us = (round.total_latency_us as f64 / round.answer_count as f64 - min_latency_us).max(0.0);
+        let mean_latency_us = round.total_latency_us as f64 / round.answer_count as f64;
+        let jitter_us = (mean_latency_us - min_latency_us).max(0.0);
+        self.mean_delay_us = (mean_latency_us - *usual_latency_us) as u64;
         let flow = Flow {
             answers_per_us: round.answer_count as f64 / (now_us - round.start_us) as f64,
             unqueued_latency_us: *usual_latency_us + jitter_us,

@@ -72,6 +72,11 @@ impl Windows {
         }
     }
 
+    /// Returns the mean time by which the latest answers of `shard` were late.
+    pub fn get_mean_delay_us(&self, shard: ShardId) -> u64 {
+        self.shards.get(&shard).map_or(0, Window::get_mean_delay_us)
+    }
+
     /// Returns whether the requests to `shard` are limited.
     pub fn is_limited(&mut self, shard: ShardId) -> bool {
         self.get_windows(shard).iter().any(|window| window.is_limited())
