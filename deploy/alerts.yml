@@ -113,11 +113,11 @@ groups:
           runbook: Full disk
 
       - alert: KuroshioExceedsMemoryBudget
-        expr: process_resident_memory_bytes > 1.3 * kuroshio_node_memory_budget_bytes
+        expr: process_resident_memory_bytes > kuroshio_node_memory_budget_bytes
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} uses 30% more memory than memory_mib"
+          summary: "{{ $labels.instance }} uses more memory than memory_mib"
           runbook: Sizing
 
       - alert: KuroshioCertificateNeedsAttention

@@ -62,7 +62,7 @@ def main():
     program, nodes_per_region, *dev_flags = sys.argv[1:]
     with tempfile.TemporaryDirectory() as directory:
         command = [program, "dev", "--data-dir", directory, "--regions=9", "--nodes-per-region", nodes_per_region]
-        settings = ["--set=memory_mib = 128", "--set=worker_thread_count = 1"]
+        settings = ["--set=memory_mib = 512", "--set=worker_thread_count = 1"]
         dev = subprocess.Popen(command + settings + dev_flags, stdout=subprocess.DEVNULL)
         try:
             cluster_path = os.path.join(directory, "cluster.json")

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::read_toml_file;
 
-/// The smallest `memory_mib` with which the queues of a node still hold its largest requests.
-pub const MIN_MEMORY_MIB: usize = 128;
+/// The smallest `memory_mib` that a node can keep under load.
+pub const MIN_MEMORY_MIB: usize = 512;
 /// 16 TiB. A larger value is in another unit.
 const MAX_MEMORY_MIB: usize = 1 << 24;
 const MAX_WORKER_THREAD_COUNT: usize = 1024;
@@ -35,7 +35,7 @@ pub struct NodeConfig {
     pub client_listen_address: SocketAddr,
     /// The address for other nodes, on both TCP and UDP.
     pub peer_listen_address: SocketAddr,
-    /// The memory for caches, the overlay, the request index and queues together.
+    /// The resident memory of the process: caches, the overlay, the request index, queues and results together.
     pub memory_mib: usize,
     /// The number of event loop threads.
     pub worker_thread_count: NonZeroUsize,

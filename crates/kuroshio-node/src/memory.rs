@@ -4,7 +4,12 @@ use std::time::Duration;
 
 use crate::activity::read_memory_bytes;
 use crate::node::Node;
+use crate::shard_task::ShardInput;
 
+/// The program, the threads' stacks and allocator pages, and the buffers of the log, of flushes and of compactions.
+const FIXED_BYTES: usize = 192 << 20;
+/// Holds the smallest budget of read results, so that none is dropped.
+const MIN_SEND_QUEUE_BYTES: usize = 32 << 20;
 /// The memory of an idle client connection with TLS.
 const CONNECTION_BYTES: usize = 32 << 10;
 /// The part of `memory_mib` above which freed memory is returned to the operating system.
@@ -13,12 +18,13 @@ const RELEASE_PERCENT: usize = 75;
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The bytes of each consumer. The remaining 15% are for the program, the catalog, the links and fragmentation.
+/// The bytes of each consumer. The remaining 15% are for the catalog, the links and fragmentation.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct MemoryShares {
     pub total_bytes: usize,
     pub store_bytes: usize,
     pub pipeline_bytes: usize,
+    pub replica_bytes: usize,
     /// The gateway's other budgets add a quarter of this.
     pub gateway_in_flight_bytes: usize,
     pub router_bytes: usize,
@@ -29,20 +35,32 @@ pub(crate) struct MemoryShares {
 impl MemoryShares {
     pub fn new(memory_mib: usize) -> Self {
         let total_bytes = memory_mib << 20;
-        let get_share = |percent: usize| total_bytes / 100 * percent;
+        let get_share = |percent: usize| (total_bytes - FIXED_BYTES) / 100 * percent;
         Self {
             total_bytes,
             store_bytes: get_share(25),
             pipeline_bytes: get_share(25),
+            replica_bytes: get_share(10),
             gateway_in_flight_bytes: get_share(8),
             router_bytes: get_share(5),
-            send_queue_bytes: get_share(5),
+            send_queue_bytes: get_share(5).max(MIN_SEND_QUEUE_BYTES),
             max_connection_count: get_share(5) / CONNECTION_BYTES,
         }
     }
 }
 
 impl Node {
+    /// Gives each replica an equal part of their share. Call it when their number has changed.
+    pub(crate) fn divide_replica_memory(&self) {
+        let shards = self.shards.read();
+        for handle in shards.values() {
+            let memory_bytes = (self.memory.replica_bytes / shards.len()) as u64;
+            handle.send_input(ShardInput::Call(Box::new(move |replica, _| {
+                replica.set_memory_bytes(memory_bytes)
+            })));
+        }
+    }
+
     /// Calls `release_freed_memory` while the resident memory is near `memory_mib`. The allocator keeps freed memory
     /// otherwise, so the resident memory would be the sum of the peaks of all sizes of allocations.
     pub(crate) async fn monitor_memory(&self, release_freed_memory: fn()) {

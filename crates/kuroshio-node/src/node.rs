@@ -73,13 +73,14 @@ fn open_storage(
     config: &NodeConfig,
     directory: &DataDirectory,
 ) -> Result<(Log, RecoveredShards, RocksStore), StorageError> {
-    let (log, shards) =
-        Log::open(Arc::new(OsFileSystem::open(directory.get_log_path())?), LogOptions::default())?;
     let options = RocksOptions {
         memory_bytes: MemoryShares::new(config.memory_mib).store_bytes,
         background_thread_count: config.worker_thread_count.get().div_ceil(2),
     };
-    Ok((log, shards, RocksStore::open(directory.get_store_path(), options)?))
+    let store = RocksStore::open(directory.get_store_path(), options)?;
+    let file_system = Arc::new(OsFileSystem::open(directory.get_log_path())?);
+    let (log, shards) = Replica::open_log(file_system, LogOptions::default(), &store)?;
+    Ok((log, shards, store))
 }
 
 impl Node {
@@ -196,6 +197,8 @@ impl Node {
         .unwrap_or_else(|error| self.stop_on_storage_error(&error));
         let node = self.self_reference.upgrade().expect("the caller holds a reference");
         shards.insert(shard, spawn_shard_task(node, shard, replica));
+        drop(shards);
+        self.divide_replica_memory();
     }
 
     fn build_replica_config(&self, shard: ShardId, max_rtt: Duration) -> ReplicaConfig {

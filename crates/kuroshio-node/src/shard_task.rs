@@ -112,6 +112,7 @@ pub(crate) fn spawn_shard_task(node: Arc<Node>, shard: ShardId, replica: Replica
         }
         node.update_router(|router, _| router.remove_local_group(shard));
         node.shards.write().remove(&shard);
+        node.divide_replica_memory();
     });
     handle
 }

@@ -21,6 +21,8 @@ pub(crate) struct Position {
 const KIND_EMPTY: u8 = 0;
 const KIND_DATA: u8 = 1;
 const KIND_MEMBERSHIP: u8 = 2;
+/// Stands for an applied `KIND_DATA` entry while the log is loaded, and is never valid. The content is that entry's size.
+const KIND_SUMMARY: u8 = 3;
 const HEADER_BYTES: usize = 9;
 
 /// An entry in its wire and disk form: one byte for the kind, the little-endian term, and the content.
@@ -63,6 +65,20 @@ impl Entry {
     pub fn decode_membership(&self) -> Option<Membership> {
         let content = (self.0[0] == KIND_MEMBERSHIP).then(|| &self.0[HEADER_BYTES..])?;
         codec::decode(content).ok().filter(Membership::is_valid)
+    }
+
+    /// Replaces the content of a valid entry of the pipeline with its size.
+    pub fn summarize_data(self) -> Self {
+        if !self.is_valid() || self.0[0] != KIND_DATA {
+            return self;
+        }
+        Self::new(KIND_SUMMARY, self.get_term(), &(self.0.len() as u64).to_le_bytes())
+    }
+
+    /// Returns the size of the original entry if this is a summary.
+    pub fn get_summarized_bytes(&self) -> Option<u64> {
+        let content = self.0.strip_prefix(&[KIND_SUMMARY])?.get(HEADER_BYTES - 1..)?;
+        Some(u64::from_le_bytes(content.try_into().ok()?))
     }
 
     pub fn into_raft_entry(self, index: u64) -> raft::eraftpb::Entry {
@@ -142,6 +158,12 @@ impl EntryLog {
         let end_offset = self.get_end_offset(u64::MAX) + entry.0.len() as u64;
         self.headers.push_back(Header { term: entry.get_term(), end_offset });
         self.cache.push_back(entry);
+    }
+
+    /// Appends an entry whose content is only on the disk, like that of all earlier entries from now on.
+    pub fn append_evicted_entry(&mut self, term: u64, size_bytes: u64) {
+        self.cache.clear();
+        self.headers.push_back(Header { term, end_offset: self.get_end_offset(u64::MAX) + size_bytes });
     }
 
     /// Drops the content of the entries up to `index` from memory.

@@ -5,12 +5,16 @@
 //! The replica then looks like one with an old disk, which the restart rule covers. A sole voter has nobody to ask
 //! for what it lost, so it continues as a lost replica.
 
+use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_pipeline::NodeBudget;
-use kuroshio_proto::{DiskId, NodeId, Now};
-use kuroshio_storage::{LogReader, ReadMode, RecoveredShard, StateStore, StorageError, Table};
+use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
+use kuroshio_storage::{
+    FileSystem, Log, LogOptions, LogReader, ReadMode, RecoveredShard, StateStore, StorageError,
+    StoreSnapshot, Table,
+};
 use raft::Raft;
 
 use crate::admission::Admission;
@@ -25,7 +29,45 @@ use crate::records::{self, AppliedState, HardState, StoreState, convert_read_err
 use crate::replication::MAX_INFLIGHT_MESSAGE_COUNT;
 use crate::{Replica, ReplicaConfig};
 
+/// Holds one entry of the largest size.
+const MIN_ENTRY_LIMIT_BYTES: u64 = 2 << 20;
+
 impl Replica {
+    /// Opens the node's log, and returns what [`Self::open`] needs of each shard. The log that is retained for other
+    /// members can exceed the memory, so only the entries that `store` has not applied keep their content. It blocks.
+    pub fn open_log(
+        file_system: Arc<dyn FileSystem>,
+        options: LogOptions,
+        store: &dyn StateStore,
+    ) -> Result<(Log, BTreeMap<ShardId, RecoveredShard>), StorageError> {
+        let view = store.take_snapshot();
+        let mut applied_indexes = BTreeMap::new();
+        Log::open_with_payload_map(file_system, options, &mut |shard, index, payload| {
+            let applied_index = match applied_indexes.entry(shard) {
+                btree_map::Entry::Occupied(entry) => *entry.get(),
+                btree_map::Entry::Vacant(entry) => *entry.insert(match read_store_state(&*view, shard)? {
+                    Some(StoreState::Applied(applied)) => applied.position.index,
+                    // The whole log is discarded.
+                    Some(StoreState::Installing) => u64::MAX,
+                    None => 0,
+                }),
+            };
+            Ok(if index <= applied_index { Entry(payload).summarize_data().0 } else { payload })
+        })
+    }
+
+    /// Scales the limits on entries in memory to the replica's share of the node's memory.
+    pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
+        let ReplicaConfig { shard, node, disk, seed, .. } = self.config;
+        let (config, defaults) = (&mut self.config, ReplicaConfig::new(shard, node, disk, seed));
+        let quarter_bytes = (memory_bytes / 4).max(MIN_ENTRY_LIMIT_BYTES);
+        config.entry_cache_bytes = defaults.entry_cache_bytes.min(quarter_bytes);
+        config.max_apply_lag_bytes = defaults.max_apply_lag_bytes.min(quarter_bytes);
+        config.max_inflight_bytes = defaults.max_inflight_bytes.min(quarter_bytes);
+        // An apply takes twice the threshold, and its write batch holds each value as a row and in the feed.
+        config.apply_threshold_bytes = defaults.apply_threshold_bytes.min(quarter_bytes / 4);
+    }
+
     /// Opens the replica from what the node's log (`recovered`) and `store` hold of the shard. It may block.
     ///
     /// `founders` are the shard's initial voters, or empty if the host does not know them. Only a founder whose
@@ -44,12 +86,9 @@ impl Replica {
     ) -> Result<Self, StorageError> {
         let shard = config.shard;
         let view = store.take_snapshot();
-        let read_value = |key: Vec<u8>| {
-            view.get_value(Table::Replica, &key, ReadMode::Blocking).map_err(convert_read_error)
-        };
-        let store_state: Option<StoreState> =
-            decode_record(read_value(records::get_store_state_key(shard))?)?;
-        let tombstone: Option<Membership> = decode_record(read_value(records::get_tombstone_key(shard))?)?;
+        let store_state = read_store_state(&*view, shard)?;
+        let tombstone: Option<Membership> =
+            decode_record(read_value(&*view, &records::get_tombstone_key(shard))?)?;
         let (state, entries) = recovered.map_or_else(Default::default, |shard| (shard.state, shard.entries));
         let state: Option<HardState> = decode_record(state)?;
         let has_stored_data = state.is_some() || store_state.is_some() || !entries.is_empty();
@@ -138,6 +177,14 @@ impl Replica {
     }
 }
 
+fn read_value(view: &dyn StoreSnapshot, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+    view.get_value(Table::Replica, key, ReadMode::Blocking).map_err(convert_read_error)
+}
+
+fn read_store_state(view: &dyn StoreSnapshot, shard: ShardId) -> Result<Option<StoreState>, StorageError> {
+    decode_record(read_value(view, &records::get_store_state_key(shard))?)
+}
+
 /// Returns the entries after `base`, and whether they follow it without a gap.
 fn load_log(
     base: Position,
@@ -147,11 +194,16 @@ fn load_log(
     let mut log = EntryLog::new(base);
     for (index, payload) in entries.into_iter().filter(|&(index, _)| index > base.index) {
         let entry = Entry(payload);
-        if !entry.is_valid() {
+        let summarized_bytes = entry.get_summarized_bytes();
+        if summarized_bytes.is_none() && !entry.is_valid() {
             return Err(StorageError::Corruption(format!("the log entry at index {index} is malformed")));
         }
         if index != log.get_last().index + 1 {
             return Ok((log, false));
+        }
+        if let Some(size_bytes) = summarized_bytes {
+            log.append_evicted_entry(entry.get_term(), size_bytes);
+            continue;
         }
         if let Some(membership) = entry.decode_membership() {
             history.append_entry(index, membership);
@@ -159,4 +211,42 @@ fn load_log(
         log.append_entry(index, entry);
     }
     Ok((log, true))
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_storage::{LogRecord, MemoryFileSystem, MemoryStore, WriteBatch};
+
+    use super::*;
+
+    #[test]
+    fn applied_entries_are_loaded_without_their_content() {
+        let (shard, file_system, store) =
+            (ShardId(1), Arc::new(MemoryFileSystem::new(1)), MemoryStore::new());
+        let entries = [1, 1, 2, 2, 3].map(|term| Entry::from_data(term, &vec![7; 1000 * term as usize]));
+        let (mut log, _) = Log::open(file_system.clone(), LogOptions::default()).unwrap();
+        let build_record =
+            |(index, entry): (u64, &Entry)| LogRecord::Entry { shard, index, payload: entry.0.clone() };
+        log.append_records(&(1..).zip(&entries).map(build_record).collect::<Vec<_>>()).unwrap();
+        drop(log);
+        let applied = AppliedState { position: Position { term: 2, index: 3 }, ..AppliedState::default() };
+        let mut batch = WriteBatch::default();
+        records::put_store_state(&mut batch, shard, &StoreState::Applied(applied));
+        store.write_batch(&batch).unwrap();
+
+        let (_, mut shards) = Replica::open_log(file_system, LogOptions::default(), &store).unwrap();
+        let recovered = shards.remove(&shard).unwrap().entries;
+        assert_eq!(
+            recovered.iter().map(|(_, payload)| payload.len()).collect::<Vec<_>>(),
+            [17, 17, 17, 2009, 3009]
+        );
+        let (log, is_complete) =
+            load_log(Position::default(), recovered, &mut MembershipHistory::default()).unwrap();
+        assert!(is_complete && log.iter_cached(3).is_none());
+        assert!(log.iter_cached(4).unwrap().eq(&entries[3..]));
+        for (index, entry) in (1..).zip(&entries) {
+            assert_eq!(log.get_position(index).unwrap().term, entry.get_term());
+            assert_eq!(log.measure_bytes(index - 1, index), entry.0.len() as u64);
+        }
+    }
 }

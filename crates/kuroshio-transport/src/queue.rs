@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::MAX_MESSAGE_BYTES;
 use crate::peer::QueueKind;
 
-/// The limit of a queue whose messages are sensitive to delay. Any other may take half of `max_bytes`. A queue at or
+/// The limit of a queue whose messages are sensitive to delay. Any other may take all of `max_bytes`. A queue at or
 /// above its limit refuses messages, so it holds at most the limit plus one message.
 const MAX_PROMPT_QUEUE_BYTES: usize = 32 << 20;
 
@@ -51,8 +51,8 @@ impl Drop for MessageQueue {
 impl MessageQueue {
     pub fn new(kind: QueueKind, node_usage: Arc<QueueUsage>) -> Self {
         let limit_bytes = match kind {
-            QueueKind::Normal | QueueKind::Urgent => MAX_PROMPT_QUEUE_BYTES.min(node_usage.max_bytes / 2),
-            QueueKind::Large | QueueKind::Bulk => node_usage.max_bytes / 2,
+            QueueKind::Normal | QueueKind::Urgent => MAX_PROMPT_QUEUE_BYTES.min(node_usage.max_bytes),
+            QueueKind::Large | QueueKind::Bulk => node_usage.max_bytes,
         };
         Self { messages: VecDeque::new(), size_bytes: 0, node_usage, limit_bytes, dropped_count: 0 }
     }

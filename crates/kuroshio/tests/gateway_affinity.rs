@@ -11,7 +11,7 @@ const SUBMISSION_METRIC: &str = "kuroshio_router_submitted_requests_total";
 #[tokio::test(flavor = "multi_thread")]
 async fn sdk_learns_to_use_the_leader_as_its_gateway() {
     let cluster =
-        TestCluster::start(&["--regions=1", "--nodes-per-region=9", "--set=memory_mib = 128"]).await;
+        TestCluster::start(&["--regions=1", "--nodes-per-region=9", "--set=memory_mib = 512"]).await;
     let database = cluster.create_database("game", &cluster.file.regions[0]).await;
     // The client first learns the ids of the gateways, and a preferred leader may not lead yet.
     wait_until("the leader is the gateway of a whole series of commits", async || {

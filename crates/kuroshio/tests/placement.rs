@@ -23,7 +23,7 @@ const FAST_PLACEMENT: &str = "--set=placement = { interval_ms = 200, repair_dela
 
 async fn start_cluster(region_count: usize, nodes_per_region: usize) -> TestCluster {
     let sizes = [format!("--regions={region_count}"), format!("--nodes-per-region={nodes_per_region}")];
-    let settings = ["--rtt-ms=20", "--set=memory_mib = 256", "--set=worker_thread_count = 1", FAST_PLACEMENT];
+    let settings = ["--rtt-ms=20", "--set=memory_mib = 512", "--set=worker_thread_count = 1", FAST_PLACEMENT];
     TestCluster::start(&[&sizes.each_ref().map(String::as_str)[..], &settings].concat()).await
 }
 
@@ -130,7 +130,7 @@ impl TestCluster {
     async fn register_node(&mut self, name: &str, region: &str, zone: &str, port: u16) {
         let arguments = format!(
             "add-node {name} --region={region} --zone={zone} --host=127.0.0.1 --client-port={port} --peer-port={} \
-             --core-count={} --memory-mib=256 --set=worker_thread_count=1",
+             --core-count={} --memory-mib=512 --set=worker_thread_count=1",
             port + 1000,
             self.fetch_topology().await.nodes.values().next().unwrap().spec.core_count
         );

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use h2::server::SendResponse;
 use h2::{FlowControl, Reason, RecvStream, SendStream};
-use http_body::{Body, Frame};
+use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
 use kuroshio_budget::ByteBudget;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -77,9 +77,12 @@ async fn serve_stream(
     mut responder: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
     let request_flow = request.body_mut().flow_control().clone();
+    let content_length =
+        request.headers().get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+    let remaining_bytes = content_length.unwrap_or(0);
     let (mut head, mut body) = tokio::select! {
         biased;
-        Ok(response) = router.oneshot(request.map(RequestBody)) => response.into_parts(),
+        Ok(response) = router.oneshot(request.map(|stream| RequestBody { stream, remaining_bytes })) => response.into_parts(),
         _ = poll_fn(|context| responder.poll_reset(context)) => return Ok(()),
     };
     let is_complete = body.is_end_stream();
@@ -155,7 +158,11 @@ impl ResponseSender {
 }
 
 /// A request body. Every reset is an error, so that a truncated upload never appears complete.
-struct RequestBody(RecvStream);
+struct RequestBody {
+    stream: RecvStream,
+    /// According to `content-length`, or 0 without it.
+    remaining_bytes: u64,
+}
 
 impl Body for RequestBody {
     type Data = Bytes;
@@ -165,9 +172,19 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let data = ready!(self.0.poll_data(context)?);
+        let data = ready!(self.stream.poll_data(context)?);
+        self.remaining_bytes =
+            self.remaining_bytes.saturating_sub(data.as_ref().map_or(0, Bytes::len) as u64);
         Poll::Ready(
-            data.map(|data| self.0.flow_control().release_capacity(data.len()).map(|()| Frame::data(data))),
+            data.map(|data| {
+                self.stream.flow_control().release_capacity(data.len()).map(|()| Frame::data(data))
+            }),
         )
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let mut hint = SizeHint::new();
+        hint.set_lower(self.remaining_bytes);
+        hint
     }
 }

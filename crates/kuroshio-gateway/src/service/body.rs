@@ -10,7 +10,7 @@ use super::{Reservation, Service, Session};
 
 /// The size of a request body. The largest bundle fits with every byte of its values escaped in JSON.
 pub const MAX_BODY_BYTES: usize = 8 << 20;
-/// The rest of a larger body is a bulk reservation.
+/// A larger body is a bulk reservation.
 const SMALL_BODY_BYTES: usize = 128 << 10;
 /// The time in which a request body must arrive.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -19,7 +19,8 @@ const REQUEST_OVERHEAD_BYTES: usize = 4096;
 
 impl Service {
     /// Returns all of `body`, and the reservation to hold until the request is answered. Bytes are reserved as
-    /// they arrive. An incomplete body is `Unknown`, because a complete copy of the request may be valid.
+    /// they arrive. A large body of known length is reserved at once, so that concurrent uploads cannot fill the budget
+    /// with parts and then all fail. An incomplete body is `Unknown`, because a complete copy of the request may be valid.
     pub async fn read_body(
         &self,
         session: &Session,
@@ -29,6 +30,10 @@ impl Service {
         let mut content = Vec::new();
         let read_frames = async {
             check_body_size(body.size_hint().lower())?;
+            if let declared_bytes @ SMALL_BODY_BYTES.. = body.size_hint().lower() as usize {
+                reservation.add_bulk_bytes(declared_bytes)?;
+                content.reserve_exact(declared_bytes);
+            }
             while let Some(frame) = body.frame().await {
                 let frame = frame.map_err(|error| {
                     Unknown::new(
@@ -38,10 +43,13 @@ impl Service {
                 })?;
                 if let Some(data) = frame.data_ref() {
                     check_body_size((content.len() + data.len()) as u64)?;
-                    if content.len() < SMALL_BODY_BYTES {
-                        reservation.add_bytes(data.len())?;
-                    } else {
-                        reservation.add_bulk_bytes(data.len())?;
+                    let required_bytes = REQUEST_OVERHEAD_BYTES + content.len() + data.len();
+                    match required_bytes.checked_sub(reservation.get_size_bytes()) {
+                        None | Some(0) => {}
+                        Some(size_bytes) if content.len() < SMALL_BODY_BYTES => {
+                            reservation.add_bytes(size_bytes)?
+                        }
+                        Some(size_bytes) => reservation.add_bulk_bytes(size_bytes)?,
                     }
                     content.extend_from_slice(data);
                 }

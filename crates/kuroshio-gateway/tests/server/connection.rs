@@ -119,6 +119,21 @@ async fn bytes_in_flight_are_bounded_and_released() {
 }
 
 #[tokio::test]
+async fn large_upload_is_reserved_before_its_body_and_leaves_memory_to_small_ones() {
+    let memory = GatewayMemory::new(2 << 20);
+    let gateway =
+        TestGateway::start_with(GatewayLimits { memory: memory.clone(), ..GatewayLimits::default() }, None)
+            .await;
+    let body = r#"{"request_id": "a"}"#.to_owned() + &" ".repeat(1_000_000);
+    let mut upload = start_raw_commit(&gateway, &format!("content-length: {}", body.len()), b"").await;
+    wait_until("the body is reserved", async || memory.in_flight.get_reserved_bytes() > body.len()).await;
+    assert_eq!(fetch_json(gateway.build_request(Method::POST, COMMIT_PATH).body(body.clone())).await.0, 429);
+    gateway.set_key(json!(["small"]), "value").await;
+    upload.write_all(body.as_bytes()).await.unwrap();
+    assert!(read_raw_response(&mut upload).await.contains(r#""status":"committed""#));
+}
+
+#[tokio::test]
 async fn one_token_leaves_bytes_in_flight_to_the_others() {
     const BODY_BYTES: usize = 20_000;
     const REQUEST_COUNT: usize = 60;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kuroshio_proto::NodeId;
-use kuroshio_storage::{LogRecord, RecoveredShard};
+use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_storage::{LogReader, LogRecord, RecoveredShard, StorageError};
 
 use super::ShardAudit;
 use crate::node::ProcessId;
@@ -17,14 +17,26 @@ pub(crate) struct LogAudit {
 }
 
 impl LogAudit {
-    /// Starts from the entries that `node` recovered, which are durable.
-    pub fn new(node: NodeId, recovered: Option<&RecoveredShard>, audit: &mut ShardAudit) -> Self {
-        let entries = recovered.iter().flat_map(|recovered| recovered.entries.iter().cloned());
-        let unchecked_entries: BTreeMap<_, _> = entries.collect();
+    /// Starts from the entries that `node` recovered, which are durable. The applied ones are recovered without their
+    /// content, so `reader` provides it.
+    pub fn new(
+        node: NodeId,
+        shard: ShardId,
+        recovered: Option<&RecoveredShard>,
+        reader: &LogReader,
+        audit: &mut ShardAudit,
+    ) -> Result<Self, StorageError> {
+        let mut unchecked_entries = BTreeMap::new();
+        for &(index, _) in recovered.iter().flat_map(|recovered| &recovered.entries) {
+            if !unchecked_entries.contains_key(&index) {
+                unchecked_entries.extend(reader.read_entries(shard, index, usize::MAX)?);
+                assert!(unchecked_entries.contains_key(&index), "the log lacks the recovered index {index}");
+            }
+        }
         for (&index, payload) in &unchecked_entries {
             audit.record_durable_entry(node, index, payload.clone());
         }
-        Self { unchecked_entries, commit_index: 0 }
+        Ok(Self { unchecked_entries, commit_index: 0 })
     }
 
     pub fn record_writes(

@@ -14,7 +14,7 @@ use kuroshio_replica::{
     Job, JobKind, JobResult, Replica, ReplicaConfig, ReplicaOutput, Role, Timing, should_open_replica,
 };
 use kuroshio_routing::{ClusterClient, Router, RouterOutput, Submission, encode_replica_message};
-use kuroshio_storage::{Log, LogRecord, MemoryStore, RecoveredShard, StorageError};
+use kuroshio_storage::{LogRecord, MemoryStore, RecoveredShard, StorageError};
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -95,7 +95,8 @@ impl Process {
         environment: &mut Environment,
     ) -> Result<Self, StorageError> {
         let config = &environment.config;
-        let (log, recovered_shards) = Log::open(Arc::new(disk.file_system.clone()), config.log.clone())?;
+        let (log, recovered_shards) =
+            Replica::open_log(Arc::new(disk.file_system.clone()), config.log.clone(), &*disk.store)?;
         let client: Arc<dyn ClusterClient> = environment.handle.connect_node(id.node, clock.clone());
         let catalog_storage = Arc::new(disk.catalog_storage.clone());
         let spec = environment.joined_specs.get(&id.node).unwrap_or(&environment.spec);
@@ -402,7 +403,13 @@ impl Process {
         let seed = environment.random.random();
         let config = ReplicaConfig { shard, node: self.id.node, disk: self.disk, seed, timing, ..template };
 
-        let log_audit = LogAudit::new(self.id.node, recovered.as_ref(), environment.auditor.get_shard(shard));
+        let log_audit = LogAudit::new(
+            self.id.node,
+            shard,
+            recovered.as_ref(),
+            &self.log.get_reader(),
+            environment.auditor.get_shard(shard),
+        )?;
         let (store, reader, budget) = (self.store.clone(), self.log.get_reader(), self.budget.clone());
         let now = self.read_now(environment);
         let replica = Replica::open(config, &founders, &peers, recovered, store, reader, budget, now)?;

@@ -104,13 +104,25 @@ pub struct Log {
     failure: Option<StorageError>,
 }
 
+/// Takes the shard, index and payload of a replayed entry, and returns the payload to keep.
+pub type PayloadMap<'a> = dyn FnMut(ShardId, u64, bytes::Bytes) -> Result<bytes::Bytes, StorageError> + 'a;
+
 impl Log {
     /// Recovers the log in `file_system`, or creates one, and returns the shards that have a state or entries.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         options: LogOptions,
     ) -> Result<(Self, BTreeMap<ShardId, RecoveredShard>), StorageError> {
-        let mut recovery = Recovery::recover_log(&*file_system)?;
+        Self::open_with_payload_map(file_system, options, &mut |_, _, payload| Ok(payload))
+    }
+
+    /// Like [`Self::open`], and returns what `map_payload` makes of each entry, so that a log need not fit in memory.
+    pub fn open_with_payload_map(
+        file_system: Arc<dyn FileSystem>,
+        options: LogOptions,
+        map_payload: &mut PayloadMap<'_>,
+    ) -> Result<(Self, BTreeMap<ShardId, RecoveredShard>), StorageError> {
+        let mut recovery = Recovery::recover_log(&*file_system, map_payload)?;
         let shards = recovery.take_shards();
         let Recovery { manifest: Manifest { salt, first_segment }, index, segment_sizes, end, .. } = recovery;
         let active_segment = Segment::open(&*file_system, end.segment, 1)?;

@@ -18,7 +18,7 @@ use super::index::LogIndex;
 use super::manifest::{
     MANIFEST_NAME, Manifest, TEMPORARY_MANIFEST_NAME, format_segment_name, parse_segment_name,
 };
-use super::{LogRecord, RecoveredShard};
+use super::{LogRecord, PayloadMap, RecoveredShard};
 use crate::{File, FileSystem, StorageError};
 
 /// The log as it was found on the disk.
@@ -37,7 +37,10 @@ pub(super) struct Recovery {
 
 impl Recovery {
     /// Recovers or creates the log. Afterwards everything below `end` is durable, and nothing follows it.
-    pub fn recover_log(file_system: &dyn FileSystem) -> Result<Self, StorageError> {
+    pub fn recover_log(
+        file_system: &dyn FileSystem,
+        map_payload: &mut PayloadMap<'_>,
+    ) -> Result<Self, StorageError> {
         let names = file_system.list_files()?;
         // An earlier process may have stopped between a directory change and its sync.
         file_system.sync_directory()?;
@@ -59,7 +62,7 @@ impl Recovery {
             durable_position: start,
             entries: BTreeMap::new(),
         };
-        recovery.replay_segments(file_system, &segments)?;
+        recovery.replay_segments(file_system, &segments, map_payload)?;
         recovery.verify_tail(file_system, &segments)?;
         recovery.repair_tail(file_system, &segments)?;
         Ok(recovery)
@@ -91,6 +94,7 @@ impl Recovery {
         &mut self,
         file_system: &dyn FileSystem,
         segments: &[u64],
+        map_payload: &mut PayloadMap<'_>,
     ) -> Result<(), StorageError> {
         loop {
             let segment = self.end.segment;
@@ -106,7 +110,7 @@ impl Recovery {
                     if let LogRecord::Entry { shard, index, payload } = record {
                         let entries = self.entries.entry(shard).or_default();
                         entries.truncate(entries.partition_point(|(earlier, _)| *earlier < index));
-                        entries.push((index, payload));
+                        entries.push((index, map_payload(shard, index, payload)?));
                     }
                 }
                 self.durable_position = self.durable_position.max(frame.header.durable_position);

@@ -68,7 +68,7 @@ fn invalid_config_names_the_field() {
         ("memory_mib = 10000", "memory_mb = 10000", "unknown field `memory_mb`"),
         ("memory_mib = 10000", "", "missing field `memory_mib`"),
         ("memory_mib = 10000", "memory_mib = '10G'", "memory_mib = '10G'"),
-        ("memory_mib = 10000", "memory_mib = 64", "memory_mib is 64, expected 128"),
+        ("memory_mib = 10000", "memory_mib = 64", "memory_mib is 64, expected 512"),
         ("memory_mib = 10000", "memory_mib = 17179869184", "memory_mib is 17179869184"),
         ("worker_thread_count = 4", "worker_thread_count = 0", "worker_thread_count = 0"),
         ("0.0.0.0:4501", "4501", "peer_listen_address"),

@@ -38,7 +38,7 @@ impl Deployment {
             let (client_port, peer_port) = (base_port + index, base_port + 1000 + index);
             plan += &format!(
                 "[[node]]\nname = 'n{index}'\nregion = '{region}'\nzone = 'z{index}'\nhost = '127.0.0.1'\n\
-                 client_port = {client_port}\npeer_port = {peer_port}\ncore_count = 1\nmemory_mib = 256\n"
+                 client_port = {client_port}\npeer_port = {peer_port}\ncore_count = 1\nmemory_mib = 512\n"
             );
         }
         let processes = node_regions.iter().map(|_| None).collect();

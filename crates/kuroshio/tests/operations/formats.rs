@@ -93,7 +93,7 @@ fn list_writes(label: &str) -> Vec<(&'static str, Json)> {
 #[tokio::test]
 #[ignore = "scripts/update-format-fixture.sh runs it"]
 async fn write_fixture() {
-    let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1", "--set=memory_mib=256"]).await;
+    let cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1", "--set=memory_mib=512"]).await;
     let call_node =
         async |method, path: &str, body| cluster.send_request(NODE_NAME, method, path, body).await.1;
     let settings = json!({"home_region": "us-east", "request_retention_ms": MAX_TTL_MS, "feed_retention_ms": MAX_TTL_MS});
