@@ -93,7 +93,7 @@ impl Applier {
     ) -> Result<(), StorageError> {
         let position = match self.positions.insert(batch.database, next_position) {
             Some(position) => position,
-            None => Position::from(&Descriptor::load_from(view).map_err(convert_blocking_error)?),
+            None => Position::from(&Descriptor::load_record(view).map_err(convert_blocking_error)?),
         };
         if position != batch.predecessor {
             return Err(StorageError::Corruption(format!(

@@ -89,7 +89,7 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
-    fn publish_to(&mut self, total: &AtomicUsize) {
+    fn publish_usage(&mut self, total: &AtomicUsize) {
         if self.own_bytes != self.published_bytes {
             total.fetch_add(self.own_bytes.wrapping_sub(self.published_bytes), Relaxed);
             self.published_bytes = self.own_bytes;
@@ -133,8 +133,8 @@ impl BudgetShare {
     }
 
     pub fn publish_usage(&mut self) {
-        self.in_flight.publish_to(&self.node.in_flight_bytes);
-        self.cache.publish_to(&self.node.cache_bytes);
+        self.in_flight.publish_usage(&self.node.in_flight_bytes);
+        self.cache.publish_usage(&self.node.cache_bytes);
     }
 }
 

@@ -95,7 +95,7 @@ impl ChainGroup {
     pub fn evaluate_chains(&mut self) {
         for &index in &self.indexes {
             let StampedWork { work, versionstamp, .. } = &self.bundles[index];
-            let Ok(evaluation) = work.evaluate_against(&self.rows, *versionstamp, self.time_ms) else {
+            let Ok(evaluation) = work.evaluate_work(&self.rows, *versionstamp, self.time_ms) else {
                 break;
             };
             self.rows.0.extend(evaluation.writes.iter().map(|(key, row)| (key.clone(), row.clone())));

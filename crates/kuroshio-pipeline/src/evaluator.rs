@@ -138,7 +138,7 @@ impl Work {
     }
 
     /// Evaluates this work at `versionstamp` and the commit time `time_ms`. It ignores the size quota.
-    pub fn evaluate_against(
+    pub fn evaluate_work(
         &self,
         source: &impl RowSource,
         versionstamp: Versionstamp,

@@ -84,7 +84,7 @@ impl Fetch {
             row
         };
         for (key, needs_value) in &self.keys[self.key_rows.len()..] {
-            let row = Row::load_from(view, key)?;
+            let row = Row::load_record(view, key)?;
             let keeps_value = self.is_required && *needs_value;
             self.key_rows.push(if keeps_value { row } else { row.map(|row| limit_value(row, *needs_value)) });
         }

@@ -32,7 +32,7 @@ pub fn serve_follower_changes(
     limit: ResultLimit,
 ) -> Result<Option<ShardReply>, StorageError> {
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
-    let mut descriptor = Descriptor::load_from(view).map_err(convert_blocking_error)?;
+    let mut descriptor = Descriptor::load_record(view).map_err(convert_blocking_error)?;
     let Some(after) = request.after.filter(|&after| has_feed_after(&descriptor, after)) else {
         return Ok(None);
     };

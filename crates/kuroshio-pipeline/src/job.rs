@@ -70,7 +70,7 @@ impl Task {
     /// A task that was tried inline may be executed again after `ReadError::NotCached`.
     pub fn execute_task(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         match self {
-            Self::LoadDescriptor(descriptor) => *descriptor = Descriptor::load_from(view)?,
+            Self::LoadDescriptor(descriptor) => *descriptor = Descriptor::load_record(view)?,
             Self::LoadSlice(load) => load.read_fingerprints(view)?,
             Self::FindRequests { ids, records, .. } => *records = find_records(view, ids)?,
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,

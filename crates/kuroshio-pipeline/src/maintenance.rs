@@ -96,7 +96,7 @@ pub(crate) struct Floors {
 }
 
 impl Floors {
-    pub fn merge_with(self, other: Self) -> Self {
+    pub fn merge_floors(self, other: Self) -> Self {
         Self {
             time_ms: select_earliest(self.time_ms, other.time_ms),
             deadline_ms: select_earliest(self.deadline_ms, other.deadline_ms),

@@ -34,7 +34,7 @@ pub fn serve_eventual_read(
     limit: ResultLimit,
 ) -> Result<Option<ShardReply>, StorageError> {
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
-    let header = Descriptor::load_from(view).map_err(convert_blocking_error)?.header;
+    let header = Descriptor::load_record(view).map_err(convert_blocking_error)?.header;
     if !header.is_active() || !request.is_permitted_during(header.settings.load_id) {
         return Ok(header.get_forwarding().map(ShardReply::Moved));
     }
@@ -141,7 +141,7 @@ impl CapturedRead {
             Execution { read: self, remaining_bytes: page_bytes, overdue_keys: Vec::new(), meter };
         let mut entries = Vec::with_capacity(request.keys.len());
         for (key, captured) in request.keys.iter().zip(&self.key_rows) {
-            let stored = if captured.is_none() { Row::load_from(view, key)? } else { None };
+            let stored = if captured.is_none() { Row::load_record(view, key)? } else { None };
             let row = captured.as_ref().unwrap_or(&stored).as_ref();
             let entry = row.filter(|row| execution.test_liveness(key, row)).and_then(|row| row.to_entry(key));
             if execution.meter.add_bytes(entry.as_ref().map_or(0, measure_entry)).is_break() {

@@ -29,7 +29,7 @@ pub(crate) fn read_request_ids(
     if read.range.end != REQUEST_KEY_RANGE.end || read.reverse || read.count_only {
         return Ok(None);
     }
-    let header = Descriptor::load_from(view)?.header;
+    let header = Descriptor::load_record(view)?.header;
     let mut page = Page { first_id, limit: read.limit as usize, entries: BTreeMap::new() };
     view.scan_section(Section::PermanentRequests, first_id, None, Direction::Forward, |id_text, record| {
         page.insert_entry(id_text, &decode_permanent_outcome(record)?);

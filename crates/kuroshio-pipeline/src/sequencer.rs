@@ -107,7 +107,7 @@ pub(crate) struct Sequencer {
 
 impl Sequencer {
     /// Continues after `header`, with the inputs that are queued.
-    pub fn restart_at(&mut self, header: Header) {
+    pub fn restart_after_header(&mut self, header: Header) {
         *self = Self { header, queue: self.take_inputs(), ..Self::default() };
     }
 

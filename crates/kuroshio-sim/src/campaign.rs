@@ -29,7 +29,7 @@ impl CampaignReport {
         self.duration_us += report.duration_us;
         self.event_count += report.event_count;
         self.history.merge_counts(&report.history);
-        for counter in Counter::iter_all() {
+        for counter in Counter::iter_paths() {
             let (count, (seed_count, total)) =
                 (report.coverage.get_count(counter), self.counters.entry(counter).or_default());
             *seed_count += u64::from(count > 0);

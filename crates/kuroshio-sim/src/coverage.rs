@@ -80,7 +80,7 @@ pub enum Counter {
 
 impl Counter {
     /// Iterates over all counters.
-    pub fn iter_all() -> impl Iterator<Item = Self> {
+    pub fn iter_paths() -> impl Iterator<Item = Self> {
         FaultKind::iter().map(Self::Fault).chain(RarePath::iter().map(Self::Path))
     }
 }

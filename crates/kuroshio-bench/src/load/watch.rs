@@ -61,7 +61,7 @@ impl Subscribers {
         self.tasks.shutdown().await;
         for (database, log) in self.logs {
             let log = std::mem::take(&mut *log.lock());
-            log.move_into(observations.history.get_records_mut(database), &mut observations.findings);
+            log.move_records_into(observations.history.get_records_mut(database), &mut observations.findings);
         }
         Ok(())
     }

@@ -92,7 +92,7 @@ impl EvidenceCollector<'_> {
         let mut log = FeedLog::default();
         let has_events =
             self.read_feed(&gaps, &mut log, &mut evidence.oldest_retained_sequence).await.is_some();
-        log.move_into(records, findings);
+        log.move_records_into(records, findings);
         evidence.is_incomplete = !has_final_state || !has_events;
         evidence
     }

@@ -93,7 +93,7 @@ impl FeedLog {
     }
 
     /// Moves the log's content to the database's `records` and to `findings`.
-    pub fn move_into(self, records: &mut Vec<Record>, findings: &mut Findings) {
+    pub fn move_records_into(self, records: &mut Vec<Record>, findings: &mut Findings) {
         records.extend(self.events);
         records.extend(self.other_records);
         findings.merge_from(self.findings);

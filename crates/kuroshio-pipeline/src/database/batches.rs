@@ -213,7 +213,7 @@ impl Database {
             let evaluation = match batch.evaluations.get_mut(batch.next_index).and_then(Option::take) {
                 Some(evaluation) => Ok(evaluation),
                 None => {
-                    bundle.work.evaluate_against(&self.overlay, bundle.versionstamp, batch.header.time_ms)
+                    bundle.work.evaluate_work(&self.overlay, bundle.versionstamp, batch.header.time_ms)
                 }
             };
             let mut evaluation = match evaluation {
@@ -354,7 +354,7 @@ impl Database {
             contents.oldest_feed_time_ms = select_earliest(contents.oldest_feed_time_ms, floors.time_ms);
         }
         let records = builder.finish_request_records(&self.requests);
-        self.maintenance_floors = self.maintenance_floors.map(|earlier| earlier.merge_with(floors));
+        self.maintenance_floors = self.maintenance_floors.map(|earlier| earlier.merge_floors(floors));
         match &final_effect {
             FinalEffect::Creation | FinalEffect::Deletion => {
                 *contents = Contents {

@@ -259,7 +259,7 @@ impl Database {
     /// Starts the dedupe filter and the sequencer on a store whose state has `header`.
     fn start_stages(&mut self, header: &Header) {
         self.recent_ids = RecentIds::new(header.id_time_limit_ms);
-        self.sequencer.restart_at(header.clone());
+        self.sequencer.restart_after_header(header.clone());
     }
 
     fn start_due_maintenance(&mut self, context: &mut Context) -> Result<(), StorageError> {
@@ -267,7 +267,7 @@ impl Database {
             return Ok(());
         }
         let floors = self.evaluated_batches.iter().map(|batch| batch.floors);
-        self.maintenance_floors = Some(floors.fold(Floors::default(), Floors::merge_with));
+        self.maintenance_floors = Some(floors.fold(Floors::default(), Floors::merge_floors));
         let scan = MaintenanceScan::new(self.applied.clone(), context.quorum_time_ms);
         self.dispatch_task(Task::ScanForMaintenance(Box::new(scan)), None, context)
     }

@@ -138,7 +138,7 @@ impl Descriptor {
     }
 
     /// Returns the stored descriptor, or that of an absent database.
-    pub fn load_from(view: StoreView<'_>) -> Result<Self, ReadError> {
+    pub fn load_record(view: StoreView<'_>) -> Result<Self, ReadError> {
         match view.get_record(Section::Descriptor, &[])? {
             Some(record) => Ok(Self::decode_record(&record)?),
             None => Ok(Self::default()),

@@ -86,7 +86,7 @@ impl Row {
         Ok(Self { value: RowValue::Loaded(value), versionstamp, expires_at_ms })
     }
 
-    pub fn load_from(view: StoreView<'_>, key: &[u8]) -> Result<Option<Self>, ReadError> {
+    pub fn load_record(view: StoreView<'_>, key: &[u8]) -> Result<Option<Self>, ReadError> {
         Ok(view.get_record(Section::Rows, key)?.map(|record| Self::decode_record(&record)).transpose()?)
     }
 }

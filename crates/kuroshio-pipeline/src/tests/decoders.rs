@@ -76,7 +76,7 @@ proptest! {
         host.run_until_idle();
         let key_space = KeySpace { shard: SHARD, database: DATABASE };
         let intact = host.replica.store.take_snapshot();
-        let descriptor = Descriptor::load_from(StoreView { snapshot: &*intact, key_space, mode: ReadMode::Blocking }).unwrap();
+        let descriptor = Descriptor::load_record(StoreView { snapshot: &*intact, key_space, mode: ReadMode::Blocking }).unwrap();
         let mut batch = WriteBatch::default();
         for table in Table::ALL {
             for (key, value) in host.replica.list_records(table) {
@@ -89,7 +89,7 @@ proptest! {
         let limit = crate::NodeBudget::new(0).build_result_limit(kuroshio_proto::NodeId(0), false);
         let feed_read = FeedRead { limit, after: 0, last_sequence: 3, selection: Selection::Export, applied_sequence: 3, unapplied_records: Vec::new() };
         let results = [
-            Row::load_from(view, &get_key()).is_ok(),
+            Row::load_record(view, &get_key()).is_ok(),
             find_records(view, &list_ids()).is_ok(),
             feed_read.read_page(view).is_ok(),
             MaintenanceScan::new(descriptor, u64::MAX).scan_records(view).is_ok(),

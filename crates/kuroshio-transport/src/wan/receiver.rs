@@ -165,7 +165,7 @@ mod tests {
         sender.datagrams
     }
 
-    fn receive_all(receiver: &mut RedundantReceiver, now: Instant, datagrams: &[Bytes]) -> Vec<Bytes> {
+    fn receive_datagrams(receiver: &mut RedundantReceiver, now: Instant, datagrams: &[Bytes]) -> Vec<Bytes> {
         let mut messages = Vec::new();
         for datagram in datagrams {
             receiver.handle_datagram(now, datagram.clone(), &mut messages).unwrap();
@@ -179,10 +179,10 @@ mod tests {
         let messages: Vec<_> = (0..3).map(|index| generate_message(index, 900)).collect();
         let datagrams = encode_messages(start, 0, &messages);
         let mut receiver = create_receiver(start);
-        assert_eq!(receive_all(&mut receiver, start, &datagrams[1..2]), messages[1..2]);
+        assert_eq!(receive_datagrams(&mut receiver, start, &datagrams[1..2]), messages[1..2]);
         let later = start + PENDING_TIMEOUT * 2;
-        assert_eq!(receive_all(&mut receiver, later, &datagrams[2..]), messages[2..]);
-        assert_eq!(receive_all(&mut receiver, later, &datagrams), Vec::<Bytes>::new());
+        assert_eq!(receive_datagrams(&mut receiver, later, &datagrams[2..]), messages[2..]);
+        assert_eq!(receive_datagrams(&mut receiver, later, &datagrams), Vec::<Bytes>::new());
     }
 
     #[test]
@@ -194,7 +194,7 @@ mod tests {
             let header = Header { sequence, transmission_index: 0, copy_count: 0, requested_copy_count: 0 };
             for index in 0..99 {
                 let payload = Payload::Fragment { layout, index, data: vec![0; 1000].into() };
-                receive_all(&mut receiver, now, &[encode_datagram(header, &payload)]);
+                receive_datagrams(&mut receiver, now, &[encode_datagram(header, &payload)]);
             }
             let fragment_count: usize = receiver.pending.values().map(|unit| unit.fragments.len()).sum();
             assert_eq!(fragment_count, receiver.fragment_count);
@@ -216,7 +216,7 @@ mod tests {
             let mut datagrams = encode_messages(now, 3, &expected);
             let datagram_count = datagrams.len();
             swaps.iter().for_each(|(left, right)| datagrams.swap(left.index(datagram_count), right.index(datagram_count)));
-            let mut messages = receive_all(&mut create_receiver(now), now, &datagrams);
+            let mut messages = receive_datagrams(&mut create_receiver(now), now, &datagrams);
             messages.sort();
             expected.sort();
             prop_assert_eq!(messages, expected);
@@ -237,8 +237,8 @@ mod tests {
                 datagrams.remove(loss.index(datagrams.len()));
             }
             let mut receiver = create_receiver(now);
-            prop_assert!(receive_all(&mut receiver, now, &datagrams[1..]).is_empty());
-            prop_assert!(receive_all(&mut receiver, now, &datagrams[..1]) == expected);
+            prop_assert!(receive_datagrams(&mut receiver, now, &datagrams[1..]).is_empty());
+            prop_assert!(receive_datagrams(&mut receiver, now, &datagrams[..1]) == expected);
         }
 
         #[test]

@@ -40,7 +40,7 @@ pub struct CommonArguments {
 
 impl CommonArguments {
     pub async fn connect_client(&self) -> Result<Client> {
-        self.connect_first(self.list_configs(None)?).await
+        self.connect_first_reachable(self.list_configs(None)?).await
     }
 
     /// Connects for a transfer, if possible to `home_region`, so that its data stays off the links between nodes.
@@ -51,7 +51,7 @@ impl CommonArguments {
             silence_timeout: BULK_ATTEMPT_TIMEOUT,
             ..config
         };
-        self.connect_first(self.list_configs(home_region)?.into_iter().map(adapt_config).collect()).await
+        self.connect_first_reachable(self.list_configs(home_region)?.into_iter().map(adapt_config).collect()).await
     }
 
     /// Returns the configurations to try, in order. A flag overrides the environment.
@@ -74,7 +74,7 @@ impl CommonArguments {
         Ok(regions.iter().map(|region| cluster.build_client_config(region)).collect())
     }
 
-    async fn connect_first(&self, configs: Vec<ClientConfig>) -> Result<Client> {
+    async fn connect_first_reachable(&self, configs: Vec<ClientConfig>) -> Result<Client> {
         let read_authority = |path: &PathBuf| {
             std::fs::read_to_string(path).with_context(|| format!("cannot read --authority {path:?}"))
         };

@@ -123,15 +123,15 @@ async fn node_without_any_space_stops_and_recovers_every_commit() {
     let game = deployment.create_database("game").await;
     assert_committed(increment_counter(&game).await);
 
-    let ballast_path = file_system.path.join("ballast");
-    let error = io::copy(&mut io::repeat(1), &mut File::create(&ballast_path).unwrap()).unwrap_err();
+    let filler_path = file_system.path.join("filler");
+    let error = io::copy(&mut io::repeat(1), &mut File::create(&filler_path).unwrap()).unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     assert!(!deployment.wait_for_exit(0).await);
     assert!(deployment.read_log(0).contains("No space left on device"));
     deployment.start_node(0);
     assert!(!deployment.wait_for_exit(0).await);
 
-    fs::remove_file(ballast_path).unwrap();
+    fs::remove_file(filler_path).unwrap();
     deployment.start_cluster().await;
     assert_eq!(read_counter(&game).await, Value::Int(1));
 }
