@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use kuroshio_client::{Database, DatabaseDescription};
+use kuroshio_progress::start_byte_progress;
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
 use kuroshio_proto::{ChangesRequest, FeedEvent, ReadRequest, RequestError, UnknownReason};
@@ -17,7 +18,6 @@ use object_store::PutMode;
 use tokio::time::sleep;
 
 use crate::object::ObjectDirectory;
-use crate::progress::start_progress;
 use crate::snapshot::write_snapshot;
 use crate::{Location, Manifest, ObjectSeries, Point, read_clock_ms};
 
@@ -69,7 +69,7 @@ impl Backup {
         let directory = ObjectDirectory { location, backup_id: manifest.backup_id.clone() };
         let manifest = Manifest { settings: source.record.into(), ..manifest };
         let mut backup = Self { database, directory, manifest };
-        let _progress = start_progress("extending", None);
+        let _progress = start_byte_progress("extending", None);
         backup.validate_source().await?;
         backup.extend_backup().await?;
         Ok(backup)
@@ -87,7 +87,7 @@ impl Backup {
         interval: Duration,
         stop_signal: impl Future<Output = ()>,
     ) -> Result<()> {
-        let (progress, mut stop_signal) = (start_progress("following", None), pin!(stop_signal));
+        let (progress, mut stop_signal) = (start_byte_progress("following", None), pin!(stop_signal));
         let (mut stored_point, mut stored_time) = (self.manifest.last_point, Instant::now());
         loop {
             progress.set_position(self.manifest.feed.size_bytes);
@@ -116,7 +116,7 @@ impl Backup {
         source: DatabaseDescription,
         location: Location,
     ) -> Result<Self> {
-        let progress = start_progress("backing up", source.size_bytes);
+        let progress = start_byte_progress("backing up", source.size_bytes);
         let start = read_latest_point(&database).await?;
         let directory = ObjectDirectory { location, backup_id: format!("{:032x}", rand::random::<u128>()) };
         let manifest = Manifest {

@@ -11,7 +11,6 @@ mod load;
 mod location;
 mod manifest;
 mod object;
-mod progress;
 mod restore;
 mod snapshot;
 #[cfg(test)]

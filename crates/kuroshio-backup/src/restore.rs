@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use indicatif::ProgressBar;
 use kuroshio_client::{Client, DatabaseDefinition};
+use kuroshio_progress::{ProgressBar, start_byte_progress};
 use kuroshio_proto::transfer::{HORIZON_MARGIN_MS, parse_request_key};
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
 
 use crate::backup::validate_succession;
 use crate::load::Load;
 use crate::object::{Element, ObjectDirectory};
-use crate::progress::start_progress;
 use crate::{Location, Manifest, ObjectSeries, Point};
 
 const PREFETCHED_OBJECT_COUNT: usize = 8;
@@ -69,7 +68,10 @@ pub async fn restore_database(
     let mut restore = Restore {
         load,
         directory: ObjectDirectory { location: location.clone(), backup_id: manifest.backup_id.clone() },
-        progress: start_progress("restoring", Some(manifest.snapshot.size_bytes + manifest.feed.size_bytes)),
+        progress: start_byte_progress(
+            "restoring",
+            Some(manifest.snapshot.size_bytes + manifest.feed.size_bytes),
+        ),
     };
     let fill_database = async {
         restore.load_snapshot(manifest).await?;

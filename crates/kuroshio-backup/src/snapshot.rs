@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use indicatif::ProgressBar;
 use kuroshio_client::Database;
+use kuroshio_progress::ProgressBar;
 use kuroshio_proto::limits::{MAX_BOUND_BYTES, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::transfer::{REQUEST_KEY_RANGE, parse_request_key};
 use kuroshio_proto::{Key, KeyRange, RangeRead, ReadRequest};

@@ -13,7 +13,6 @@ mod history;
 mod keys;
 mod load;
 mod plan;
-mod progress;
 mod report;
 mod run;
 mod sdk;

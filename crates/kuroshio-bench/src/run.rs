@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use cpu_time::ProcessTime;
 use futures::future::try_join_all;
 use indicatif::HumanCount;
+use kuroshio_progress::start_step_progress;
 use kuroshio_proto::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -18,7 +19,6 @@ use crate::history::{TickClock, get_unix_time};
 use crate::load::watch::Subscribers;
 use crate::load::{GeneratorHandle, GeneratorLimits, Observations};
 use crate::plan::{DatabaseIndex, Plan, Topology};
-use crate::progress::start_progress;
 use crate::report::results::RunResults;
 use crate::server_cpu::MetricsEndpoints;
 use crate::workload::Workload;
@@ -106,7 +106,7 @@ pub async fn run_workload(
     let Observations { statistics, mut findings, mut history, .. } = observations;
     findings.merge_from(tokio::task::block_in_place(|| verify::check_real_time_order(&plan, &mut history)));
     if let Some(coordinator) = coordinator {
-        let _progress = start_progress("exchanging histories", 1);
+        let _progress = start_step_progress("exchanging histories", 1);
         coordinator.exchange_history(&plan, assignment, &mut history).await?;
     }
     findings.merge_from(verify::verify_databases(context, owned_databases, history).await?);
@@ -148,7 +148,7 @@ impl Worker {
             return Ok(Self { assignment: Assignment::new(plan, &[spec], 0)?, context, coordinator: None });
         };
 
-        let _progress = start_progress("waiting for workers", 1);
+        let _progress = start_step_progress("waiting for workers", 1);
         let worker_region = spec.regions[index % spec.regions.len()];
         let connection = context.connections.get_connection(worker_region).clone();
         let timeout = Duration::from_secs(arguments.barrier_timeout_s.into());
@@ -213,7 +213,8 @@ fn select_regions(topology: &Topology, names: &[String]) -> Result<Vec<usize>> {
 /// Shows the elapsed time and the current throughput until `end`.
 async fn show_load_progress(stage: &'static str, generators: &[GeneratorHandle], end: Instant) {
     let count_completions = || generators.iter().map(GeneratorHandle::count_completions).sum::<u64>();
-    let progress = start_progress(stage, end.saturating_duration_since(Instant::now()).as_millis() as u64);
+    let progress =
+        start_step_progress(stage, end.saturating_duration_since(Instant::now()).as_millis() as u64);
     while Instant::now() < end {
         let (interval_start, previous_count) = (Instant::now(), count_completions());
         tokio::time::sleep_until(end.min(interval_start + PROGRESS_INTERVAL).into()).await;

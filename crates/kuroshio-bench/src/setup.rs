@@ -6,12 +6,12 @@ use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use kuroshio_client::{DatabaseDefinition, generate_request_id};
+use kuroshio_progress::start_step_progress;
 use kuroshio_proto::{Bundle, Mutation, Outcome};
 use tokio::sync::Semaphore;
 
 use crate::history::{History, Interval, Record};
 use crate::plan::{DatabaseIndex, TransactionId};
-use crate::progress::start_progress;
 use crate::run::RunContext;
 
 const DATABASES_PER_REQUEST: usize = 2000;
@@ -21,7 +21,7 @@ const MAX_CONCURRENT_PRELOAD_COUNT: usize = 2048;
 /// Creates `databases` in their home regions.
 pub async fn create_databases(context: &RunContext, databases: &[DatabaseIndex]) -> Result<()> {
     let plan = &context.plan;
-    let progress = start_progress("creating databases", databases.len() as u64);
+    let progress = start_step_progress("creating databases", databases.len() as u64);
     let creations = stream::iter(databases.chunks(DATABASES_PER_REQUEST)).map(async |databases| {
         let definitions = databases.iter().map(|&database| {
             let home_region = &plan.topology.region_names[plan.get_home_region(database)];
@@ -53,7 +53,7 @@ pub async fn preload_databases(
         |&database: &DatabaseIndex| (database, plan.get_tenant(database).count_preload_bundles());
     let bundle_counts: Vec<_> = databases.iter().map(count_bundles).collect();
     let progress =
-        start_progress("preloading", bundle_counts.iter().map(|&(_, count)| u64::from(count)).sum());
+        start_step_progress("preloading", bundle_counts.iter().map(|&(_, count)| u64::from(count)).sum());
     let window = Semaphore::new(window_bytes as usize);
     let commits = stream::iter(interleave_bundles(bundle_counts)).map(async |(database, bundle_index)| {
         let size_bytes = plan.get_tenant(database).get_preload_bundle_bytes() as u32;

@@ -35,7 +35,7 @@ use crate::{
 /// The definitions in one call of [`Catalog::create_databases`].
 pub const MAX_BULK_DATABASE_COUNT: usize = 100_000;
 /// The databases in one page of [`Catalog::list_databases`].
-pub const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
+const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
 /// The time after which a description reports that the shard has no leader.
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -60,6 +60,14 @@ pub struct Catalog {
 pub(crate) fn build_not_found_error(name: &str) -> RequestError {
     let name = &name[..name.floor_char_boundary(MAX_DATABASE_NAME_BYTES)];
     Unknown::new(UnknownReason::DatabaseNotFound, format!("database {name:?} does not exist")).into()
+}
+
+/// Accepts the `limit` of a page of the list of databases.
+pub fn validate_list_limit(limit: usize) -> Result<(), InvalidRequest> {
+    if (1..=MAX_LIST_DATABASE_COUNT).contains(&limit) {
+        return Ok(());
+    }
+    Err(InvalidRequest::new(format!("limit is {limit}, expected 1..={MAX_LIST_DATABASE_COUNT}")))
 }
 
 impl Catalog {
@@ -306,12 +314,7 @@ impl Catalog {
         after: Option<&str>,
         limit: usize,
     ) -> Result<(Vec<Arc<DatabaseRecord>>, Option<String>), RequestError> {
-        if !(1..=MAX_LIST_DATABASE_COUNT).contains(&limit) {
-            return Err(InvalidRequest::new(format!(
-                "limit is {limit}, expected 1..={MAX_LIST_DATABASE_COUNT}"
-            ))
-            .into());
-        }
+        validate_list_limit(limit)?;
         let mut range = Table::Database.get_range();
         if let Some(after) = after.filter(|after| !after.is_empty()) {
             validate_database_name(after)?;

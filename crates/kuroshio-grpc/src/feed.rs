@@ -1,13 +1,12 @@
 //! Conversions of the change feed.
 
+use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
 use kuroshio_proto::{
     Change, ChangesRequest, ChangesResponse, FeedEvent, InvalidRequest, Key, Operation, Value, Versionstamp,
 };
 
 use crate::value::{encode_versionstamp, parse_key};
 use crate::{DatabaseOperation, convert_list, parse_list, v1};
-
-const DEFAULT_EVENT_LIMIT: u32 = 1000;
 
 impl v1::ChangesRequest {
     /// Addresses `request` to `database`.
@@ -20,7 +19,7 @@ impl v1::ChangesRequest {
     pub fn parse_request(self) -> Result<(String, ChangesRequest), InvalidRequest> {
         let request = ChangesRequest {
             after: self.after,
-            limit: self.limit.unwrap_or(DEFAULT_EVENT_LIMIT),
+            limit: self.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT),
             wait_ms: self.wait_ms,
             prefix: self.prefix.map(parse_key).transpose()?,
         };

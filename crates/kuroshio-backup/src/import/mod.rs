@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use kuroshio_client::{Client, DatabaseDefinition};
+use kuroshio_progress::start_byte_progress;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{Entry, Key, KeyRange, Value};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,7 +20,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::remote::RemoteSource;
 use self::sqlite::SqliteSource;
 use crate::load::Load;
-use crate::progress::start_progress;
 
 const MAX_COMPARISON_COUNT: usize = 3;
 
@@ -135,7 +135,7 @@ impl ImportSource {
     /// Returns the highest sequence number of a versionstamp, and the total size.
     async fn survey_entries(&mut self) -> Result<(u64, u64)> {
         let (progress, mut remainder, mut max_sequence) =
-            (start_progress("scanning", None), build_full_range(), 0);
+            (start_byte_progress("scanning", None), build_full_range(), 0);
         while let Some(page) = self.take_page(&mut remainder).await? {
             max_sequence =
                 page.entries.iter().map(|entry| entry.versionstamp.sequence).fold(max_sequence, u64::max);
@@ -188,7 +188,8 @@ impl Import {
     }
 
     async fn copy_remaining_keys(&mut self) -> Result<()> {
-        let (progress, mut remainder) = (start_progress("copying", self.total_bytes), build_full_range());
+        let (progress, mut remainder) =
+            (start_byte_progress("copying", self.total_bytes), build_full_range());
         if let Some(last_entry) = self.load.read_page(build_full_range(), 1, true).await?.0.entries.first() {
             remainder.start = last_entry.key.get_successor();
         }
@@ -203,7 +204,8 @@ impl Import {
 
     /// Repairs every difference, and returns the number of equal keys.
     async fn compare_keys(&mut self) -> Result<u64> {
-        let (progress, mut remainder) = (start_progress("verifying", self.total_bytes), build_full_range());
+        let (progress, mut remainder) =
+            (start_byte_progress("verifying", self.total_bytes), build_full_range());
         let mut equal_count = 0;
         while let Some(page) = self.source.take_page(&mut remainder).await? {
             progress.inc(page.get_size_bytes());

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use futures::{StreamExt, stream};
+use kuroshio_progress::start_step_progress;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
     ChangesRequest, KeyRange, Outcome, RangeRead, ReadRequest, RejectionReason, RequestError, Unknown,
@@ -18,7 +19,6 @@ use crate::history::{Interval, Record, RecordKind};
 use crate::keys::{KeyCode, KeySpace};
 use crate::load::Observations;
 use crate::plan::DatabaseIndex;
-use crate::progress::start_progress;
 use crate::run::RunContext;
 
 const CONCURRENT_CANCELLATION_COUNT: usize = 8192;
@@ -42,7 +42,7 @@ impl CircuitBreaker {
         }
         let report_failure = |error: &RequestError| {
             if self.failure_count.fetch_add(1, Ordering::Relaxed) == 0 {
-                eprintln!("bench: a request that the verification needs failed: {error}");
+                eprintln!("a request that the verification needs failed: {error}");
             }
         };
         request.await.inspect_err(report_failure).ok()
@@ -52,7 +52,7 @@ impl CircuitBreaker {
 /// Cancels each bundle without an outcome, which returns its recorded outcome or ensures that it never commits.
 pub async fn resolve_unknown_bundles(context: &RunContext, observations: &mut Observations) {
     let bundles = std::mem::take(&mut observations.unknown_bundles);
-    let progress = start_progress("resolving unknowns", bundles.len() as u64);
+    let progress = start_step_progress("resolving unknowns", bundles.len() as u64);
     let circuit_breaker = CircuitBreaker::default();
     let cancellations = stream::iter(bundles).map(async |bundle| {
         let name = context.plan.get_database_name(bundle.database);

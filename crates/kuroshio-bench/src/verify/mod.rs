@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use kuroshio_progress::start_step_progress;
 use rayon::prelude::*;
 use tokio::sync::oneshot;
 
@@ -24,7 +25,6 @@ pub use findings::{Findings, TenantFindings};
 
 use crate::history::{History, Record, RecordKind};
 use crate::plan::{DatabaseIndex, Plan};
-use crate::progress::start_progress;
 use crate::run::RunContext;
 use evidence::{CircuitBreaker, EvidenceCollector};
 
@@ -74,7 +74,7 @@ pub async fn verify_databases(
     mut databases: Vec<DatabaseIndex>,
     mut history: History,
 ) -> Result<Findings> {
-    let progress = start_progress("verifying", databases.len() as u64);
+    let progress = start_step_progress("verifying", databases.len() as u64);
     // The longest replay bounds the total time, so it starts first.
     databases.sort_by_key(|&database| std::cmp::Reverse(history.databases[database as usize].len()));
     let circuit_breaker = Arc::new(CircuitBreaker::default());

@@ -27,7 +27,6 @@ use crate::service::{FeedPage, Reservation, Service, Session};
 
 /// The only call with a stream of requests, which it admits in batches.
 const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
-const DEFAULT_LIST_LIMIT: u32 = 1000;
 
 type CallResult<T> = Result<Response<T>, Status>;
 
@@ -199,7 +198,7 @@ impl Kuroshio for GrpcApi {
         request: Request<v1::ListDatabasesRequest>,
     ) -> CallResult<v1::ListDatabasesResponse> {
         self.handle_call(request, |session, message| async move {
-            let limit = message.limit.unwrap_or(DEFAULT_LIST_LIMIT) as usize;
+            let limit = message.limit.map(|limit| limit as usize);
             let (records, next_after) =
                 self.0.list_databases(&session, message.after.as_deref(), limit).await?;
             let databases =

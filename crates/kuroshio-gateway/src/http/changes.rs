@@ -17,6 +17,7 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kuroshio_json::{ErrorReply, ToJson, parse_json, write_array, write_object};
+use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
 use kuroshio_proto::{ChangesRequest, InvalidRequest, Key, RequestError};
 use serde::Deserialize;
 
@@ -24,7 +25,6 @@ use super::extract::{PathParameters, QueryParameters};
 use super::reply::{HttpResult, reply_within_budget};
 use crate::service::{FeedPage, Service, Session, Subscription};
 
-const DEFAULT_EVENT_LIMIT: u32 = 1000;
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
 #[derive(Deserialize)]
@@ -63,7 +63,7 @@ pub async fn get_changes(
         };
         return Ok((headers, stream_events(first_chunk, subscription)).into_response());
     }
-    let limit = parameters.limit.unwrap_or(DEFAULT_EVENT_LIMIT);
+    let limit = parameters.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT);
     let mut request = ChangesRequest { after, limit, wait_ms: parameters.wait_ms.unwrap_or(0), prefix };
     if after.is_none() && request.wait_ms > 0 {
         request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);

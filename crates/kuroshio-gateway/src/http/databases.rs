@@ -15,7 +15,6 @@ use super::extract::{PathParameters, QueryParameters, read_json};
 use super::reply::{HttpResult, reply_with_object};
 use crate::service::{Service, Session};
 
-const DEFAULT_LIST_LIMIT: usize = 1000;
 /// The fields of a definition. The body of a `PUT` has all but the first.
 const DEFINITION_FIELDS: &[&str] = &[
     "name",
@@ -195,8 +194,7 @@ pub async fn list_databases(
     session: Session,
     QueryParameters(ListParameters { after, limit }): QueryParameters<ListParameters>,
 ) -> HttpResult {
-    let (records, next_after) =
-        service.list_databases(&session, after.as_deref(), limit.unwrap_or(DEFAULT_LIST_LIMIT)).await?;
+    let (records, next_after) = service.list_databases(&session, after.as_deref(), limit).await?;
     Ok(reply_with_object(|object| {
         write_array(object.begin_field("databases"), &records, |record, output| {
             let home_region = service.catalog.get_region_name(record.home_region);

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kuroshio_control::{
-    Access, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant,
-    MAX_LIST_DATABASE_COUNT, Survive,
+    Access, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant, Survive,
+    validate_list_limit,
 };
-use kuroshio_proto::{InvalidRequest, RequestError, UnknownReason};
+use kuroshio_proto::{RequestError, UnknownReason};
 
 use super::{Service, Session};
+
+const DEFAULT_LIST_LIMIT: usize = 1000;
 
 /// Databases in name order, and the `after` of the next page if there is one.
 type DatabasePage = (Vec<Arc<DatabaseRecord>>, Option<String>);
@@ -60,17 +62,13 @@ impl Service {
         &self,
         session: &Session,
         after: Option<&str>,
-        limit: usize,
+        limit: Option<usize>,
     ) -> Result<DatabasePage, RequestError> {
+        let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
         let Grant::Scoped(token) = &session.grant else {
             return self.catalog.list_databases(after, limit).await;
         };
-        if !(1..=MAX_LIST_DATABASE_COUNT).contains(&limit) {
-            return Err(InvalidRequest::new(format!(
-                "limit is {limit}, expected 1..={MAX_LIST_DATABASE_COUNT}"
-            ))
-            .into());
-        }
+        validate_list_limit(limit)?;
         let (mut records, mut has_more) = (BTreeMap::new(), false);
         for scope in token.definition.scopes.iter().filter(|_| token.definition.access >= Access::Read) {
             let (scope_records, next_after) =

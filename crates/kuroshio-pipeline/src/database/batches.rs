@@ -212,9 +212,7 @@ impl Database {
         while let Some(bundle) = batch.bundles.get(batch.next_index) {
             let evaluation = match batch.evaluations.get_mut(batch.next_index).and_then(Option::take) {
                 Some(evaluation) => Ok(evaluation),
-                None => {
-                    bundle.work.evaluate_work(&self.overlay, bundle.versionstamp, batch.header.time_ms)
-                }
+                None => bundle.work.evaluate_work(&self.overlay, bundle.versionstamp, batch.header.time_ms),
             };
             let mut evaluation = match evaluation {
                 Ok(evaluation) => evaluation,

@@ -51,7 +51,8 @@ impl CommonArguments {
             silence_timeout: BULK_ATTEMPT_TIMEOUT,
             ..config
         };
-        self.connect_first_reachable(self.list_configs(home_region)?.into_iter().map(adapt_config).collect()).await
+        self.connect_first_reachable(self.list_configs(home_region)?.into_iter().map(adapt_config).collect())
+            .await
     }
 
     /// Returns the configurations to try, in order. A flag overrides the environment.
