@@ -200,15 +200,27 @@ impl Replica {
 
     /// Returns the highest time that the wall clocks of a quorum have reached. A follower's reading is advanced
     /// by its age, up to a limit, so that the time is current although heartbeats are rare.
+    ///
+    /// The clock of an unreachable follower may have been corrected since its reading. It counts as the slowest, or
+    /// else two clocks that were fast at different times would form a quorum.
     fn compute_quorum_time_ms(&self) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
         let max_age_us =
             2 * self.config.timing.election_timeout_us + self.config.timing.quiescent_interval_us;
-        self.membership.find_quorum_value(|voter| match leadership.peers.get(&voter.id) {
-            Some(peer) => peer.wall_clock.map_or(0, |reading| {
+        let estimate_time_ms = |voter: Address| match leadership.peers.get(&voter.id) {
+            Some(peer) => peer.wall_clock.map(|reading| {
                 reading.wall_ms + (self.clock.now.monotonic_us - reading.monotonic_us).min(max_age_us) / 1000
             }),
-            None => self.clock.now.wall_ms,
+            None => Some(self.clock.now.wall_ms),
+        };
+        let slowest_ms = self.membership.voters.iter().copied().filter_map(estimate_time_ms).min();
+        self.membership.find_quorum_value(|voter| {
+            let peer = leadership.peers.get(&voter.id);
+            let is_current =
+                peer.is_none_or(|peer| peer.is_reachable(self.clock.time_us, self.detector.timeout_us));
+            estimate_time_ms(voter)
+                .and_then(|time_ms| if is_current { Some(time_ms) } else { slowest_ms })
+                .unwrap_or(0)
         })
     }
 

@@ -120,6 +120,21 @@ fn commit_time_is_current_and_ignores_one_wrong_clock() {
 }
 
 #[test]
+fn clocks_that_are_fast_at_different_times_do_not_move_the_commit_time() {
+    for second_node in [0, 2] {
+        let mut cluster = Cluster::start(3, |_| {});
+        cluster.nodes[1].clock_offset_ms = 3_600_000;
+        cluster.commit_many(10);
+        cluster.power_off(1);
+        cluster.commit_many(100);
+        cluster.nodes[second_node].clock_offset_ms = 3_600_000;
+        cluster.commit_many(10);
+        let expected_ms = cluster.get_now(3).wall_ms;
+        assert!(cluster.commit_once().0.get_time_ms().abs_diff(expected_ms) <= 2);
+    }
+}
+
+#[test]
 fn follower_catches_up_from_the_log_on_disk() {
     let mut cluster =
         Cluster::start(3, |config| (config.entry_cache_bytes, config.flush_interval_us) = (300, 200 * MS));
