@@ -63,6 +63,11 @@ pub(crate) fn push_to_group<K, T>(
     }
 }
 
+/// Keeps large requests and results from delaying replication, the control plane and small requests.
+fn select_priority(message: &[u8]) -> Priority {
+    if message.len() > SMALL_RESULT_BYTES { Priority::Large } else { Priority::Normal }
+}
+
 impl Node {
     /// Gives inputs to the router, then performs its outputs outside the lock.
     pub(crate) fn update_router<T>(&self, update: impl FnOnce(&mut Router<Caller>, Now) -> T) -> T {
@@ -124,15 +129,10 @@ impl Node {
                     if message.len() > UNRESERVED_RESULT_BYTES && is_result_message(&message) =>
                 {
                     let message = self.reserve_unsent_result(peer, message);
-                    // Between regions the transport itself separates large messages from small ones.
-                    if message.len() > SMALL_RESULT_BYTES && peer.get_region() == self.id.get_region() {
-                        self.get_transport().send_messages(peer, Priority::Bulk, vec![message]);
-                    } else {
-                        push_to_group(&mut messages, peer, message, PartialEq::eq);
-                    }
+                    push_to_group(&mut messages, (peer, select_priority(&message)), message, PartialEq::eq);
                 }
                 RouterOutput::Send(peer, message) => {
-                    push_to_group(&mut messages, peer, message, PartialEq::eq)
+                    push_to_group(&mut messages, (peer, select_priority(&message)), message, PartialEq::eq)
                 }
                 RouterOutput::Request(address, request) => {
                     push_to_group(&mut requests, request.route.shard, (address, request), PartialEq::eq);
@@ -151,8 +151,8 @@ impl Node {
         for (shard, requests) in requests {
             self.send_shard_input(shard, ShardInput::Requests(requests));
         }
-        for (peer, messages) in messages {
-            self.get_transport().send_messages(peer, Priority::Normal, messages);
+        for ((peer, priority), messages) in messages {
+            self.get_transport().send_messages(peer, priority, messages);
         }
         for (sink, results) in results {
             sink.deliver_results(results);

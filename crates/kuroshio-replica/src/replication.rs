@@ -3,6 +3,8 @@
 //! The leader sends entries before its own fsync, many at a time, within a window of bytes per follower. The
 //! commit index travels on the next append or heartbeat. Entries that have left the cache are read from the log.
 
+mod append_window;
+
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use kuroshio_proto::{NodeId, Now};
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
+use self::append_window::AppendWindow;
 use crate::Replica;
 use crate::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
 use crate::clock::Clock;
@@ -43,6 +46,7 @@ pub(crate) struct Peer {
     /// The round in which the last transfer from this replica ended.
     pub installed_round: u64,
     pub catch_up: Option<CatchUp>,
+    window: AppendWindow,
     /// The time of the last acknowledgment, or of the last append that was sent with none in flight.
     progress_us: u64,
     /// Consecutive entries from the disk, and the index of the first.
@@ -68,6 +72,7 @@ impl Peer {
             install: InstallState::None,
             installed_round: 0,
             catch_up: None,
+            window: AppendWindow::default(),
             progress_us: time_us,
             fetched_entries: VecDeque::new(),
             fetched_index: 0,
@@ -130,6 +135,11 @@ impl Replica {
         self.raft.prs().get(id).map_or(0, |progress| progress.matched)
     }
 
+    /// Returns the number of the current period of the append windows. A period exceeds the shard's round trip.
+    fn get_window_period(&self) -> u64 {
+        self.clock.time_us / self.config.timing.election_timeout_us
+    }
+
     /// Stops sending entries to `node` until it answers a heartbeat.
     pub(crate) fn suspect_follower(&mut self, node: NodeId) {
         let peers = self.leadership.iter_mut().flat_map(|leadership| leadership.peers.values_mut());
@@ -154,9 +164,10 @@ impl Replica {
         // The first acknowledgment of a term also covers what the follower had before.
         let received_bytes =
             if matched_index == 0 { 0 } else { self.raft.store().measure_bytes(matched_index, index) };
-        let is_healthy = self.is_member_healthy(sender);
+        let (is_healthy, period_number) = (self.is_member_healthy(sender), self.get_window_period());
         if let Some(peer) = self.find_peer(term, sender.id) {
             peer.progress_us = time_us;
+            peer.window.record_acknowledgment(period_number, received_bytes);
             if is_healthy {
                 peer.catch_up = None;
             } else {
@@ -259,9 +270,10 @@ impl Replica {
         let has_inflight = if is_probe { progress.paused } else { previous.index > progress.matched };
         let is_timed_out =
             has_inflight && time_us - peer.progress_us >= self.config.timing.retransmit_timeout_us;
+        let window_bytes =
+            peer.window.compute_window_bytes(self.get_window_period()).min(self.config.max_inflight_bytes);
         let has_window = !progress.is_paused()
-            && (is_probe
-                || log.measure_bytes(progress.matched, previous.index) < self.config.max_inflight_bytes);
+            && (is_probe || log.measure_bytes(progress.matched, previous.index) < window_bytes);
 
         // An append without entries makes the follower acknowledge or reject what was sent before.
         let mut entries = Vec::new();

@@ -10,10 +10,33 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::error::ConnectionError;
 use crate::peer::{Channel, Peer, PeerState};
-use crate::{tcp, wan};
+use crate::{Priority, tcp, wan};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Returns the channel for a message of `priority`, and requests the connection that a later one would use.
+pub(crate) fn select_channel(
+    context: &Arc<Context>,
+    peer: &Arc<Peer>,
+    state: &mut PeerState,
+    priority: Priority,
+) -> Channel {
+    let channel = match priority {
+        _ if !peer.is_same_region => return Channel::Primary,
+        Priority::Normal => return Channel::Primary,
+        Priority::Bulk => Channel::Bulk,
+        Priority::Urgent => Channel::Urgent,
+        Priority::Large => Channel::Large,
+    };
+    let can_wait = channel != Channel::Urgent && state.address.is_some();
+    if can_wait || !state.get_channel(channel).connections.is_empty() {
+        return channel;
+    }
+    state.get_channel(channel).is_requested = true;
+    resume_channel(context, peer, state, channel);
+    Channel::Primary
+}
 
 /// Signals the selected connection of `channel`, or starts a connector if one is required.
 pub(crate) fn resume_channel(

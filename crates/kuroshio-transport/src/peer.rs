@@ -1,6 +1,6 @@
 //! The state that senders and connections share for one remote node.
 //!
-//! A peer has up to three channels. In a region, each priority has its own channel (a TCP connection).
+//! A peer has up to four channels. In a region, each priority has its own channel (a TCP connection).
 //! Between regions, the primary channel (a QUIC connection) carries everything. A channel may have
 //! several connections, after a simultaneous open or a restart. All of them deliver messages, and only
 //! the selected one, the last in the list, takes messages from the queues.
@@ -65,17 +65,18 @@ pub(crate) enum Channel {
     Primary = 0,
     Bulk = 1,
     Urgent = 2,
+    Large = 3,
 }
 
 impl Channel {
-    pub const ALL: [Self; 3] = [Self::Primary, Self::Bulk, Self::Urgent];
+    pub const ALL: [Self; 4] = [Self::Primary, Self::Bulk, Self::Urgent, Self::Large];
 }
 
 /// The class of a queued message.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum QueueKind {
     Normal,
-    /// Normal priority between regions, but too large for datagrams.
+    /// Between regions, every message that is too large for datagrams and not bulk.
     Large,
     Bulk,
     Urgent,
@@ -141,6 +142,7 @@ impl Peer {
             (true, Channel::Primary) => &[QueueKind::Normal],
             (true, Channel::Bulk) => &[QueueKind::Bulk],
             (true, Channel::Urgent) => &[QueueKind::Urgent],
+            (true, Channel::Large) => &[QueueKind::Large],
             (false, _) => &[QueueKind::Normal, QueueKind::Large, QueueKind::Bulk],
         }
     }

@@ -45,7 +45,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_PENDING_HANDSHAKE_COUNT: usize = 256;
 const LISTEN_BACKLOG: u32 = 1024;
-/// The size of one read or write. A bulk connection yields after each, so it delays other tasks only briefly.
+/// The size of one read or write. A connection for large messages yields after each, so it delays other tasks only briefly.
 const CHUNK_BYTES: usize = 64 << 10;
 const CONFIRMATION_BYTE: u8 = 1;
 
@@ -131,7 +131,7 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     stream.get_ref().1.alpn_protocol().ok_or(ConnectionError::UnsupportedVersion)?;
     let node = NodeId(stream.read_u32().await?);
     let channel_index = usize::from(stream.read_u8().await?);
-    validate_field(channel_index < Channel::ALL.len(), "channel", channel_index, "0, 1 or 2")?;
+    validate_field(channel_index < Channel::ALL.len(), "channel", channel_index, "0..=3")?;
     verify_node(stream.get_ref().1.peer_certificates(), node)?;
     context.check_revocation(node)?;
     let region = node.get_region();
@@ -219,7 +219,7 @@ impl Connection {
             }
             bytes_since_yield += buffer.len();
             buffer.clear();
-            if self.channel == Channel::Bulk && bytes_since_yield >= CHUNK_BYTES {
+            if self.is_preemptible() && bytes_since_yield >= CHUNK_BYTES {
                 bytes_since_yield = 0;
                 tokio::task::yield_now().await;
             }
@@ -284,10 +284,14 @@ impl Connection {
         writer.write_all(buffer).await?;
         writer.flush().await?;
         buffer.clear();
-        if self.channel == Channel::Bulk {
+        if self.is_preemptible() {
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    fn is_preemptible(&self) -> bool {
+        matches!(self.channel, Channel::Bulk | Channel::Large)
     }
 
     fn is_idle_close_due(&self) -> bool {

@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::connector::resume_channel;
+use crate::connector::{resume_channel, select_channel};
 use crate::context::Context;
 use crate::peer::{Channel, QueueKind};
 use crate::queue::QueueUsage;
@@ -27,16 +27,18 @@ use crate::{
 const MAX_BIND_ATTEMPT_COUNT: usize = 16;
 const CONNECT_REQUEST_CAPACITY: usize = 64;
 
-/// The scheduling class of a message.
+/// The scheduling class of a message. In a region each has its own queue and connection. An `Urgent` message
+/// does not wait for its connection to be opened: until then it is `Normal`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
+    /// Small messages that must not wait behind a backlog, such as late heartbeats. Between regions they are `Normal`.
+    Urgent,
     /// Latency-sensitive traffic: requests, replies and replication.
     Normal,
-    /// Large transfers, such as snapshots. They have their own queue and their own connection or stream.
+    /// Large requests and replies, which smaller messages may overtake. Between regions they are `Normal`.
+    Large,
+    /// Background transfers, such as snapshots. Between regions they have their own stream.
     Bulk,
-    /// Small messages that must not wait behind a backlog, such as late heartbeats. In a region they have their
-    /// own queue and connection. They are `Normal` while it is being opened, and between regions.
-    Urgent,
 }
 
 /// The receiver of a transport's events. Its methods are called from tokio tasks and must not block.
@@ -171,22 +173,14 @@ impl Transport {
         let peer = self.context.get_or_create_peer(to);
         let now = Instant::now();
         let mut state = peer.state.lock();
-        let has_bulk_channel =
-            state.address.is_some() || !state.get_channel(Channel::Bulk).connections.is_empty();
-        let (channel, kind) = match (priority, peer.is_same_region) {
-            (Priority::Bulk, false) => (Channel::Primary, QueueKind::Bulk),
-            (Priority::Bulk, true) if has_bulk_channel => (Channel::Bulk, QueueKind::Bulk),
-            (Priority::Urgent, true) if state.get_channel(Channel::Urgent).connections.is_empty() => {
-                state.get_channel(Channel::Urgent).is_requested = true;
-                resume_channel(&self.context, &peer, &mut state, Channel::Urgent);
-                (Channel::Primary, QueueKind::Normal)
-            }
-            (Priority::Urgent, true) => (Channel::Urgent, QueueKind::Urgent),
-            _ => (Channel::Primary, QueueKind::Normal),
-        };
+        let channel = select_channel(&self.context, &peer, &mut state, priority);
         for message in messages {
-            let is_large = !peer.is_same_region && message.len() > MAX_REDUNDANT_MESSAGE_BYTES;
-            let kind = if is_large && priority != Priority::Bulk { QueueKind::Large } else { kind };
+            let kind = match priority {
+                _ if peer.is_same_region => peer.get_queue_kinds(channel)[0],
+                Priority::Bulk => QueueKind::Bulk,
+                _ if message.len() > MAX_REDUNDANT_MESSAGE_BYTES => QueueKind::Large,
+                Priority::Urgent | Priority::Normal | Priority::Large => QueueKind::Normal,
+            };
             state.get_queue(kind).push_message(now, message);
         }
         resume_channel(&self.context, &peer, &mut state, channel);

@@ -496,10 +496,14 @@ impl Cluster {
 
     /// Sends a commit with the request id `id`, which also sets a key of its own.
     pub fn send_commit_with_id(&mut self, index: usize, id: u64) -> u64 {
+        self.send_commit_with_value(index, id, Value::Int(1))
+    }
+
+    pub fn send_commit_with_value(&mut self, index: usize, id: u64, value: Value) -> u64 {
         let operation = CounterOperation::Add(1, Bounds { min: None, max: None, clamp: false });
         let mutations = vec![
             Mutation::Counter { key: key!["counter"], operation, expiry: None },
-            Mutation::Set { key: key!["item", id as u32], value: Value::Int(1), expiry: None },
+            Mutation::Set { key: key!["item", id as u32], value, expiry: None },
         ];
         let commit =
             Operation::new_commit(id.to_string().parse().unwrap(), Bundle { checks: Vec::new(), mutations });

@@ -1,5 +1,6 @@
 //! Nodes whose network, CPU or disk is saturated keep their leader. All durations are in virtual time.
 
+use kuroshio_proto::Value;
 use kuroshio_replica::{JobKind, MessagePriority};
 
 use crate::cluster::*;
@@ -49,6 +50,41 @@ fn messages_are_urgent_only_while_a_peer_is_late() {
     cluster.nodes.iter_mut().for_each(|node| node.link_idle_times_us.clear());
     cluster.commit_many(100);
     assert_eq!(count_urgent_links(&cluster), 0);
+}
+
+/// Sends 12 MB of commits, and returns the time until all are acknowledged and the longest queue on a connection.
+fn measure_burst_us(cluster: &mut Cluster) -> (u64, u64) {
+    let (start_us, mut max_queue_us) = (cluster.time_us, 0);
+    for id in 0..200 {
+        cluster.send_commit_with_value(0, id, Value::Bytes(vec![0; 30_000].into()));
+    }
+    while cluster.get_last_sequence() < 200 {
+        assert!(cluster.time_us - start_us < 60 * SECOND, "the commits are not acknowledged");
+        cluster.run_for(MS);
+        let idle_us = cluster.nodes[0].link_idle_times_us[&(1, MessagePriority::Normal)];
+        max_queue_us = max_queue_us.max(idle_us.saturating_sub(cluster.time_us));
+    }
+    (cluster.time_us - start_us, max_queue_us)
+}
+
+#[test]
+fn backlog_waits_in_the_log_and_not_in_the_connection() {
+    let mut cluster = Cluster::start(3, |config| config.pipeline.max_entry_bytes = 64 << 10);
+    cluster.nodes[0].link_bytes_per_s = 4_000_000;
+    let (duration_us, max_queue_us) = measure_burst_us(&mut cluster);
+    let transfer_us = cluster.get_metrics(0).log_bytes * SECOND / 4_000_000;
+    assert!(
+        duration_us < transfer_us * 11 / 10,
+        "duration_us is {duration_us}, transfer_us is {transfer_us}"
+    );
+    assert!(max_queue_us < 900 * MS, "max_queue_us is {max_queue_us}");
+}
+
+#[test]
+fn append_window_doubles_with_each_round_trip() {
+    let mut cluster = Cluster::start_with(1, 3, 200 * MS, |_| {});
+    let (duration_us, _) = measure_burst_us(&mut cluster);
+    assert!(duration_us < 900 * MS, "duration_us is {duration_us}");
 }
 
 #[test]

@@ -29,7 +29,7 @@ async fn delivers_every_size_once_with_the_sender_id() {
     let mut expected: Vec<_> = lengths.map(|length| (LOCAL, generate_message(length, length))).collect();
     expected.sort();
     for peer in PEERS {
-        for priority in [Priority::Normal, Priority::Bulk, Priority::Urgent] {
+        for priority in [Priority::Normal, Priority::Bulk, Priority::Urgent, Priority::Large] {
             let (local, remote) = start_pair(peer, |_| {});
             local.transport.send_messages(
                 peer,
@@ -74,6 +74,18 @@ async fn urgent_message_overtakes_a_full_queue() {
     assert_eq!(local.get_status(SAME_REGION).dropped_message_count, 8);
     wait_until("all accepted messages", || remote.get_message_count() == 34).await;
     assert!(remote.has_received("urgent"));
+    assert_eq!(remote.recorder.messages.lock().last().unwrap().1.len(), 1 << 20);
+}
+
+#[tokio::test]
+async fn normal_message_overtakes_large_ones() {
+    let (local, remote) = start_pair(SAME_REGION, |_| {});
+    local.transport.send_messages(SAME_REGION, Priority::Large, vec![Bytes::from("first")]);
+    local.send_text(SAME_REGION, "first");
+    wait_until("both connections", || local.get_status(SAME_REGION).connection_count == 2).await;
+    local.transport.send_messages(SAME_REGION, Priority::Large, vec![generate_message(0, 1 << 20); 16]);
+    local.send_text(SAME_REGION, "normal");
+    wait_until("all messages", || remote.get_message_count() == 19).await;
     assert_eq!(remote.recorder.messages.lock().last().unwrap().1.len(), 1 << 20);
 }
 
