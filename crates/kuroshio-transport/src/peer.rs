@@ -143,7 +143,7 @@ impl Peer {
             (true, Channel::Bulk) => &[QueueKind::Bulk],
             (true, Channel::Urgent) => &[QueueKind::Urgent],
             (true, Channel::Large) => &[QueueKind::Large],
-            (false, _) => &[QueueKind::Normal, QueueKind::Large, QueueKind::Bulk],
+            (false, _) => &[QueueKind::Urgent, QueueKind::Normal, QueueKind::Large, QueueKind::Bulk],
         }
     }
 

@@ -31,7 +31,7 @@ const CONNECT_REQUEST_CAPACITY: usize = 64;
 /// does not wait for its connection to be opened: until then it is `Normal`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
-    /// Small messages that must not wait behind a backlog, such as late heartbeats. Between regions they are `Normal`.
+    /// Small messages that must not wait behind a backlog, such as late heartbeats. Between regions they are sent first.
     Urgent,
     /// Latency-sensitive traffic: requests, replies and replication.
     Normal,
@@ -179,7 +179,8 @@ impl Transport {
                 _ if peer.is_same_region => peer.get_queue_kinds(channel)[0],
                 Priority::Bulk => QueueKind::Bulk,
                 _ if message.len() > MAX_REDUNDANT_MESSAGE_BYTES => QueueKind::Large,
-                Priority::Urgent | Priority::Normal | Priority::Large => QueueKind::Normal,
+                Priority::Urgent => QueueKind::Urgent,
+                Priority::Normal | Priority::Large => QueueKind::Normal,
             };
             state.get_queue(kind).push_message(now, message);
         }

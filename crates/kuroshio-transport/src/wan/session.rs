@@ -30,6 +30,8 @@ use crate::{RedundancyConfig, RedundancyMode};
 const BATCH_BYTES: usize = 16 << 10;
 /// On a congested link, an older message is dropped, because its sender has retried it.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
+/// The queues whose messages are sent as datagrams, in order of priority.
+const DATAGRAM_QUEUES: [QueueKind; 2] = [QueueKind::Urgent, QueueKind::Normal];
 /// The initiator closes an unselected connection after this long without a message. It exceeds the
 /// keep-alive interval, so the peer has selected the other connection by then.
 const DUPLICATE_CLOSE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -171,12 +173,16 @@ impl Session {
             let mut queued_bytes = 0;
             if is_selected {
                 if self.limiter.is_congested(now) {
-                    state.get_queue(QueueKind::Normal).drop_expired(now, MAX_BACKLOG_AGE);
+                    DATAGRAM_QUEUES
+                        .into_iter()
+                        .for_each(|kind| state.get_queue(kind).drop_expired(now, MAX_BACKLOG_AGE));
                 }
-                if self.get_buffered_bytes(connection) < BATCH_BYTES {
-                    state.take_batch(QueueKind::Normal, BATCH_BYTES, &mut self.batch);
+                for kind in DATAGRAM_QUEUES {
+                    if self.batch.is_empty() && self.get_buffered_bytes(connection) < BATCH_BYTES {
+                        state.take_batch(kind, BATCH_BYTES, &mut self.batch);
+                    }
+                    queued_bytes += state.get_queue(kind).get_size_bytes();
                 }
-                queued_bytes = state.get_queue(QueueKind::Normal).get_size_bytes();
             }
             drop(state);
 

@@ -90,6 +90,19 @@ async fn normal_message_overtakes_large_ones() {
 }
 
 #[tokio::test]
+async fn urgent_message_overtakes_queued_datagrams() {
+    let (local, remote) = start_pair(OTHER_REGION, |_| {});
+    local.deliver_text(&remote, "connected").await;
+    // The test and the transport share one thread, so nothing is sent before both calls have returned.
+    local.transport.send_messages(OTHER_REGION, Priority::Normal, vec![generate_message(0, 1000); 1000]);
+    local.transport.send_messages(OTHER_REGION, Priority::Urgent, vec![Bytes::from("urgent")]);
+    wait_until("the urgent message", || remote.has_received("urgent")).await;
+    let messages = remote.recorder.messages.lock();
+    let earlier_messages = messages.iter().take_while(|(_, message)| message != "urgent");
+    assert!(earlier_messages.filter(|(_, message)| message.len() == 1000).count() < 500);
+}
+
+#[tokio::test]
 async fn replies_on_the_inbound_connection() {
     for peer in PEERS {
         let (local, remote) = start_pair(peer, |_| {});
