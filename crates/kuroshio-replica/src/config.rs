@@ -104,7 +104,7 @@ impl ReplicaConfig {
             flush_threshold_bytes: 64 << 20,
             entry_cache_bytes: 16 << 20,
             log_retention_bytes: 256 << 20,
-            max_log_bytes: 8 << 30,
+            max_log_bytes: 1 << 30,
             max_inflight_bytes: 16 << 20,
             snapshot_chunk_bytes: 256 << 10,
             snapshot_bytes_per_s: 64 << 20,
