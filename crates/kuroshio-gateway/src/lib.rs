@@ -92,6 +92,8 @@ pub struct GatewayContext {
     pub inspector: Arc<dyn NodeInspector>,
     /// Whether `/metrics` needs no token.
     pub allows_anonymous_metrics: bool,
+    /// Whether KV Connect accepts a write without a request id through an HTTP proxy, which can apply it twice.
+    pub allows_proxied_kv_writes: bool,
     /// If set, clients must use TLS. The gateway sets the ALPN protocols.
     pub tls: Option<Arc<rustls::ServerConfig>>,
     /// More routes for the same port, for the admin token. A token that may monitor every database can also
@@ -108,12 +110,20 @@ pub async fn serve_clients(
     context: GatewayContext,
     shutdown: impl Future<Output = ()>,
 ) {
-    let GatewayContext { cluster, catalog, inspector, allows_anonymous_metrics, tls, admin_routes, limits } =
-        context;
+    let GatewayContext {
+        cluster,
+        catalog,
+        inspector,
+        allows_anonymous_metrics,
+        allows_proxied_kv_writes,
+        tls,
+        admin_routes,
+        limits,
+    } = context;
     let service = Arc::new(Service::new(cluster, catalog, &limits));
     let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
         .merge(grpc::build_router(service.clone()))
-        .merge(kv_connect::build_router(service.clone()))
+        .merge(kv_connect::build_router(service.clone(), allows_proxied_kv_writes))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     let router = http::add_error_fallbacks(router);
     let server = connection::serve_connections(listener, router, tls, &service.shutdown, &limits);

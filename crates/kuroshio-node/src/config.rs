@@ -40,9 +40,13 @@ pub struct NodeConfig {
     /// The number of event loop threads.
     pub worker_thread_count: NonZeroUsize,
     /// Permits clients without TLS on an address other than loopback. It is off because tokens would cross the
-    /// network in plain text; turn it on behind a proxy that terminates TLS.
+    /// network in plain text; turn it on behind a TCP proxy that terminates TLS.
     #[serde(default)]
     pub allow_plaintext_clients: bool,
+    /// Accepts Deno KV writes without a request id through an HTTP proxy. It is off because such a write can apply
+    /// twice; turn it on only if every write is safe to repeat (`journal/safe-defaults.md`).
+    #[serde(default)]
+    pub allow_proxied_kv_writes: bool,
     /// The free space that is kept beyond what compaction needs. `None` derives it from the size of the file system.
     pub disk_reserve_mib: Option<u32>,
     /// The time for which a stopping node fails `/readyz` and still accepts clients. It lets a load balancer

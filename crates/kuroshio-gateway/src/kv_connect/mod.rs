@@ -33,14 +33,16 @@ use crate::service::{Reservation, Service, Session};
 const MAX_FIELD_COUNT: usize = MAX_CHECK_COUNT + MAX_MUTATION_COUNT;
 
 /// Builds the routes under `/kv`. npm's client sends eventual reads and watches to the eventual endpoint.
-pub fn build_router(service: Arc<Service>) -> Router {
+pub fn build_router(service: Arc<Service>, allows_proxied_writes: bool) -> Router {
+    let write =
+        move |service, name, request| write::write_atomically(service, name, allows_proxied_writes, request);
     let read_with = |consistency| {
         post(move |service, name, request| read::read_snapshot(service, name, consistency, request))
     };
     Router::new()
         .route("/kv/{name}", post(metadata::exchange_metadata))
         .route("/kv/{name}/", post(metadata::exchange_metadata))
-        .route("/kv/{name}/atomic_write", post(write::write_atomically))
+        .route("/kv/{name}/atomic_write", post(write))
         .route("/kv/{name}/snapshot_read", read_with(Consistency::Strong))
         .route("/kv/{name}/watch", post(watch::watch_keys))
         .route("/kv/{name}/eventual/snapshot_read", read_with(Consistency::Eventual))

@@ -35,6 +35,8 @@ use crate::service::{Service, Session};
 
 /// The time after which a write starts no further attempt.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The headers that HTTP proxies add. A proxy acknowledges the PING itself, and its own 502 makes a client re-send.
+const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto"];
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -49,13 +51,21 @@ enum WriteError {
 pub(super) async fn write_atomically(
     State(service): State<Arc<Service>>,
     Path(name): Path<String>,
+    allows_proxied_writes: bool,
     mut request: Request,
 ) -> Result<Response, KvError> {
+    let proxy_header = PROXY_HEADERS.into_iter().find(|&name| request.headers().contains_key(name));
     let receipt = request.extensions_mut().remove::<HeaderReceipt>();
     let AdmittedRequest { session, route, message, reservation } =
         admit_request::<AtomicWrite>(&service, &name, Access::Write, request).await?;
     let write = KvWrite::try_from(message)?;
     let is_idempotent = write.request_id.is_some();
+    if let Some(name) = proxy_header.filter(|_| !is_idempotent && !allows_proxied_writes) {
+        return Err(InvalidRequest::new(format!(
+            "the write has the header {name} of an HTTP proxy and no $request_id check, so it could apply twice; add \
+             the check, balance load at the TCP level, or set allow_proxied_kv_writes"
+        )).into());
+    }
 
     if let Some(receipt) = receipt.filter(|_| !is_idempotent) {
         let confirmation = receipt.request_confirmation();

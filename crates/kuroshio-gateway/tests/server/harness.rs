@@ -75,6 +75,7 @@ impl TestGateway {
             catalog,
             inspector,
             allows_anonymous_metrics: false,
+            allows_proxied_kv_writes: false,
             tls,
             admin_routes,
             limits,

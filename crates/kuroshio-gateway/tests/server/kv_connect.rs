@@ -146,3 +146,13 @@ async fn write_with_a_request_id_applies_once() {
     }
     assert_eq!(read_gold(&gateway).await, Some(200));
 }
+
+#[tokio::test]
+async fn write_through_an_http_proxy_requires_a_request_id() {
+    let gateway = TestGateway::start().await;
+    for (request_id, expected_status, expected_gold) in [(None, 400, None), (Some("a"), 200, Some(100))] {
+        let request = gateway.build_request(Method::POST, WRITE_PATH).header("X-Forwarded-For", "192.0.2.1");
+        assert_eq!(request.body(encode_sum(request_id)).send().await.unwrap().status(), expected_status);
+        assert_eq!(read_gold(&gateway).await, expected_gold);
+    }
+}
