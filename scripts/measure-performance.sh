@@ -17,7 +17,7 @@ Scenarios on 9 regions, with an 8 ms disk and 1% loss unless the name says other
   kill, pause                  SIGKILL, or SIGSTOP for 2 s, to the hot database's leader
   mix                          250,000/s
   large-values                 large-values.toml
-Scenarios on 1 region, with the servers on CPUs 0-11 and the load on the others:
+Scenarios on 1 region, with the servers on 3/8 of the CPUs (at least one) and the load on the others:
   purchase                     purchase.toml at 300,000/s, with no added disk delay
   hot-counter                  hot-counter.toml at 500,000/s, with an 8 ms disk
 
@@ -64,7 +64,10 @@ configure_scenario() {
     large-values) workload=$1 workload_edit="" bench_options[--rate]=300 ;;
     purchase | hot-counter)
         workload=$1 workload_edit='s/^remote_fraction = .*/remote_fraction = 0.0/' region_count=1
-        server_prefix=(taskset -c 0-11) load_prefix=(taskset -c "12-$(($(nproc --all) - 1))")
+        local cpu_count server_cpu_count
+        cpu_count="$(nproc --all)" server_cpu_count=$(((3 * cpu_count + 7) / 8))
+        server_prefix=(taskset -c "0-$((server_cpu_count - 1))")
+        load_prefix=(taskset -c "$server_cpu_count-$((cpu_count - 1))")
         bench_options+=([--rate]=500000 [--duration-s]=10)
         [[ $1 == hot-counter ]] || { fsync_delay_ms=0 && bench_options[--rate]=300000; }
         ;;

@@ -260,6 +260,14 @@ impl Node {
 /// Ends the process without running exit handlers, which would destroy RocksDB's globals under its threads.
 /// Everything that was acknowledged is already durable.
 pub(crate) fn exit_process(exit_code: i32) -> ! {
+    #[cfg(profile_generation)]
+    {
+        // The exit handler of an instrumented build (scripts/build-optimized.sh).
+        unsafe extern "C" {
+            safe fn __llvm_profile_write_file() -> i32;
+        }
+        __llvm_profile_write_file();
+    }
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(exit_code) }
 }
