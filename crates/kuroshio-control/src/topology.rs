@@ -82,6 +82,17 @@ pub struct ShardRecord {
     pub revision: u64,
 }
 
+/// What a node does with its replica of a shard when it has a new topology.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReplicaAction {
+    /// Open it, unless it is open.
+    Open,
+    /// Remove it, if it is open.
+    Discard,
+    /// If it is open, tell it the members, from whom it learns that it has left.
+    AddPeers,
+}
+
 impl ShardRecord {
     pub(crate) fn from_founders(
         id: ShardId,
@@ -97,6 +108,15 @@ impl ShardRecord {
     /// Iterates over the nodes that may be voters.
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.members.iter().chain(&self.departing_nodes).copied()
+    }
+
+    /// Returns what `node` does with its replica.
+    pub fn select_replica_action(&self, node: NodeId) -> ReplicaAction {
+        match self.state {
+            _ if self.members.contains(&node) => ReplicaAction::Open,
+            ShardState::Abandoned => ReplicaAction::Discard,
+            _ => ReplicaAction::AddPeers,
+        }
     }
 
     /// Returns whether the shard has had a leader, and so may hold databases.
@@ -199,6 +219,19 @@ impl Topology {
     /// Iterates over the shards whose home is `region`, in id order.
     pub fn iter_region_shards(&self, region: RegionId) -> impl Iterator<Item = &ShardRecord> {
         self.shards.range(ShardId::new(region, 0)..=ShardId::new(region, u16::MAX)).map(|(_, shard)| shard)
+    }
+
+    /// Returns the founders of `shard`, or none if this topology lacks it.
+    pub fn get_founders(&self, shard: ShardId) -> &[(NodeId, DiskId)] {
+        self.shards.get(&shard).map_or(&[], |record| &record.founders)
+    }
+
+    /// Returns the nodes that a starting replica of `shard` contacts. `sender` is a node that has a replica of it.
+    pub fn list_replica_peers(&self, shard: ShardId, sender: Option<NodeId>) -> Vec<NodeId> {
+        let mut peers: Vec<_> =
+            self.shards.get(&shard).into_iter().flat_map(ShardRecord::iter_nodes).collect();
+        peers.extend(sender.filter(|sender| !peers.contains(sender)));
+        peers
     }
 
     /// Iterates over the shards in which `node` is, or may still be, a voter.

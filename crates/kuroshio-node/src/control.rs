@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{self, BoxFuture};
-use kuroshio_control::{DatabaseSample, NodeSample, PlacementHost, ShardSample, ShardState, Topology};
+use kuroshio_control::{DatabaseSample, NodeSample, PlacementHost, ReplicaAction, ShardSample, Topology};
 use kuroshio_pipeline::DatabaseLoad;
 use kuroshio_proto::ShardId;
 use kuroshio_replica::Role;
@@ -26,16 +26,17 @@ impl Node {
         }
         transport.set_warm_peers(&self.update_router(|router, _| topology.configure_router(self.id, router)));
         for shard in topology.shards.values() {
-            if shard.members.contains(&self.id) {
-                self.open_replica(shard.id, None, None);
-            } else if shard.state == ShardState::Abandoned {
-                self.send_shard_input(shard.id, ShardInput::Discard);
-            } else if self.shards.read().contains_key(&shard.id) {
-                let members = shard.members.clone();
-                self.send_shard_input(
-                    shard.id,
-                    ShardInput::Call(Box::new(move |replica, _| replica.add_peers(&members))),
-                );
+            match shard.select_replica_action(self.id) {
+                ReplicaAction::Open => self.open_replica(shard.id, None, None),
+                _ if !self.shards.read().contains_key(&shard.id) => {}
+                ReplicaAction::Discard => self.send_shard_input(shard.id, ShardInput::Discard),
+                ReplicaAction::AddPeers => {
+                    let members = shard.members.clone();
+                    self.send_shard_input(
+                        shard.id,
+                        ShardInput::Call(Box::new(move |replica, _| replica.add_peers(&members))),
+                    );
+                }
             }
         }
     }

@@ -177,10 +177,7 @@ impl Node {
             return;
         }
         let topology = self.get_catalog().get_topology();
-        let record = topology.shards.get(&shard);
-        let founders = record.map_or(&[][..], |record| &record.founders);
-        let mut peers: Vec<_> = record.iter().flat_map(|record| record.iter_nodes()).collect();
-        peers.extend(sender.filter(|sender| !peers.contains(sender)));
+        let (founders, peers) = (topology.get_founders(shard), topology.list_replica_peers(shard, sender));
         let config = self.build_replica_config(shard, measure_max_rtt(&topology, &peers));
         let (store, log_reader, budget) =
             (self.store.clone(), self.log_writer.get_reader(), self.budget.clone());

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::{FutureExt, StreamExt};
-use kuroshio_control::{Catalog, DatabaseSample, MoveDriver, NodeSample, ShardSample, ShardState, Topology};
+use kuroshio_control::{
+    Catalog, DatabaseSample, MoveDriver, NodeSample, ReplicaAction, ShardSample, Topology,
+};
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
 use kuroshio_replica::{
@@ -387,9 +389,8 @@ impl Process {
         if record.is_some_and(|record| environment.auditor.record_shard(record)) {
             environment.fault_model.extend_damage(shard);
         }
-        let founders = record.map(|record| record.founders.clone()).unwrap_or_default();
-        let mut peers: Vec<_> = record.iter().flat_map(|record| record.iter_nodes()).collect();
-        peers.extend(sender.filter(|sender| !peers.contains(sender)));
+        let (founders, peers) =
+            (self.topology.get_founders(shard), self.topology.list_replica_peers(shard, sender));
 
         let pairs = peers.iter().flat_map(|&from| peers.iter().map(move |&to| (from, to)));
         let max_one_way_us =
@@ -412,7 +413,7 @@ impl Process {
         )?;
         let (store, reader, budget) = (self.store.clone(), self.log.get_reader(), self.budget.clone());
         let now = self.read_now(environment);
-        let replica = Replica::open(config, &founders, &peers, recovered, store, reader, budget, now)?;
+        let replica = Replica::open(config, founders, &peers, recovered, store, reader, budget, now)?;
         self.opened_count += 1;
         self.opened_shards.insert(shard);
         let mut host =
@@ -439,20 +440,24 @@ impl Process {
         let (topology, node) = (self.topology.clone(), self.id.node);
         topology.configure_router(node, &mut self.router);
         for record in topology.shards.values() {
-            if record.members.contains(&node) {
-                self.open_replica(record.id, None, None, environment)?;
-            } else if record.state == ShardState::Abandoned {
-                environment.auditor.record_shard(record);
-                if self.replicas.contains_key(&record.id) {
-                    self.close_replica(record.id, environment);
-                    self.log.submit_records(
-                        vec![LogRecord::Remove { shard: record.id }],
-                        None,
-                        environment,
-                    )?;
+            match record.select_replica_action(node) {
+                ReplicaAction::Open => self.open_replica(record.id, None, None, environment)?,
+                ReplicaAction::Discard => {
+                    environment.auditor.record_shard(record);
+                    if self.replicas.contains_key(&record.id) {
+                        self.close_replica(record.id, environment);
+                        self.log.submit_records(
+                            vec![LogRecord::Remove { shard: record.id }],
+                            None,
+                            environment,
+                        )?;
+                    }
                 }
-            } else if let Some(host) = self.replicas.get_mut(&record.id) {
-                host.replica.add_peers(&record.members);
+                ReplicaAction::AddPeers => {
+                    if let Some(host) = self.replicas.get_mut(&record.id) {
+                        host.replica.add_peers(&record.members);
+                    }
+                }
             }
         }
         Ok(())
