@@ -11,6 +11,10 @@ use tokio::io::unix::AsyncFd;
 
 use super::socket::register_readable;
 
+/// A timer that would expire this much too early is moved. A busy driver has no such deadline and saves the system
+/// call, and a quiet one saves a wake-up.
+const MAX_EARLY_DURATION: Duration = Duration::from_millis(20);
+
 pub(super) struct PreciseTimer {
     descriptor: AsyncFd<OwnedFd>,
     /// The deadline that the kernel timer is set to, until it has expired.
@@ -24,9 +28,9 @@ impl PreciseTimer {
         Ok(Self { descriptor: register_readable(descriptor)?, armed_deadline: None })
     }
 
-    /// Completes at `deadline`, or earlier if the timer of a cancelled call expires first.
+    /// Completes at `deadline`, or slightly earlier if the timer of a cancelled call expires first.
     pub async fn sleep_until(&mut self, deadline: Instant) -> io::Result<()> {
-        if self.armed_deadline.is_none_or(|armed_deadline| deadline < armed_deadline) {
+        if self.armed_deadline.is_none_or(|armed| !(armed..armed + MAX_EARLY_DURATION).contains(&deadline)) {
             // A zero value would disarm the timer.
             let delay = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
             let it_value = Timespec::try_from(delay).map_err(io::Error::other)?;
