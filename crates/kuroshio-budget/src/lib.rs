@@ -11,8 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use kuroshio_proto::{Unknown, UnknownReason};
 
-/// Holders are hashed to a fixed number of counters.
-const SHARE_INDEX_BITS: u32 = 12;
+/// The number of counters to which holders are hashed.
+pub const SHARE_COUNT: usize = 1 << 12;
+
+/// Returns the index of the counter of `holder`, by Fibonacci hashing.
+pub fn compute_share_index(holder: u64) -> usize {
+    (holder.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARE_COUNT.ilog2())) as usize
+}
 
 /// The bytes that are reserved, and their limit.
 pub struct ByteBudget {
@@ -33,15 +38,13 @@ impl std::fmt::Debug for ByteBudget {
 impl ByteBudget {
     /// Creates a budget of `max_bytes`.
     pub fn new(name: &'static str, max_bytes: usize) -> Arc<Self> {
-        let share_bytes = (0..1 << SHARE_INDEX_BITS).map(|_| AtomicUsize::new(0)).collect();
+        let share_bytes = (0..SHARE_COUNT).map(|_| AtomicUsize::new(0)).collect();
         Arc::new(Self { name, max_bytes, reserved_bytes: AtomicUsize::new(0), share_bytes })
     }
 
     /// Returns an empty reservation of `holder`. With `None`, only the limit of the whole budget applies.
     pub fn create_reservation(self: &Arc<Self>, holder: Option<u64>) -> Reservation {
-        let hash_holder =
-            |holder: u64| holder.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARE_INDEX_BITS);
-        let share_index = holder.map(|holder| hash_holder(holder) as usize);
+        let share_index = holder.map(compute_share_index);
         Reservation { budget: self.clone(), share_index, size_bytes: 0 }
     }
 

@@ -115,3 +115,28 @@ impl BundleBuilder {
         self.append_mutation(Mutation::Pop { prefix, count, min_count: count, into: None })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::key;
+
+    use super::*;
+
+    #[test]
+    fn check_methods_keep_their_operands_and_their_order() {
+        let range = KeyRange::from_prefix(&key!["queue"]);
+        let token = RangeToken { range: range.clone(), digest: [7; 16] };
+        let builder = BundleBuilder::new()
+            .check_equals(key!["owner"], "alice")
+            .check_at_most(key!["gold"], 5)
+            .check_range_unchanged(token.clone())
+            .check_count_at_most(range.clone(), 3);
+        let expected_checks = [
+            Check::Equals { key: key!["owner"], expected: "alice".into() },
+            Check::Counter { key: key!["gold"], at_least: None, at_most: Some(5) },
+            Check::RangeUnchanged(token),
+            Check::CountAtMost { range, count: 3 },
+        ];
+        assert_eq!(Bundle::from(builder).checks, expected_checks);
+    }
+}

@@ -272,7 +272,6 @@ impl Replica {
             .extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
         let first_index = self.raft.store().get_last().index + 1;
         leadership.uncommitted_indexes.extend(first_index..first_index + entries.len() as u64);
-        self.metrics.proposed_entry_count += entries.len() as u64;
         for data in entries {
             self.propose_entry(Entry::from_data(term, &data));
         }

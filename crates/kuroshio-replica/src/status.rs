@@ -76,8 +76,6 @@ pub struct ReplicaMetrics {
     pub admission_count: u64,
     /// Memberships proposed.
     pub membership_change_count: u64,
-    /// Entries of the pipeline proposed.
-    pub proposed_entry_count: u64,
     /// Requests refused because they waited too long for the leader's CPU.
     pub shed_request_count: u64,
     /// Apply jobs completed.

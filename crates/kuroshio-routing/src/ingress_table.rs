@@ -124,10 +124,11 @@ impl IngressTable {
             region.map_or((&[][..], &[][..]), |region| (&region.ingresses, &region.previous_ingresses));
         let candidates = || ingresses.iter().chain(previous_ingresses).chain(&state.members).copied();
         // A link to the leader from every gateway would be cold, and their number would grow with the cluster.
-        let is_away =
+        let is_outside_home_region =
             |leader: &NodeId| leader.get_region() != shard.get_region() && state.members.contains(leader);
-        let leader =
-            state.leader.filter(|leader| (prefers_leader && ingresses.contains(leader)) || is_away(leader));
+        let leader = state.leader.filter(|leader| {
+            (prefers_leader && ingresses.contains(leader)) || is_outside_home_region(leader)
+        });
         let is_healthy = |node: &NodeId| self.peers.get(node).is_none_or(|peer| !peer.is_suspect);
         let healthy_node = leader.into_iter().chain(candidates()).find(is_healthy);
         healthy_node.or_else(|| candidates().nth(rotation.checked_rem(candidates().count())?))

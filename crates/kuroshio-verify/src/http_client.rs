@@ -17,7 +17,7 @@ use crate::json_forms::*;
 use crate::recorder::RecordedDatabase;
 
 /// The time after which a call is abandoned, and after which a stream resumes on another node.
-const TIMEOUT: Duration = Duration::from_secs(3);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each call in flight holds a connection.
 const MAX_CALL_COUNT: usize = 256;
 const MAX_IDLE_CONNECTION_COUNT: usize = 32;
@@ -43,7 +43,7 @@ impl HttpClient {
             Certificate::from_pem_bundle(file.authority_pem.as_deref().unwrap_or_default().as_bytes())?;
         let builder = reqwest::Client::builder()
             .no_proxy()
-            .timeout(TIMEOUT)
+            .timeout(CALL_TIMEOUT)
             .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT);
         Ok(Self {
             http: authorities.into_iter().fold(builder, ClientBuilder::add_root_certificate).build()?,

@@ -1,8 +1,9 @@
 //! Accepts or refuses new requests, and accounts for the memory of the pending ones.
 
+use kuroshio_budget::compute_share_index;
 use kuroshio_proto::{Now, ReplyAddress, ShardRequest, UnknownReason};
 
-use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, SHARE_INDEX_BITS, Target, encode_unknown};
+use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, encode_unknown};
 use crate::message::{Header, Relay};
 
 /// The memory of a pending request beyond its operation.
@@ -13,7 +14,7 @@ pub(super) fn get_memory_bytes(request: &ShardRequest) -> usize {
 }
 
 pub(super) fn get_share_index(request: &ShardRequest) -> usize {
-    (request.route.database.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARE_INDEX_BITS)) as usize
+    compute_share_index(request.route.database.0)
 }
 
 impl<C> Router<C> {

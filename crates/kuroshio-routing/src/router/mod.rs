@@ -14,6 +14,7 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+use kuroshio_budget::SHARE_COUNT;
 use kuroshio_proto::{
     NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardRequest, Unknown, UnknownReason,
     codec,
@@ -44,8 +45,6 @@ const QUERY_INTERVAL_US: u64 = 10_000;
 const LARGE_RESULT_US: u64 = 3_000_000;
 /// The bound on relays, which ends a loop between routers with stale views.
 const MAX_HOP_COUNT: u8 = 8;
-/// Databases are hashed to a fixed number of counters of pending bytes, so that a request costs no map entry.
-const SHARE_INDEX_BITS: u32 = 12;
 
 /// The settings of a [`Router`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,7 +186,7 @@ impl<C> Router<C> {
             next_token: seed >> 1,
             pending: TokenMap::default(),
             pending_bytes: 0,
-            share_bytes: vec![0; 1 << SHARE_INDEX_BITS].into(),
+            share_bytes: vec![0; SHARE_COUNT].into(),
             relayed_addresses: HashSet::default(),
             timers: TimerQueue::default(),
             retry_budget: RetryBudget::default(),

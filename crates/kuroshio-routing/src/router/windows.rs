@@ -4,12 +4,13 @@
 //! requests in flight per shard, so the region's window detects an overload of the whole region, a link or this node.
 
 use bytes::Bytes;
+use kuroshio_budget::SHARE_COUNT;
 use kuroshio_proto::{RegionId, ShardId, ShardRequest, UnknownReason};
 
 use super::admission::get_share_index;
+use super::encode_unknown;
 use super::peek::{is_tenant_commit, is_tenant_read};
 use super::window::Window;
-use super::{SHARE_INDEX_BITS, encode_unknown};
 use crate::DeterministicMap;
 
 /// The presence of one request in the windows. It keeps the first shard of a request that is forwarded.
@@ -30,7 +31,7 @@ pub(super) struct Windows {
 
 impl Default for Windows {
     fn default() -> Self {
-        let share_counts = vec![0; 1 << SHARE_INDEX_BITS].into();
+        let share_counts = vec![0; SHARE_COUNT].into();
         let message = "requests to the shard are queueing, and the gateway's window for it is full";
         let refusal = encode_unknown(UnknownReason::Overloaded, message.to_owned());
         Self {
@@ -47,8 +48,8 @@ impl Windows {
         [self.shards.entry(shard).or_default(), self.regions.entry(shard.get_region()).or_default()]
     }
 
-    /// Adds `request` to its windows, or returns its refusal. Only a tenant's commits and reads need a permit: other operations are rare, wait
-    /// by design, or are the means to end an overload.
+    /// Adds `request` to its windows, or returns its refusal. Only a tenant's commits and reads need a permit:
+    /// other operations are rare, wait by design, or are the means to end an overload.
     pub fn acquire_permit(&mut self, now_us: u64, request: &ShardRequest) -> Result<Option<Permit>, Bytes> {
         if !is_tenant_commit(request) && !is_tenant_read(request) {
             return Ok(None);
