@@ -31,6 +31,8 @@ pub enum RarePath {
     SnapshotSent,
     SnapshotInstalled,
     SnapshotInstallInterrupted,
+    SnapshotContinuedByFormerLeader,
+    UrgentMessageSent,
     StoppedOnIoError,
     StartFailedOnIoError,
     CorruptionDetected,

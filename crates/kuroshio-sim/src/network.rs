@@ -1,11 +1,12 @@
 //! The virtual network. A message takes half the round trip between its regions, plus a random delay, and may be
-//! lost, duplicated or held.
+//! lost, duplicated or held. A node with a capped link also queues its messages, by receiver and priority.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kuroshio_control::RegionSpec;
 use kuroshio_proto::NodeId;
+use kuroshio_replica::MessagePriority;
 use rand::Rng;
 
 use crate::environment::Environment;
@@ -15,6 +16,8 @@ use crate::random::Draw;
 const MIN_DELAY_US: u64 = 50;
 /// The range of the delay of a late message. It exceeds every timeout of the replicas and the routers.
 const LATE_DELAY_US: std::ops::RangeInclusive<u64> = 10_000..=8_000_000;
+/// The time to send a queue beyond which it drops messages.
+const MAX_QUEUE_US: u64 = 3_000_000;
 
 /// The quality of every link.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -38,11 +41,19 @@ pub enum LinkFault {
     Hold,
 }
 
+/// The connections from a node whose rate is limited.
+struct CappedLink {
+    bytes_per_s: u64,
+    /// The time at which each connection has sent its queue.
+    idle_times_us: BTreeMap<(NodeId, MessagePriority), u64>,
+}
+
 pub(crate) struct Network {
     pub conditions: NetworkConditions,
     one_way_us: Vec<Vec<u64>>,
     /// By sender and receiver, with the held messages.
     disrupted_links: BTreeMap<(NodeId, NodeId), (LinkFault, Vec<Bytes>)>,
+    capped_links: BTreeMap<NodeId, CappedLink>,
 }
 
 impl Network {
@@ -52,7 +63,17 @@ impl Network {
             conditions,
             one_way_us: regions.iter().map(convert_rtts).collect(),
             disrupted_links: BTreeMap::new(),
+            capped_links: BTreeMap::new(),
         }
+    }
+
+    pub fn set_link_rate(&mut self, from: NodeId, bytes_per_s: Option<u64>) {
+        match bytes_per_s {
+            Some(bytes_per_s) => {
+                self.capped_links.insert(from, CappedLink { bytes_per_s, idle_times_us: BTreeMap::new() })
+            }
+            None => self.capped_links.remove(&from),
+        };
     }
 
     pub fn disrupt_link(&mut self, from: NodeId, to: NodeId, fault: LinkFault) {
@@ -69,32 +90,42 @@ impl Network {
 }
 
 impl Environment {
-    pub fn send_message(&mut self, from: NodeId, to: NodeId, message: Bytes) {
+    pub fn send_message(&mut self, from: NodeId, to: NodeId, priority: MessagePriority, message: Bytes) {
         match self.network.disrupted_links.get_mut(&(from, to)) {
             Some((LinkFault::Drop, _)) => return,
             Some((LinkFault::Hold, held_messages)) => return held_messages.push(message),
             None => {}
         }
-        if self.random.random_bool(self.network.conditions.duplication_probability) {
-            self.transmit_copy(from, to, message.clone());
+        let mut queue_us = 0;
+        if let Some(link) = self.network.capped_links.get_mut(&from) {
+            let idle_us = link.idle_times_us.entry((to, priority)).or_default();
+            if *idle_us > self.time_us + MAX_QUEUE_US {
+                return;
+            }
+            *idle_us = self.time_us.max(*idle_us) + message.len() as u64 * 1_000_000 / link.bytes_per_s;
+            queue_us = *idle_us - self.time_us;
         }
-        self.transmit_copy(from, to, message);
+        if self.random.random_bool(self.network.conditions.duplication_probability) {
+            self.transmit_copy(from, to, queue_us, message.clone());
+        }
+        self.transmit_copy(from, to, queue_us, message);
     }
 
     pub fn restore_link(&mut self, from: NodeId, to: NodeId) {
         let (_, held_messages) = self.network.disrupted_links.remove(&(from, to)).unzip();
         for message in held_messages.unwrap_or_default() {
-            self.send_message(from, to, message);
+            self.send_message(from, to, MessagePriority::Normal, message);
         }
     }
 
-    fn transmit_copy(&mut self, from: NodeId, to: NodeId, message: Bytes) {
+    fn transmit_copy(&mut self, from: NodeId, to: NodeId, queue_us: u64, message: Bytes) {
         let conditions = self.network.conditions;
         if self.random.random_bool(conditions.loss_probability) {
             return;
         }
-        let mut delay_us =
-            self.network.get_one_way_us(from, to) + self.random.random_range(0..=conditions.jitter_us);
+        let mut delay_us = queue_us
+            + self.network.get_one_way_us(from, to)
+            + self.random.random_range(0..=conditions.jitter_us);
         if self.random.random_bool(conditions.late_probability) {
             delay_us += self.random.draw_logarithmic(LATE_DELAY_US);
         }

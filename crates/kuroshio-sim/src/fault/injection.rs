@@ -98,6 +98,11 @@ impl Simulation {
         self.environment.network.conditions = conditions;
     }
 
+    /// Limits the rate of each connection from `node`, or ends the limit.
+    pub fn set_link_rate(&mut self, node: NodeId, bytes_per_s: Option<u64>) {
+        self.environment.network.set_link_rate(node, bytes_per_s);
+    }
+
     /// Tells `node` that its connection to `peer` was reset.
     pub fn report_disconnect(&mut self, node: NodeId, peer: NodeId) {
         if node != peer {
@@ -238,6 +243,7 @@ impl Simulation {
             self.clear_io_faults(node);
             self.set_clock_rate(node, NOMINAL_RATE);
             self.set_disk_full(node, false);
+            self.set_link_rate(node, None);
             self.update_process(node, |process| process.job_faults.clear());
             if self.nodes[&node].needs_restart || self.nodes[&node].has_corruption_fault {
                 self.kill_node(node);

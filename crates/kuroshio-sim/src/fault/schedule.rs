@@ -36,6 +36,7 @@ pub enum FaultKind {
     LinkFailure,
     ConnectionReset,
     LossyNetwork,
+    CappedLink,
     SyncStall,
     LogError,
     StoreError,
@@ -171,7 +172,7 @@ impl Simulation {
             Crash | PowerLoss | PowerLossDuringWrite | ClusterPowerLoss | GracefulRestart | Pause => {
                 self.inject_process_fault(kind, target);
             }
-            Partition | OneWayPartition | LinkFailure | ConnectionReset | LossyNetwork => {
+            Partition | OneWayPartition | LinkFailure | ConnectionReset | LossyNetwork | CappedLink => {
                 self.inject_network_fault(kind, target);
             }
             SyncStall | LogError | StoreError | DiskAtReserve | DiskOutOfSpace => {
@@ -256,6 +257,14 @@ impl Simulation {
             FaultKind::OneWayPartition if random.random() => vec![(side, others)],
             FaultKind::OneWayPartition => vec![(others, side)],
             FaultKind::LinkFailure => vec![(vec![node], vec![peer]), (vec![peer], vec![node])],
+            FaultKind::CappedLink => {
+                let bytes_per_s = random.draw_logarithmic(500..=100_000);
+                tracing::info!(?side, bytes_per_s, "capping the links");
+                side.iter().for_each(|&node| self.set_link_rate(node, Some(bytes_per_s)));
+                return self.schedule_action(2 * duration, move |simulation| {
+                    side.iter().for_each(|&node| simulation.set_link_rate(node, None))
+                });
+            }
             FaultKind::ConnectionReset => {
                 self.report_disconnect(node, peer);
                 return self.report_disconnect(peer, node);

@@ -13,7 +13,8 @@ use kuroshio_control::{
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
 use kuroshio_replica::{
-    Job, JobKind, JobResult, Replica, ReplicaConfig, ReplicaOutput, Role, Timing, should_open_replica,
+    Job, JobKind, JobResult, MessagePriority, Replica, ReplicaConfig, ReplicaOutput, Role, Timing,
+    should_open_replica,
 };
 use kuroshio_routing::{ClusterClient, Router, RouterOutput, Submission, encode_replica_message};
 use kuroshio_storage::{LogRecord, MemoryStore, RecoveredShard, StorageError};
@@ -232,7 +233,7 @@ impl Process {
         for output in self.router.take_outputs() {
             let (shard, input) = match output {
                 RouterOutput::Send(peer, message) => {
-                    environment.send_message(self.id.node, peer, message);
+                    environment.send_message(self.id.node, peer, MessagePriority::Normal, message);
                     continue;
                 }
                 RouterOutput::Result(caller, result) => {
@@ -304,8 +305,13 @@ impl Process {
         environment: &mut Environment,
     ) -> Result<(), StorageError> {
         match output {
-            ReplicaOutput::Send { to, message, .. } => {
-                environment.send_message(self.id.node, to, encode_replica_message(key.shard, &message));
+            ReplicaOutput::Send { to, priority, message } => {
+                environment.send_message(
+                    self.id.node,
+                    to,
+                    priority,
+                    encode_replica_message(key.shard, &message),
+                );
             }
             ReplicaOutput::AppendLog { write_id, records, needs_sync } => {
                 self.log.submit_records(records, needs_sync.then_some((key, write_id)), environment)?;

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use kuroshio_pipeline::PipelineMetrics;
 use kuroshio_proto::{DatabaseId, NodeId, Now, ReplyAddress, ShardId, ShardReply, ShardRequest};
-use kuroshio_replica::{JobResult, Replica, ReplicaOutput, ReplicaStatus, Role};
+use kuroshio_replica::{JobResult, MessagePriority, Replica, ReplicaOutput, ReplicaStatus, Role};
 use kuroshio_routing::decode_result;
 use kuroshio_storage::{StateStore, StorageError};
 use rand::Rng;
@@ -158,8 +158,19 @@ impl ReplicaHost {
     fn audit_outputs(&mut self, outputs: &[ReplicaOutput], environment: &mut Environment) {
         let audit = environment.auditor.get_shard(self.key.shard);
         for output in outputs {
-            if let ReplicaOutput::AppendLog { records, .. } = output {
-                self.log_audit.record_writes(records, self.process, audit, &mut environment.coverage);
+            match output {
+                ReplicaOutput::AppendLog { records, .. } => {
+                    self.log_audit.record_writes(records, self.process, audit, &mut environment.coverage);
+                }
+                ReplicaOutput::Send { priority: MessagePriority::Urgent, .. } => {
+                    environment.coverage.record_path(RarePath::UrgentMessageSent);
+                }
+                ReplicaOutput::Send { priority: MessagePriority::Bulk, .. }
+                    if self.status.role != Role::Leader =>
+                {
+                    environment.coverage.record_path(RarePath::SnapshotContinuedByFormerLeader);
+                }
+                _ => {}
             }
         }
         self.log_audit.check_commits(self.status.commit_index, audit);
