@@ -79,6 +79,8 @@ pub struct ReplicaConfig {
     pub log_retention_bytes: u64,
     /// The lag of a member above which it limits the rate of proposals or, if it makes no progress, loses the log.
     pub max_log_bytes: u64,
+    /// The size of the requests that wait for the pipeline.
+    pub max_request_queue_bytes: usize,
     /// The size of unacknowledged entries per follower.
     pub max_inflight_bytes: u64,
     /// The size of one message of a snapshot, or of old entries.
@@ -105,6 +107,7 @@ impl ReplicaConfig {
             entry_cache_bytes: 16 << 20,
             log_retention_bytes: 256 << 20,
             max_log_bytes: 1 << 30,
+            max_request_queue_bytes: 64 << 20,
             max_inflight_bytes: 16 << 20,
             snapshot_chunk_bytes: 256 << 10,
             snapshot_bytes_per_s: 64 << 20,

@@ -15,7 +15,6 @@ const OVERLOAD_DELAY_US: u64 = 100_000;
 const BURST_DELAY_US: u64 = 500_000;
 /// The age at which a backlog is an overload, and the time for which a refusal indicates one.
 const OVERLOAD_INTERVAL_US: u64 = 2_000_000;
-const MAX_QUEUE_BYTES: usize = 64 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// The size of the requests that a database dequeues before the next database's turn.
 const TURN_BYTES: usize = 8 << 10;
@@ -76,10 +75,10 @@ impl RequestQueue {
     }
 
     /// Queues `queued`, or returns the size of its database's queue if that is at its limit.
-    pub fn push_request(&mut self, queued: QueuedRequest) -> Result<(), usize> {
+    pub fn push_request(&mut self, queued: QueuedRequest, max_queue_bytes: usize) -> Result<(), usize> {
         let database = queued.request.route.database;
         let database_bytes = self.queues.get(&database).map_or(0, |queue| queue.size_bytes);
-        if database_bytes / 2 >= MAX_QUEUE_BYTES.saturating_sub(self.size_bytes) {
+        if database_bytes / 2 >= max_queue_bytes.saturating_sub(self.size_bytes) {
             return Err(database_bytes);
         }
         let queue = self.queues.entry(database).or_insert_with(|| {
@@ -125,6 +124,8 @@ mod tests {
 
     use super::*;
 
+    const MAX_QUEUE_BYTES: usize = 64 << 20;
+
     fn build_request(database: u64, token: u64, operation_bytes: usize) -> QueuedRequest {
         let route = Route { shard: ShardId(1), database: DatabaseId(database) };
         let operation = vec![0; operation_bytes].into();
@@ -138,8 +139,8 @@ mod tests {
     #[test]
     fn backlog_delays_another_database_by_one_turn() {
         let mut queue = RequestQueue::default();
-        (0..1000).for_each(|token| queue.push_request(build_request(1, token, 0)).unwrap());
-        queue.push_request(build_request(2, 1000, 0)).unwrap();
+        (0..1000).for_each(|token| queue.push_request(build_request(1, token, 0), MAX_QUEUE_BYTES).unwrap());
+        queue.push_request(build_request(2, 1000, 0), MAX_QUEUE_BYTES).unwrap();
         let mut tokens: Vec<_> =
             std::iter::from_fn(|| queue.pop_request()).map(|queued| queued.address.token).collect();
         assert_eq!(tokens.remove(TURN_BYTES / REQUEST_OVERHEAD_BYTES), 1000);
@@ -163,8 +164,8 @@ mod tests {
     #[test]
     fn full_database_leaves_memory_for_others() {
         let mut queue = RequestQueue::default();
-        while queue.push_request(build_request(1, 0, 1 << 20)).is_ok() {}
+        while queue.push_request(build_request(1, 0, 1 << 20), MAX_QUEUE_BYTES).is_ok() {}
         assert!((MAX_QUEUE_BYTES / 2..MAX_QUEUE_BYTES * 3 / 4).contains(&queue.size_bytes));
-        assert_eq!(queue.push_request(build_request(2, 0, 1 << 20)), Ok(()));
+        assert_eq!(queue.push_request(build_request(2, 0, 1 << 20), MAX_QUEUE_BYTES), Ok(()));
     }
 }

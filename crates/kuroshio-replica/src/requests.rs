@@ -129,7 +129,9 @@ impl Replica {
             self.requests.delay_limit.idle_us = self.clock.time_us;
         }
         let queued = QueuedRequest { address, request, arrival_us: self.clock.time_us };
-        if let Err(queued_bytes) = self.requests.held.push_request(queued) {
+        if let Err(queued_bytes) =
+            self.requests.held.push_request(queued, self.config.max_request_queue_bytes)
+        {
             let message =
                 format!("the database has {queued_bytes} bytes of queued requests, its whole share");
             self.outbox.replies.push((address, build_unknown_reply(UnknownReason::Overloaded, message)));

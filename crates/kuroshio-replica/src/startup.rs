@@ -56,7 +56,7 @@ impl Replica {
         })
     }
 
-    /// Scales the limits on entries in memory to the replica's share of the node's memory.
+    /// Scales the limits on entries and requests in memory to the replica's share of the node's memory.
     pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
         let ReplicaConfig { shard, node, disk, seed, .. } = self.config;
         let (config, defaults) = (&mut self.config, ReplicaConfig::new(shard, node, disk, seed));
@@ -64,6 +64,8 @@ impl Replica {
         config.entry_cache_bytes = defaults.entry_cache_bytes.min(quarter_bytes);
         config.max_apply_lag_bytes = defaults.max_apply_lag_bytes.min(quarter_bytes);
         config.max_inflight_bytes = defaults.max_inflight_bytes.min(quarter_bytes);
+        // Only a leader queues requests, and it has no follower's backlog.
+        config.max_request_queue_bytes = defaults.max_request_queue_bytes.min(3 * quarter_bytes as usize);
         // An apply takes twice the threshold, and its write batch holds each value as a row and in the feed.
         config.apply_threshold_bytes = defaults.apply_threshold_bytes.min(quarter_bytes / 4);
     }
