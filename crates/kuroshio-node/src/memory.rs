@@ -11,14 +11,14 @@ const FIXED_BYTES: usize = 192 << 20;
 /// Holds the smallest budget of read results, so that none is dropped.
 const MIN_SEND_QUEUE_BYTES: usize = 32 << 20;
 /// The memory of an idle client connection with TLS.
-const CONNECTION_BYTES: usize = 32 << 10;
+const CONNECTION_BYTES: usize = 24 << 10;
 /// The part of `memory_mib` above which freed memory is returned to the operating system.
 const RELEASE_PERCENT: usize = 75;
 /// The intervals between two measurements below half of `memory_mib`, and above it.
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The bytes of each consumer. The remaining 15% are for the catalog, the links and fragmentation.
+/// The bytes of each consumer. The remaining 13% are for the catalog, the links and fragmentation.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct MemoryShares {
     pub total_bytes: usize,
@@ -44,7 +44,7 @@ impl MemoryShares {
             gateway_in_flight_bytes: get_share(8),
             router_bytes: get_share(5),
             send_queue_bytes: get_share(5).max(MIN_SEND_QUEUE_BYTES),
-            max_connection_count: get_share(5) / CONNECTION_BYTES,
+            max_connection_count: get_share(7) / CONNECTION_BYTES,
         }
     }
 }
