@@ -40,6 +40,38 @@ These runs vary too much to show a gain of the budget by itself, and it does not
 bottleneck; the busiest shard thread was half idle. Doubling the nodes to 54 did not shorten the tail, because the leader of a popular
 database has one tunnel however many nodes there are.
 
+## From 600,000/s to 1,000,000/s
+
+We had concluded that the tunnels were the limit, because they used 0.85 to 0.95 vCPU. That was wrong. A tunnel uses 0.65 vCPU at
+a quarter of that load, and handles more packets per wake-up as the load rises; one later sent 70,000 packets/s and received
+49,000. The main limit was [the change feed on two leaders](feed-fan-out.md).
+
+These runs had 54 nodes on 4 of 6 vCPUs, with the clients on the same VMs. p99 is the median of the per-second p99 of `inventory`,
+minus the RTT, in ms. The rows of one group shared a cluster.
+
+| Variant | p99 at 250,000/s | 500,000/s | 750,000/s | 1,000,000/s | CPU at 250,000/s, µs | Packets/s per node there, each way |
+|---|---|---|---|---|---|---|
+| MTU 60,000, defaults | 97 | 365 | 1,106 | 2,621 | 287 | 14,500 |
+| Window 2 ms, request interval 4 ms, 2 event loops, 1 shard per node | 58 | 185 | 655 | 1,745 | 203 | 10,700 |
+| | | | | | | |
+| MTU 1,500, that tuning with 2 shards, no subscribers, BBR | 50 | 72 | 90 | | 224 | 13,300 |
+| The same with CUBIC | 44 | 57 | 86 | | 216 | 13,600 |
+| | | | | | | |
+| MTU 1,500, subscribers, feed on followers | | 74 | 108 | 737 | | |
+| The same with 3 event loops, `balance_delay_ms = 5000`, `hot_requests_per_s = 10000` | | | 512 | 4,227 | | |
+
+- **Longer windows help on these VMs**, where every packet and wake-up is expensive. The defaults stay: with cheap packets, a window
+  of 2 ms would only add its length to each hop.
+- **BBR**, the VMs' default, was slightly worse than CUBIC, but its run also had more steal. We kept CUBIC, and changed no code.
+- **Eager balancing hurt.** The controllers started 994 database moves in 75 s, and moved some replicas of the counter's region twice, while its
+  nodes had no spare CPU. The counter's own shard did not raise its rate, and 64,000 transactions got no outcome. The controller weighs request rates, and does not
+  know that a node is saturated.
+- **One slow VM sets the p99.** Each cluster had a VM that lost about 2 of its 6 vCPUs to its host, in every run. It is also the ingress for a sixth of its
+  region's remote traffic, and gateways leave an ingress only when it is silent. Not built: choosing the ingress by latency.
+- **The leader of the top leaderboard** used the most CPU, 2.7 to 3 vCPUs. Its 5,000 scans/s exceed what a database may read on the event loop per
+  turn, and each further scan wakes a thread. Not built: one job for several scans.
+- `routing.prefers_leader` and a larger `ingress_count` were still not tried. Both add links, and so packets.
+
 ## Out of memory
 
 The benchmark's final scan reads up to 512 databases per worker, in pages of 4 MiB. With 9 workers, the median resident memory of
