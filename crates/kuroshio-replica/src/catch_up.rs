@@ -4,7 +4,8 @@
 //!   throttle is off while commits wait for such a follower.
 //! - Every replica retains the log that the follower needs, so it catches up from any later leader.
 //! - Once that log has exceeded `max_log_bytes`, the leader proposes half as much as the follower receives, until it
-//!   has caught up. A follower that makes no progress neither limits the proposals nor retains more log.
+//!   has caught up. That begins earlier for a learner that replaces a failed voter.
+//!   A follower that makes no progress neither limits the proposals nor retains more log.
 
 use raft::ProgressState;
 
@@ -15,6 +16,8 @@ use crate::snapshot::ABANDON_TIMEOUT_US;
 
 /// The bytes that a follower receives for each byte that is added to the log, at least.
 const CATCH_UP_FACTOR: u64 = 2;
+/// The fraction of `max_log_bytes` from which a learner limits the proposals of a shard that lacks a healthy voter.
+const REPAIR_LAG_DIVISOR: u64 = 8;
 /// A follower is throttled if the committed entries that it has not been sent fill more than this many chunks.
 pub(crate) const THROTTLED_CHUNK_COUNT: u64 = 4;
 
@@ -55,7 +58,7 @@ pub(crate) struct CatchUp {
     /// The time at which it last received something or began a snapshot, and that of the former alone.
     progress_us: u64,
     received_us: Option<u64>,
-    /// The size of the entries that may be proposed. Present once the lag has exceeded `max_log_bytes`.
+    /// The size of the entries that may be proposed. Present once the lag has exceeded its bound.
     credit_bytes: Option<i64>,
 }
 
@@ -146,22 +149,33 @@ impl Replica {
 
     pub(crate) fn advance_catch_up(&mut self) {
         (self.throttle.resume_us, self.throttle.is_bypassed) = (None, self.is_quorum_lagging());
-        let Some(mut leadership) = self
+        if self
             .leadership
-            .take_if(|leadership| leadership.peers.values().any(|peer| peer.catch_up.is_some()))
-        else {
+            .iter()
+            .flat_map(|leadership| leadership.peers.values())
+            .all(|peer| peer.catch_up.is_none())
+        {
             return;
-        };
+        }
+        let healthy_voters = self.membership.voters.iter().filter(|&&voter| self.is_member_healthy(voter));
+        let is_degraded = healthy_voters.count() < self.membership.target.len();
+        let Some(mut leadership) = self.leadership.take() else { return };
         for peer in leadership.peers.values_mut() {
             let lag_bytes = self
                 .raft
                 .store()
                 .measure_bytes(self.get_replicated_index(peer), self.raft.raft_log.committed);
+            let divisor = if is_degraded && !self.membership.has_voter(peer.address.id) {
+                REPAIR_LAG_DIVISOR
+            } else {
+                1
+            };
             if let Some(CatchUp { credit_bytes: credit_bytes @ None, .. }) = &mut peer.catch_up
-                && lag_bytes > self.config.max_log_bytes
+                && lag_bytes > self.config.max_log_bytes / divisor
             {
                 tracing::warn!(shard = %self.config.shard, node = %peer.address.node, lag_bytes, "limiting proposals to the rate of a follower");
-                *credit_bytes = Some(0);
+                // The initial credit covers the proposals until the first report of progress.
+                *credit_bytes = Some(self.config.max_inflight_bytes as i64);
             }
         }
         self.leadership = Some(leadership);

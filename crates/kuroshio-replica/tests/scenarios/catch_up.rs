@@ -100,6 +100,30 @@ fn follower_that_is_slower_than_the_load_converges_with_a_small_log_bound() {
 }
 
 #[test]
+fn slow_learner_limits_commits_early_only_if_it_replaces_a_failed_voter() {
+    for has_failed_voter in [true, false] {
+        let mut cluster = Cluster::start(3, |config| {
+            shorten_log(config);
+            (config.max_log_bytes, config.max_inflight_bytes) = (160_000, 1_000);
+        });
+        cluster.commit_many(400);
+        if has_failed_voter {
+            cluster.kill_node(2);
+        }
+        cluster.nodes[3].fsync_us = 200 * MS;
+        cluster.nodes[3].job_durations_us.insert(JobKind::Snapshot, 500 * MS);
+        cluster.set_members(1, &[0, 1, 3]).unwrap();
+        let mut max_log_bytes = 0;
+        while !cluster.get_status(0).voters.contains(&get_node_id(3)) {
+            assert!(cluster.time_us < 600 * SECOND, "the learner is not promoted");
+            cluster.commit_once();
+            max_log_bytes = max_log_bytes.max(cluster.get_metrics(0).log_bytes);
+        }
+        assert_eq!(max_log_bytes < 160_000, has_failed_voter, "max_log_bytes is {max_log_bytes}");
+    }
+}
+
+#[test]
 fn follower_without_progress_neither_delays_commits_nor_retains_the_log() {
     let mut cluster = start_with_lag(|config| {
         shorten_log(config);
