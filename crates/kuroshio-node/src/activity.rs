@@ -48,6 +48,12 @@ pub(crate) struct Window {
     pub latencies: RegionHistograms,
 }
 
+impl Window {
+    pub fn compute_used_cores(&self) -> f64 {
+        self.cpu_time.as_secs_f64() / self.duration.as_secs_f64().max(f64::EPSILON)
+    }
+}
+
 #[derive(Default)]
 struct History {
     recent_window: Window,

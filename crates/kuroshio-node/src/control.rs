@@ -82,6 +82,7 @@ impl PlacementHost for Node {
             NodeSample {
                 disk: self.directory.get_disk(),
                 spare_bytes,
+                used_cores: self.activity.get_recent_window().compute_used_cores(),
                 shards: shards.into_iter().flatten().collect(),
             }
         })

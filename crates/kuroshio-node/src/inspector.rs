@@ -73,7 +73,7 @@ impl Node {
             version: env!("CARGO_PKG_VERSION").into(),
             problems: self.list_problems(&topology, &replicas),
             warnings,
-            used_cores: window.cpu_time.as_secs_f64() / window.duration.as_secs_f64().max(f64::EPSILON),
+            used_cores: window.compute_used_cores(),
             memory_bytes: read_memory_bytes(),
             disk,
             credentials_digest: self.credentials.get_digest(),

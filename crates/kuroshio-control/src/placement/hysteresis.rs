@@ -20,6 +20,8 @@ pub(super) enum Condition {
     PoorSpread(ShardId),
     /// The node could give a replica to a less loaded one.
     ReplicaSurplus(NodeId),
+    /// The node has no spare disk space, and another could take one of its replicas.
+    FullNode(NodeId),
     /// The node could give a leadership to a less loaded one.
     LeaderSurplus(NodeId),
     /// The database is hot or large, and shares its shard.

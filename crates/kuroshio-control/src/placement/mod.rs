@@ -117,12 +117,14 @@ pub struct ShardSample {
 }
 
 /// The use of a node.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct NodeSample {
     /// The current lifetime of the data directory.
     pub disk: DiskId,
     /// The free disk space that further replicas may take. A node with 0 gives replicas away.
     pub spare_bytes: u64,
+    /// The recent CPU time of the process per second.
+    pub used_cores: f64,
     /// The shards that the node leads.
     pub shards: Vec<ShardSample>,
 }

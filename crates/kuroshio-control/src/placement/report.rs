@@ -55,6 +55,7 @@ pub(super) struct ShardReport {
 pub(super) struct NodeReport {
     pub disk: DiskId,
     pub spare_bytes: u64,
+    pub used_cores: f64,
     /// The shards that the node leads.
     pub shards: BTreeMap<ShardId, ShardReport>,
 }
@@ -80,9 +81,10 @@ pub(super) fn build_report(
     elapsed: Duration,
     previous: Option<&NodeReport>,
 ) -> NodeReport {
-    let max_database_count = MAX_DATABASE_COUNT.min(MAX_TOTAL_DATABASE_COUNT / sample.shards.len().max(1));
+    let NodeSample { disk, spare_bytes, used_cores, shards } = sample;
+    let max_database_count = MAX_DATABASE_COUNT.min(MAX_TOTAL_DATABASE_COUNT / shards.len().max(1));
     let compute_rate = |request_count: u64| request_count as f64 / elapsed.as_secs_f64();
-    let shards = sample.shards.into_iter().map(|mut shard| {
+    let shards = shards.into_iter().map(|mut shard| {
         shard.databases.retain(|load| !load.database.is_system());
         let latest_rate = compute_rate(shard.databases.iter().map(|load| load.request_count).sum());
         let previous = previous.and_then(|report| report.shards.get(&shard.shard));
@@ -110,7 +112,7 @@ pub(super) fn build_report(
         };
         (shard.shard, report)
     });
-    NodeReport { disk: sample.disk, spare_bytes: sample.spare_bytes, shards: shards.collect() }
+    NodeReport { disk, spare_bytes, used_cores, shards: shards.collect() }
 }
 
 impl Placement<'_> {
@@ -191,7 +193,7 @@ mod tests {
                 }
             });
         let shard = ShardSample { shard: ShardId(1), size_bytes: 0, databases: databases.collect() };
-        let sample = NodeSample { disk: DiskId(1), spare_bytes: 0, shards: vec![shard] };
+        let sample = NodeSample { disk: DiskId(1), spare_bytes: 0, used_cores: 0.0, shards: vec![shard] };
         build_report(&PlacementConfig::default(), sample, Duration::from_secs(2), previous)
     }
 

@@ -487,7 +487,7 @@ impl Process {
             });
             Some(ShardSample { shard, size_bytes: 0, databases: databases.collect() })
         });
-        NodeSample { disk: self.disk, spare_bytes: u64::MAX, shards: shards.collect() }
+        NodeSample { disk: self.disk, spare_bytes: u64::MAX, used_cores: 0.0, shards: shards.collect() }
     }
 
     fn spawn_catalog_tasks(&self, environment: &mut Environment) {

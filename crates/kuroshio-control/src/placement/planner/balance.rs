@@ -3,7 +3,7 @@
 //! A replica or a leadership moves only if its new node then has clearly less load per core than the old one
 //! had. Each move therefore lowers the larger of the two loads, and a steady load reaches a fixed point.
 
-use kuroshio_proto::{NodeId, ShardOperation};
+use kuroshio_proto::{NodeId, ShardId, ShardOperation};
 
 use super::replicas::list_other_members;
 use super::{NodeLoad, Planner};
@@ -23,6 +23,15 @@ impl Planner<'_> {
     ) -> bool {
         let target_load = self.divide_by_cores(target, select(self.loads[&target]) + select(weights));
         target_load < MAX_LOAD_RATIO * self.divide_by_cores(source, select(self.loads[&source]))
+            && !self.is_saturated(target)
+    }
+
+    /// Restarts the delays of the members of `shard`, whose load is about to change with a database's move.
+    pub(super) fn defer_node_balance(&mut self, shard: ShardId) {
+        for &node in &self.topology.shards[&shard].members {
+            self.hysteresis.restart_condition(Condition::ReplicaSurplus(node));
+            self.hysteresis.restart_condition(Condition::LeaderSurplus(node));
+        }
     }
 
     /// Moves replicas off the nodes with the most load, or with no spare disk space.
@@ -53,16 +62,19 @@ impl Planner<'_> {
                     is_full(source)
                         || self.improves_balance(source, target, weights, |load| load.replica_weight)
                 });
+                let condition = if is_full(source) {
+                    Condition::FullNode(source)
+                } else {
+                    Condition::ReplicaSurplus(source)
+                };
                 if !candidates.nodes.is_empty()
                     && candidates.cost <= self.compute_domain_cost(shard, source, &other_members)
-                    && self
-                        .hysteresis
-                        .confirm_condition(Condition::ReplicaSurplus(source), self.config.balance_delay_ms)
+                    && self.hysteresis.confirm_condition(condition, self.config.balance_delay_ms)
                     && self.start_transfer(shard, status, Some(source), &candidates.nodes)
                 {
                     if is_full(source) {
                         self.departing_nodes.insert(source);
-                        self.hysteresis.restart_condition(Condition::ReplicaSurplus(source));
+                        self.hysteresis.restart_condition(condition);
                     }
                     break;
                 }

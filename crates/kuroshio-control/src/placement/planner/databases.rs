@@ -61,6 +61,7 @@ impl<'a> Planner<'a> {
         for database in databases {
             for shard in [database.route.shard, target] {
                 self.changeable_shards.remove(&shard);
+                self.defer_node_balance(shard);
                 self.hysteresis.restart_condition(Condition::SettledShard(shard));
             }
             self.hysteresis.record_move(database.route, self.config.balance_delay_ms);
@@ -144,8 +145,10 @@ impl<'a> Planner<'a> {
             if let Some(vacant) = vacant_shards
                 .find(|other| self.is_ready_for_move(other.id) && !databases.counts.contains_key(&other.id))
             {
+                self.defer_node_balance(shard.id);
                 self.write_shard(ShardRecord { purpose, ..vacant.clone() });
             } else if claimed_shards.len() <= self.count_unreserved_shards() {
+                self.defer_node_balance(shard.id);
                 self.found_shard(shard.survive, purpose);
             }
         }

@@ -34,6 +34,8 @@ use crate::{NodeRecord, ShardPurpose, ShardRecord, ShardState, Survive, Topology
 const MAX_RECORD_COUNT: usize = 256;
 /// The least time after which a shard that never had a leader is abandoned.
 const MIN_FOUNDING_TIMEOUT_MS: u32 = 30_000;
+/// The share of its cores above which a node receives nothing for balance.
+const SATURATED_CPU_FRACTION: f64 = 0.7;
 
 /// What the controller has read in one round.
 #[derive(Debug, Default)]
@@ -240,6 +242,13 @@ impl<'a> Planner<'a> {
     fn is_available(&self, node: NodeId) -> bool {
         self.observation.reports.contains_key(&node)
             && self.topology.nodes.get(&node).is_some_and(|record| !record.is_draining)
+    }
+
+    /// Returns whether `node` has too little spare CPU for optional work. A move costs CPU before it saves any, so
+    /// among saturated nodes it would only add to the overload.
+    fn is_saturated(&self, node: NodeId) -> bool {
+        let report = self.observation.reports.get(&node);
+        report.is_some_and(|report| self.divide_by_cores(node, report.used_cores) >= SATURATED_CPU_FRACTION)
     }
 
     fn list_changeable_shards(&self) -> Vec<(&'a ShardRecord, &'a ShardStatus)> {

@@ -72,6 +72,8 @@ struct Participant<'a> {
     databases: Vec<(&'a DatabaseRecord, Load, u64)>,
     /// The bytes that fit on every member.
     spare_bytes: u64,
+    /// Whether the leader's node is saturated.
+    is_saturated: bool,
     /// Whether the shard's report reflects all of its moves.
     is_settled: bool,
 }
@@ -87,7 +89,7 @@ struct Step<'a> {
 fn plan_step<'a>(source: &Participant<'a>, target: &'a Participant<'a>, mean: Load) -> Option<Step<'a>> {
     let (mut source_load, mut target_load) = (source.min_load, target.max_load);
     let Load { rate, size } = source_load - target_load;
-    if rate.max(size) <= TOLERANCE {
+    if rate.max(size) <= TOLERANCE || target.is_saturated {
         return None;
     }
     let get_excess = |load: Load| if rate > size { (load - mean).rate } else { (load - mean).size };
@@ -165,7 +167,7 @@ impl<'a> Planner<'a> {
         report: &ShardReport,
         [unit_rate, unit_bytes]: [f64; 2],
     ) -> Participant<'a> {
-        let Observation { reports, databases: inventory, .. } = self.observation;
+        let Observation { reports, statuses, databases: inventory, .. } = self.observation;
         let build_load = |requests_per_s: f64, stored_bytes: u64| Load {
             rate: requests_per_s / unit_rate,
             size: stored_bytes as f64 / unit_bytes,
@@ -187,6 +189,7 @@ impl<'a> Planner<'a> {
             max_load: build_load(requests_per_s.max(latest_requests_per_s), stored_bytes),
             databases,
             spare_bytes: member_reports.map(|report| report.spare_bytes).min().unwrap_or(0),
+            is_saturated: self.is_saturated(statuses[&shard.id].leader),
             is_settled: !inventory.moving_shards.contains(&shard.id)
                 && self.hysteresis.confirm_condition(Condition::SettledShard(shard.id), settling_ms),
         }

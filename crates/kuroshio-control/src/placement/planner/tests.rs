@@ -28,6 +28,7 @@ struct Model {
     statuses: BTreeMap<ShardId, ShardStatus>,
     stopped_nodes: BTreeSet<NodeId>,
     full_nodes: BTreeSet<NodeId>,
+    saturated_nodes: BTreeSet<NodeId>,
     shard_reports: BTreeMap<ShardId, ShardReport>,
     /// Each database with its request rate and its size.
     databases: Vec<(DatabaseRecord, f64, u64)>,
@@ -51,6 +52,7 @@ impl Model {
             statuses: BTreeMap::new(),
             stopped_nodes: BTreeSet::new(),
             full_nodes: BTreeSet::new(),
+            saturated_nodes: BTreeSet::new(),
             shard_reports: BTreeMap::new(),
             databases: Vec::new(),
             rate_noise: 0.0,
@@ -116,9 +118,9 @@ impl Model {
         for (shard, databases) in samples {
             let size_bytes = databases.iter().map(|sample| sample.size_bytes).sum();
             let shards = vec![ShardSample { shard, size_bytes, databases }];
-            let sample = NodeSample { disk: DiskId(0), spare_bytes: 0, shards };
+            let sample = NodeSample { disk: DiskId(0), spare_bytes: 0, used_cores: 0.0, shards };
             let shards = self.shard_reports.remove_entry(&shard).into_iter().collect();
-            let previous = NodeReport { disk: DiskId(0), spare_bytes: 0, shards };
+            let previous = NodeReport { disk: DiskId(0), spare_bytes: 0, used_cores: 0.0, shards };
             let report = build_report(&self.config, sample, Duration::from_millis(ROUND_MS), Some(&previous));
             self.shard_reports.extend(report.shards);
         }
@@ -179,10 +181,12 @@ impl Model {
             let shards = led_shards
                 .map(|(id, _)| (*id, self.shard_reports.get(id).cloned().unwrap_or_default()))
                 .collect();
+            let used_cores = if self.saturated_nodes.contains(&node) { 0.9 } else { 0.3 };
             let spare_bytes = if self.full_nodes.contains(&node) { 0 } else { 1 << 40 };
-            observation
-                .reports
-                .insert(node, NodeReport { disk: DiskId(u64::from(node.0) + 1000), spare_bytes, shards });
+            observation.reports.insert(
+                node,
+                NodeReport { disk: DiskId(u64::from(node.0) + 1000), spare_bytes, used_cores, shards },
+            );
         }
     }
 
@@ -594,6 +598,30 @@ fn aborted_move_is_repeated_with_exponential_backoff() {
         model.aborts_moves = false;
         model.run_for(1_920_000);
         assert_ne!(model.get_shard(0).id, model.get_shard(1).id);
+    }
+}
+
+#[test]
+fn saturated_nodes_give_load_only_to_added_nodes() {
+    let mut model = Model::new(&[6]);
+    model.saturated_nodes.extend((0..6).map(NodeId));
+    (0..60).for_each(|index| model.add_database(1 + index % 2, 2_000.0, 0));
+    assert!(!model.run_for(300_000));
+    let nodes = ["zone-0", "zone-1", "zone-2"].map(|zone| model.add_node(zone, 1));
+    model.run_for(100_000);
+    let moved_shards = (0..60).map(|index| model.get_shard(index)).filter(|shard| shard.id.get_index() > 2);
+    let leaders: Vec<_> = moved_shards.map(|shard| shard.members[0]).collect();
+    assert!(leaders.len() >= 20 && leaders.iter().all(|leader| nodes.contains(leader)), "{leaders:?}");
+}
+
+#[test]
+fn replicas_stay_while_database_moves_remove_the_imbalance() {
+    for (first_rate, other_rate) in [(1_000.0, 1_000.0), (50_000.0, 0.0)] {
+        let mut model = Model::new(&[9]);
+        model.add_database(1, first_rate, 0);
+        (0..90).for_each(|_| model.add_database(1, other_rate, 0));
+        model.run_for(110_000);
+        assert!(model.move_count > 0 && model.transfer_count == 0, "{} transfers", model.transfer_count);
     }
 }
 
