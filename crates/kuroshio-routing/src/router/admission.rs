@@ -94,6 +94,7 @@ impl<C> Router<C> {
         self.next_token += 1;
         self.pending_bytes += get_memory_bytes(&request);
         self.share_bytes[get_share_index(&request)] += get_memory_bytes(&request);
+        self.retry_budget.record_request(request.operation.len());
         let deadline_us = now_us + timeout_us;
         let (send_count, resend_at_us, check_at_us) = (0, 0, u64::MAX);
         let pending = Pending {
@@ -108,7 +109,6 @@ impl<C> Router<C> {
             check_at_us,
         };
         self.pending.insert(token, pending);
-        self.retry_budget.record_request();
         self.transmit_request(now_us, token, target);
     }
 

@@ -64,6 +64,7 @@ impl<C> Router<C> {
         if pending.deadline_us <= now_us {
             return self.expire_request(now_us, token);
         }
+        let request_bytes = pending.request.operation.len();
         let permit_start_us = pending.permit.as_ref().map(|permit| permit.start_us);
         // While answers are late, a request that is as late is probably queued, and its ingress alive.
         let queue_margin_us = match target {
@@ -95,7 +96,7 @@ impl<C> Router<C> {
             && !state.is_suspect
             && (state.is_congested
                 || state.allowance_bytes == Some(0)
-                || !self.retry_budget.try_acquire_retry(now_us))
+                || !self.retry_budget.try_acquire_retry(now_us, request_bytes))
         {
             // The request is probably still queued. Copies would sustain the overload after its cause ends.
             self.pending.get_mut(&token).expect("found above").resend_at_us = now_us + RELAY_MARGIN_US;
