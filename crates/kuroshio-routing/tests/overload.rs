@@ -33,6 +33,8 @@ struct Model {
     service_per_ms: u64,
     /// The time from the end of the queue to the reply.
     latency_ms: u64,
+    /// Whether the light database bypasses the queue, as it does at a leader.
+    is_fair: bool,
     queue: VecDeque<ReplyAddress>,
     replies: VecDeque<(u64, ReplyAddress)>,
     completions: Vec<Completion>,
@@ -57,6 +59,7 @@ impl Model {
             request_count: 0,
             service_per_ms: CAPACITY_PER_MS,
             latency_ms,
+            is_fair: false,
             queue: VecDeque::new(),
             replies: VecDeque::new(),
             completions: Vec::new(),
@@ -103,6 +106,11 @@ impl Model {
         self.router.handle_timeout(self.get_now());
         for output in self.router.take_outputs() {
             match output {
+                RouterOutput::Request(address, request)
+                    if self.is_fair && request.route.database == LIGHT_DATABASE =>
+                {
+                    self.queue.push_front(address)
+                }
                 RouterOutput::Request(address, _) => self.queue.push_back(address),
                 RouterOutput::LeaderQuery(_) => {}
                 RouterOutput::Result(call, result) => {
@@ -174,6 +182,18 @@ fn light_database_and_other_operations_pass_the_window_of_a_heavy_database() {
     let mut refusals =
         model.iter_completions(&interval_ms).filter(|completion| completion.is_refused).peekable();
     assert!(refusals.peek().is_some());
+    assert!(refusals.all(|completion| completion.call.database == HEAVY_DATABASE));
+}
+
+#[test]
+fn heavy_database_is_limited_although_a_light_one_bypasses_its_queue() {
+    let mut model = Model::new(1, 10);
+    model.is_fair = true;
+    model.run_load(3000, 2 * CAPACITY_PER_MS);
+    let interval_ms = model.run_load(5000, 2 * CAPACITY_PER_MS);
+    let delay_ms = model.find_max_delay_ms(&interval_ms);
+    assert!(delay_ms < 100, "delay_ms is {delay_ms}");
+    let mut refusals = model.completions.iter().filter(|completion| completion.is_refused);
     assert!(refusals.all(|completion| completion.call.database == HEAVY_DATABASE));
 }
 

@@ -1,15 +1,15 @@
 //! A limit on a gateway's requests in flight to one destination, which exists only during an overload.
 //!
 //! The signal is the *queue delay*: the lowest latency of a round's answers minus the usual value of that minimum. It
-//! covers every standing queue on the path, whether in a link, a socket, an event loop or a disk. It ignores jitter,
-//! and a queue that other databases bypass.
+//! covers every standing queue on the path, whether in a link, a socket, an event loop or a disk. It ignores jitter.
 //!
 //! - **Start.** The limit starts after several rounds in which a high delay rose further, or in which later hops
 //!   refused requests. After a stall the delay falls, and after a change of the path it is constant, so neither starts it.
 //! - **Size.** By Little's law, the limit is the answer rate times the mean latency, with a target in place of the queue
 //!   delay. It adds a few requests, so that heavy flows through one bottleneck yield to light ones.
 //! - **Databases.** The target grows as a database's share of the requests in flight falls. A database that fills the
-//!   window therefore holds the delay below the point at which the others are refused.
+//!   window therefore holds the delay below the point at which the others are refused. While one database has most of
+//!   the answers, only its latency counts, because the others bypass its queue at the leader, and only it is limited.
 //! - **End.** The limit ends after some rounds without a refusal. It also ends if the rate falls to a fraction of its
 //!   first value and the delay stays: that delay is no queue, and becomes part of the usual latency.
 
@@ -26,6 +26,8 @@ const START_ROUND_COUNT: u32 = 3;
 const LOST_DELAY_US: u64 = 400_000;
 /// The requests that the limit adds to the square root of its size, which covers the variance of arrivals.
 const SPARE_REQUEST_COUNT: f64 = 2.0;
+/// The share of the requests in flight below which a database is not limited beside a dominant one.
+const LIGHT_SHARE: f64 = 0.125;
 /// The additional growth of the limit while the delay is below half of the target.
 const EMPTY_QUEUE_GAIN: f64 = 1.5;
 /// The weights of one round in the usual latency. A higher latency is adopted in about 10 s.
@@ -41,6 +43,9 @@ struct Round {
     start_us: u64,
     answer_count: u64,
     min_latency_us: u64,
+    /// The same for the requests of a database that had most of the requests in flight.
+    heavy_answer_count: u64,
+    min_heavy_latency_us: u64,
     total_latency_us: u64,
     /// Whether a result was an error, such as the refusal of a later hop.
     has_error: bool,
@@ -81,6 +86,8 @@ pub(super) struct Window {
     usual_latency_us: Option<f64>,
     /// The mean latency of the latest round minus the usual latency.
     mean_delay_us: u64,
+    /// Whether one database had most answers of the latest round.
+    is_dominated: bool,
     onset: Onset,
     limit: Option<Limit>,
 }
@@ -101,7 +108,8 @@ impl Window {
         let share = (f64::from(database_count) / in_flight_count.max(1.0)).min(1.0);
         let max_count =
             limit.flow.answers_per_us * (limit.flow.unqueued_latency_us + (2.0 - share) * TARGET_DELAY_US);
-        let has_capacity = in_flight_count < max_count + max_count.sqrt() + SPARE_REQUEST_COUNT;
+        let has_capacity = (self.is_dominated && share < LIGHT_SHARE)
+            || in_flight_count < max_count + max_count.sqrt() + SPARE_REQUEST_COUNT;
         if !has_capacity {
             limit.quiet_round_count = 0;
         }
@@ -125,8 +133,10 @@ impl Window {
         self.in_flight_count += 1;
     }
 
-    /// Removes the request that was added at `start_us`. Its result is an answer if `is_answered`, or else an error.
-    pub fn remove_request(&mut self, now_us: u64, start_us: u64, is_answered: bool) {
+    /// Removes the request that was added at `start_us`, one of `database_count` of its database. Its result is an
+    /// answer if `is_answered`, or else an error.
+    pub fn remove_request(&mut self, now_us: u64, start_us: u64, database_count: u32, is_answered: bool) {
+        let is_heavy = 2 * database_count >= self.in_flight_count;
         if let Some((_, count)) = self.cohorts.iter_mut().rfind(|(number, _)| *number == start_us / ROUND_US)
         {
             *count -= 1;
@@ -137,11 +147,20 @@ impl Window {
             return;
         }
         if now_us >= self.round.start_us + ROUND_US || self.round.answer_count == 0 {
-            let round = Round { start_us: now_us, min_latency_us: u64::MAX, ..Round::default() };
+            let round = Round {
+                start_us: now_us,
+                min_latency_us: u64::MAX,
+                min_heavy_latency_us: u64::MAX,
+                ..Round::default()
+            };
             let round = std::mem::replace(&mut self.round, round);
             if round.answer_count > 0 {
                 self.finish_round(now_us, &round);
             }
+        }
+        if is_heavy {
+            self.round.heavy_answer_count += 1;
+            self.round.min_heavy_latency_us = self.round.min_heavy_latency_us.min(now_us - start_us);
         }
         self.round.answer_count += 1;
         self.round.min_latency_us = self.round.min_latency_us.min(now_us - start_us);
@@ -153,7 +172,9 @@ impl Window {
     }
 
     fn finish_round(&mut self, now_us: u64, round: &Round) {
-        let min_latency_us = round.min_latency_us as f64;
+        self.is_dominated = 2 * round.heavy_answer_count > round.answer_count;
+        let min_latency_us =
+            if self.is_dominated { round.min_heavy_latency_us } else { round.min_latency_us } as f64;
         let usual_latency_us = self.usual_latency_us.get_or_insert(min_latency_us);
         let delay_us = min_latency_us - *usual_latency_us;
         let mean_latency_us = round.total_latency_us as f64 / round.answer_count as f64;

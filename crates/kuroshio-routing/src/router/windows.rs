@@ -67,9 +67,10 @@ impl Windows {
 
     /// Removes a request whose result is an answer if `is_answered`, and otherwise an error.
     pub fn release_permit(&mut self, now_us: u64, permit: Permit, is_answered: bool) {
+        let database_count = self.share_counts[permit.share_index as usize];
         self.share_counts[permit.share_index as usize] -= 1;
         for window in self.get_windows(permit.shard) {
-            window.remove_request(now_us, permit.start_us, is_answered);
+            window.remove_request(now_us, permit.start_us, database_count, is_answered);
         }
     }
 
