@@ -58,4 +58,7 @@ records, which the log then overwrites, and forwarding a request again instead o
 - **A page scan deposed the leader.** See `bugs.md`.
 - **A starved machine.** A 1 GB run without scheduling priority, beside a 32-thread simulation, had leaders stall on their
   disks every few seconds. The move resumed after each failover, but a client's call exceeded 30 s and ended the run. A second
-  one, at a load average above 100, had copied about half when its 170 s ended. So 1 GB at 1% loss is still unmeasured.
+  one, at a load average above 100, had copied about half when its 170 s ended.
+- **1 GB at 1% loss** needed no change once it ran at high priority on tmpfs: a pause of 194 ms at an earlier commit, then 181, 180
+  and 176 ms, in 60 to 64 s. In every run the slowest request to the other remote database took 424 to 448 ms, which suggests one
+  retransmission; the cause was not investigated.

@@ -64,6 +64,53 @@ With separate rules for count, load and disk, one rule can undo another's move. 
 candidate for every replica in each round; two lower bounds now skip that search, which cut the planner's unit tests from
 15.7 s to 5.3 s.
 
+## Databases among shared shards
+
+The first rule moved databases only off a shard above `hot_requests_per_s`. Disks were never balanced, the shards of added nodes
+stayed empty, and a 1-core node saturates below that rate. A leader also knew the sizes only of databases with recent requests; it
+now keeps them from the descriptor scan at the start of its epoch.
+
+| Option | Result |
+|---|---|
+| One weight for rate and size, as for replicas | Rejected by reasoning: a busy, small shard looks equal to an idle, large one, so neither disk nor CPU is balanced |
+| One rule per dimension | Rejected by reasoning: one undoes the other's moves |
+| Lower the sum of squared load vectors, and halve each pair's difference | Converges, but made 56 moves for 60 databases where 40 suffice: the first target got half and passed some on |
+| The same, but stop at the mean | Chosen. At most 42 moves in that case, and at most 750 where 3 added nodes need 600 |
+
+The smoothed rate follows a move with a delay of several intervals. The first rule waited a whole `balance_delay_ms` after each
+step for that reason. Now a source is judged by the lower of its smoothed and its latest rate and a target by the higher, so steps
+follow each other after two intervals.
+
+Two faults showed only outside the planner's model:
+
+- **Endless retries.** About 2% of the simulator's runs with controllers never settled. It looked like oscillation, but was one
+  database whose move log outgrew its bound: each abort was followed at once by the next attempt, 73 times. Attempts now back off.
+- **A saturated cluster.** With `balance_delay_ms` at 5 s, 54 nodes at 750,000 transactions/s had a p99 of 0.5 s instead of 105 ms
+  (one run each). 994 databases moved, each once and within about 30 s. But replicas moved at the same time for the same imbalance,
+  and some moved back. Replica moves now wait for database moves, and a node at 70% CPU receives nothing. That run was not repeated.
+
+## A destroyed region
+
+Only the home region's controller repaired a shard, so after the loss of a region its region-survivable shards, and perhaps the
+catalog, stayed at two replicas. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| The nearest region adopts | Rejected: it may be down too, and every controller would have to watch other regions all the time |
+| An operator reassigns the shards | Rejected: the second failure does not wait for an operator |
+| The region that holds the leader adopts | Chosen. Raft picks exactly one live region, and that controller learns it from its own nodes' reports, at no cost in a healthy cluster |
+
+An adopter's write checks and increments the home region's version, so the fence needs no new state. It adopts only while the whole
+home region is silent, because two controllers with different candidates could otherwise move one replica back and forth.
+
+Retirement does not free the names of lost databases. Their last sequence numbers are unknown, and a node's stale copy of the catalog
+is safe only because a name keeps its id.
+
+## The control shard
+
+A control shard without tenants would be repaired in seconds instead of minutes, but would leave one node per region without a tenant
+leader. It has 5 voters from 12 nodes on instead, which adds 2 replicas to at least 36, and it is repaired first.
+
 ## Deleted data
 
 RocksDB compacts only as writes arrive, so nothing removed the files of a deleted database from an idle node. The store

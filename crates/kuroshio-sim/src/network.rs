@@ -58,13 +58,15 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(regions: &[RegionSpec], conditions: NetworkConditions) -> Self {
+        let (one_way_us, disrupted_links, capped_links) = Default::default();
+        let mut network = Self { conditions, one_way_us, disrupted_links, capped_links };
+        network.set_regions(regions.iter());
+        network
+    }
+
+    pub fn set_regions<'a>(&mut self, regions: impl Iterator<Item = &'a RegionSpec>) {
         let convert_rtts = |region: &RegionSpec| region.rtt_ms.iter().map(|ms| (ms * 500.0) as u64).collect();
-        Self {
-            conditions,
-            one_way_us: regions.iter().map(convert_rtts).collect(),
-            disrupted_links: BTreeMap::new(),
-            capped_links: BTreeMap::new(),
-        }
+        self.one_way_us = regions.map(convert_rtts).collect();
     }
 
     pub fn set_link_rate(&mut self, from: NodeId, bytes_per_s: Option<u64>) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kuroshio_checker::Summary;
 use kuroshio_control::{
-    Catalog, ClusterSpec, DatabaseDefinition, MembershipChange, NodeDefinition, PlacementConfig,
+    Catalog, ClusterSpec, DatabaseDefinition, MembershipChange, NodeDefinition, PlacementConfig, RegionSpec,
     ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
 };
 use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError, Route};
@@ -89,11 +89,21 @@ impl Simulation {
         result.expect("a read of the topology is valid")
     }
 
+    /// Adds a region that is `rtt_ms` from every other, without nodes.
+    pub fn add_region(&mut self, rtt_ms: f64) -> RegionId {
+        let index = self.fetch_topology().regions.len();
+        let region = RegionSpec { name: format!("region-{index}"), rtt_ms: vec![rtt_ms; index] };
+        let topology =
+            self.change_membership(MembershipChange::AddRegion(region)).expect("the region is new");
+        self.environment.network.set_regions(topology.regions.values());
+        RegionId(index as u16)
+    }
+
     /// Registers a new node, and starts it.
     pub fn join_node(&mut self, region: RegionId, zone: &str) -> NodeId {
         let name = format!("joined-{}", self.nodes.len());
         let definition = NodeDefinition {
-            region: self.environment.spec.regions[usize::from(region.0)].name.clone(),
+            region: format!("region-{}", region.0),
             zone: zone.into(),
             peer_address: format!("{name}:1"),
             client_url: format!("http://{name}"),
@@ -195,7 +205,7 @@ impl Simulation {
 
     /// Creates a database through the catalog.
     pub fn create_database(&mut self, name: &str, home: RegionId, survive: Survive) -> DatabaseClient {
-        let home_region = &self.environment.spec.regions[usize::from(home.0)].name;
+        let home_region = &format!("region-{}", home.0);
         let definition =
             DatabaseDefinition { survive: Some(survive), ..DatabaseDefinition::new(name, home_region) };
         let result = self.call_catalog(|catalog| {

@@ -37,12 +37,12 @@ fn start_load(simulation: &mut Simulation, name: &str, home: RegionId, survive: 
 
 /// Returns a description of the region that changes with every step of a membership change: each write of the
 /// topology that reaches a node, and each change of a replica's role, members or install state.
-fn describe_progress(simulation: &Simulation) -> Vec<u64> {
+fn describe_region_progress(simulation: &Simulation, region: RegionId) -> Vec<u64> {
     let mut progress = Vec::new();
     for node in simulation.list_nodes() {
         let topology = simulation.get_catalog(node).expect("the node runs").get_topology();
-        progress.push(topology.placement_versions.get(&HOME).copied().unwrap_or(0));
-        for status in (0..8).filter_map(|index| simulation.get_status(ShardId::new(HOME, index), node)) {
+        progress.push(topology.placement_versions.get(&region).copied().unwrap_or(0));
+        for status in (0..8).filter_map(|index| simulation.get_status(ShardId::new(region, index), node)) {
             let (voter_count, member_count) = (status.voters.len() as u64, status.members.len() as u64);
             progress.extend([
                 status.role as u64,
@@ -53,6 +53,10 @@ fn describe_progress(simulation: &Simulation) -> Vec<u64> {
         }
     }
     progress
+}
+
+fn describe_progress(simulation: &Simulation) -> Vec<u64> {
+    describe_region_progress(simulation, HOME)
 }
 
 /// Runs until `describe` has changed `step_count` times. Returns false if it stays the same for `timeout`.
@@ -118,6 +122,41 @@ fn remaining_node_crashes_at_every_step_of_a_replacement() {
 #[test]
 fn every_node_crashes_at_every_step_of_a_replacement() {
     crash_at_every_step(|simulation, _| simulation.list_nodes());
+}
+
+/// The third region's first shard grows from one replica, and every region gets a region-survivable shard.
+#[test]
+fn every_node_crashes_at_every_step_of_adding_a_region() {
+    let crash_at_step = |&crash_step: &usize| {
+        let mut simulation = start_cluster(&[3, 3], build_fast_placement());
+        let load = start_load(&mut simulation, "game", HOME, Survive::Zone);
+        let region = simulation.add_region(60.0);
+        (0..3).for_each(|index| _ = simulation.join_node(region, &format!("zone-{index}")));
+        let has_step = run_to_step(&mut simulation, crash_step, 3 * SECOND, |simulation| {
+            [HOME, region].map(|region| describe_region_progress(simulation, region)).concat()
+        });
+        simulation.list_nodes().into_iter().for_each(|node| simulation.cut_power(node));
+        simulation.list_nodes().into_iter().for_each(|node| simulation.start_node(node));
+        simulation.poll_until(|simulation| {
+            let topology = simulation.fetch_topology();
+            let shards = topology
+                .shards
+                .values()
+                .filter(|shard| shard.survive == Survive::Region && shard.is_founded());
+            let has_catalog_replica =
+                topology.shards[&ShardId::CATALOG].members.iter().any(|node| node.get_region() == region);
+            let is_complete = shards.count() == 3 && has_catalog_replica;
+            is_complete
+                .then_some(())
+                .ok_or("a region-survivable shard or a replica of the catalog is missing".into())
+        });
+        simulation.move_database("game", region).unwrap();
+        simulation.wait_until_placed();
+        assert!(load.check_history(&mut simulation).committed_count > 0);
+        has_step
+    };
+    let step_count = (0..).take_while(crash_at_step).count();
+    assert!(step_count > 50, "the addition has only {step_count} steps");
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub(crate) struct DevCluster {
 }
 
 impl DevCluster {
-    /// Starts a cluster in `directory`, and waits until it is ready. Its controllers move databases within seconds.
+    /// Starts a cluster in `directory`, and waits until it is ready. Its controllers act within seconds.
     pub(crate) async fn start(
         directory: &Path,
         hot_requests_per_s: u32,
@@ -31,7 +31,8 @@ impl DevCluster {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("dev").arg("--data-dir").arg(directory);
         command.arg(format!(
-            "--set=placement = {{ interval_ms = 500, balance_delay_ms = 1000, hot_requests_per_s = {hot_requests_per_s} }}"
+            "--set=placement = {{ interval_ms = 500, repair_delay_ms = 5000, balance_delay_ms = 1000, \
+             hot_requests_per_s = {hot_requests_per_s} }}"
         ));
         command.args(dev_flags);
         command.args((!has_base_port).then_some(DEFAULT_BASE_PORT_FLAG));

@@ -11,6 +11,8 @@ pub(crate) enum FaultKind {
     Terminate,
     /// SIGKILL of every node, and a restart.
     KillAll,
+    /// SIGKILL of one node or of a whole region, for long enough that the controllers replace its replicas.
+    Outage,
     /// SIGSTOP of one node.
     Pause,
     /// A node, a pair of nodes or a region is cut off, in both directions.
@@ -49,7 +51,8 @@ impl FaultKind {
 
     /// Returns whether the fault may be the second of an episode.
     pub(crate) fn can_overlap(self) -> bool {
-        !self.is_destructive() && !matches!(self, Self::ClockJump | Self::KillAll | Self::ReplaceNode)
+        !self.is_destructive()
+            && !matches!(self, Self::ClockJump | Self::KillAll | Self::Outage | Self::ReplaceNode)
     }
 
     pub(crate) fn is_destructive(self) -> bool {
@@ -67,7 +70,8 @@ impl FaultKind {
             | Self::ClockJump => 1,
             Self::EmptyDisk | Self::OldDisk | Self::BitFlip => 2,
             Self::Kill | Self::Terminate | Self::KillAll => 3,
-            Self::Pause => 4,
+            Self::Outage => 4,
+            Self::Pause => 5,
         }
     }
 }

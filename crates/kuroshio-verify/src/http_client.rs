@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kuroshio_client::ClusterFile;
+use kuroshio_control::Topology;
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, Operation, OperationResult, Response, Unknown, UnknownReason,
@@ -63,7 +64,7 @@ impl HttpClient {
     }
 
     /// Returns the reply of a random node to `GET /v1/cluster`.
-    pub(crate) async fn fetch_topology(&self) -> Result<Json> {
+    pub(crate) async fn fetch_topology(&self) -> Result<Topology> {
         let request = self.http.get(format!("{}/v1/cluster", self.choose_url())).bearer_auth(&self.token);
         Ok(request.send().await?.error_for_status()?.json().await?)
     }

@@ -24,10 +24,13 @@ use crate::disk::{copy_directory, flip_bit, list_files, reset_directory};
 use crate::fault_kind::FaultKind;
 use crate::moves::Move;
 use crate::nodes::NodeControl;
+use crate::placement::wait_until_no_node_is_dead;
 use crate::replacement::Replacement;
 use crate::run::Run;
 
 const MOVES_PER_FAULT: usize = 6;
+/// In the temporary cluster, this is the time after which the adoption of a region's shards has begun.
+const OUTAGE_DURATION: Duration = Duration::from_secs(13);
 /// The exits after which a node with a flipped bit gets an empty disk, as an operator would give it.
 const MAX_CORRUPT_EXIT_COUNT: u32 = 3;
 
@@ -103,6 +106,7 @@ impl Injector {
                 .clock
                 .print_event(format_args!("recovered in {duration:.1?} (ready in {ready_duration:.1?})"));
             self.wait_for_moves().await?;
+            wait_until_no_node_is_dead(&self.run).await?;
         }
         self.finish_replacement().await
     }
@@ -145,6 +149,7 @@ impl Injector {
             FaultKind::KillAll => {
                 self.stop_nodes(&self.list_nodes(), Signal::KILL).await.map(|()| "all".into())?
             }
+            FaultKind::Outage => self.hold_outage(index).await?,
             FaultKind::Pause => self.nodes.signal_node(index, Signal::STOP).map(|()| name)?,
             FaultKind::Partition | FaultKind::OneWayPartition => {
                 self.partition_network(index, kind == FaultKind::Partition).await?
@@ -171,13 +176,28 @@ impl Injector {
         Ok(())
     }
 
+    /// Stops the node at `index` or its whole region, and returns after `OUTAGE_DURATION`.
+    async fn hold_outage(&mut self, index: usize) -> Result<String> {
+        let (nodes, is_regional) =
+            (&self.nodes.file.nodes, self.run.can_survive_region() && self.random.random_ratio(2, 3));
+        let mut indexes = self.list_nodes();
+        indexes
+            .retain(|&other| other == index || (is_regional && nodes[other].region == nodes[index].region));
+        let names = Vec::from_iter(indexes.iter().map(|&other| nodes[other].name.as_str())).join(",");
+        self.stop_nodes(&indexes, Signal::KILL).await?;
+        sleep(OUTAGE_DURATION).await;
+        Ok(format!("{names} for the last {OUTAGE_DURATION:?}"))
+    }
+
     /// Returns at a random step of the moves, at which the episode's next fault then occurs.
     async fn start_moves(&mut self) -> Result<String> {
         let mut databases = Vec::from_iter(self.run.loaded_databases.lock().values().cloned());
         databases.retain(|database| self.moves.iter().all(|other| other.database != database.get_name()));
         let (chosen, _) = databases.partial_shuffle(&mut self.random, MOVES_PER_FAULT);
-        let moves: Vec<_> =
-            chosen.iter().map(|database| Move::plan_move(&self.run, database, &mut self.random)).collect();
+        let moves: Vec<_> = chosen
+            .iter()
+            .map(|database| Move::plan_move(&self.run, database.get_name(), &mut self.random))
+            .collect();
         try_join_all(moves.iter().map(|planned| planned.start_move(&self.run))).await?;
         let description = format!("{} databases", moves.len());
         self.moves.extend(moves);

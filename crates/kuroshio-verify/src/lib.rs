@@ -7,7 +7,6 @@
 
 mod arguments;
 mod backups;
-mod dedications;
 mod dev_cluster;
 mod disk;
 mod fault_kind;
@@ -16,6 +15,8 @@ mod injector;
 mod json_forms;
 mod moves;
 mod nodes;
+mod placement;
+mod quotas;
 mod recorder;
 mod recreation;
 mod replacement;

@@ -8,7 +8,6 @@ use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::recorder::RecordedDatabase;
 use crate::run::Run;
 
 /// A move of one database.
@@ -37,8 +36,8 @@ pub(crate) async fn fetch_move_count(run: &Run, database: &str) -> Result<u64> {
 }
 
 impl Move {
-    pub(crate) fn plan_move(run: &Run, recorded: &RecordedDatabase, random: &mut impl Rng) -> Self {
-        let database = recorded.get_name().to_owned();
+    pub(crate) fn plan_move(run: &Run, database: &str, random: &mut impl Rng) -> Self {
+        let database = database.to_owned();
         let home_region = run.regions.choose(random).expect("a cluster has a region").clone();
         let survives_region = run.can_survive_region() && random.random_ratio(1, 4);
         Self { database, home_region, survive: if survives_region { Survive::Region } else { Survive::Zone } }

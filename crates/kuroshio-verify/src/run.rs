@@ -18,13 +18,14 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::VerifyArguments;
-use crate::dedications::count_dedications;
 use crate::dev_cluster::DevCluster;
 use crate::fault_kind::FaultKind;
 use crate::http_client::HttpClient;
 use crate::injector::Injector;
 use crate::moves::allow_deleted;
 use crate::nodes::NodeControl;
+use crate::placement::count_placement_changes;
+use crate::quotas::run_quota_checks;
 use crate::recorder::{RecordedDatabase, RunClock};
 use crate::workload::Workload;
 
@@ -120,7 +121,8 @@ async fn verify_cluster(arguments: VerifyArguments, cluster_path: &Path, directo
             2
         ),
         run_injector,
-        run.stop.run_until_cancelled(count_dedications(&run)),
+        run.stop.run_until_cancelled(count_placement_changes(&run)),
+        async { run.record_result(run_quota_checks(&run).await) },
     );
     if run.failures.lock().is_empty() {
         run.record_result(run.finish_run().await);

@@ -211,7 +211,8 @@ impl DatabaseLoad {
     async fn run_move(&self, round_end: &CancellationToken) -> Result<()> {
         let Some(delay) = self.move_delay else { return Ok(()) };
         round_end.run_until_cancelled(tokio::time::sleep(delay)).await;
-        let planned = Move::plan_move(&self.run, &self.database, &mut SmallRng::seed_from_u64(!self.seed));
+        let planned =
+            Move::plan_move(&self.run, self.database.get_name(), &mut SmallRng::seed_from_u64(!self.seed));
         planned.start_move(&self.run).await?;
         planned.wait_for_completion(&self.run).await
     }

@@ -1,0 +1,63 @@
+//! Observes the controllers, so that the report shows which of their actions the run has covered.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kuroshio_control::{ShardPurpose, ShardRecord, Topology};
+
+use crate::run::Run;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+fn list_dedicated_names(topology: &Topology) -> BTreeSet<&String> {
+    let purposes = topology.shards.values().map(|shard| &shard.purpose);
+    purposes
+        .filter_map(|purpose| if let ShardPurpose::Dedicated(name) = purpose { Some(name) } else { None })
+        .collect()
+}
+
+fn count_changes(run: &Run, previous: &Topology, current: &Topology) {
+    let names = list_dedicated_names(current);
+    for name in names.symmetric_difference(&list_dedicated_names(previous)) {
+        if run.loaded_databases.lock().contains_key(*name) {
+            run.count_event(if names.contains(name) { "dedicated shards" } else { "released shards" });
+        }
+    }
+    let has_home_member =
+        |shard: &ShardRecord| shard.members.iter().any(|node| node.get_region() == shard.id.get_region());
+    for shard in current.shards.values().filter(|shard| shard.is_founded()) {
+        if let Some(earlier) = previous.shards.get(&shard.id)
+            && shard.members.iter().any(|node| !earlier.members.contains(node))
+        {
+            let is_adopted = has_home_member(earlier) && !has_home_member(shard);
+            run.count_event(if is_adopted { "adopted shards" } else { "replica moves" });
+        }
+    }
+}
+
+/// Counts the changes of dedicated shards and of members. It never returns.
+pub(crate) async fn count_placement_changes(run: &Run) {
+    let mut previous = Topology::default();
+    loop {
+        // A fault may have stopped the node or the catalog.
+        if let Ok(current) = run.http_client.fetch_topology().await {
+            count_changes(run, &previous, &current);
+            previous = current;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Checks liveness: the controllers notice that every node runs again.
+pub(crate) async fn wait_until_no_node_is_dead(run: &Run) -> Result<()> {
+    let is_alive = |topology: Topology| topology.nodes.values().all(|node| !node.is_dead);
+    let poll_topology = async {
+        while !run.http_client.fetch_topology().await.is_ok_and(is_alive) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    let timeout = run.get_recovery_timeout();
+    let result = tokio::time::timeout(timeout, poll_topology).await;
+    result.with_context(|| format!("a running node is still marked dead {timeout:?} after the faults ended"))
+}
