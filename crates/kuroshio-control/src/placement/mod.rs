@@ -39,7 +39,7 @@ pub struct PlacementConfig {
     pub leader_delay_ms: u32,
     /// The time for which an imbalance, or a hot or large database, lasts before anything moves.
     pub balance_delay_ms: u32,
-    /// The request rate at which a database or a shard is hot.
+    /// The request rate at which a database is hot.
     pub hot_requests_per_s: u32,
     /// The size at which a database is large.
     pub large_database_mib: u32,
