@@ -159,6 +159,43 @@ fn every_node_crashes_at_every_step_of_adding_a_region() {
     assert!(step_count > 50, "the addition has only {step_count} steps");
 }
 
+/// Delays the commits of the control shard, and so all reports, for `duration`.
+fn delay_reports(simulation: &mut Simulation, duration: Duration) {
+    let shard = get_control_shard(HOME);
+    let leader = simulation.find_leader(shard).expect("the control shard has a leader");
+    simulation.set_writer_paused(shard, leader, true);
+    simulation.run_for(duration);
+    simulation.set_writer_paused(shard, leader, false);
+}
+
+fn list_dead_nodes(simulation: &mut Simulation) -> Vec<NodeId> {
+    simulation.fetch_topology().nodes.iter().filter(|(_, node)| node.is_dead).map(|(&id, _)| id).collect()
+}
+
+#[test]
+fn slow_control_shard_makes_no_node_dead() {
+    let mut simulation = start_cluster(&[6], build_fast_placement());
+    let version = simulation.wait_until_placed().placement_versions.get(&HOME).copied();
+    simulation.run_for(2 * SECOND);
+    delay_reports(&mut simulation, 10 * SECOND);
+    simulation.run_for(3 * SECOND);
+    assert_eq!(simulation.fetch_topology().placement_versions.get(&HOME).copied(), version);
+}
+
+#[test]
+fn short_failures_of_the_control_shard_do_not_postpone_a_repair() {
+    let mut simulation =
+        start_cluster(&[6], PlacementConfig { repair_delay_ms: 6_000, ..build_fast_placement() });
+    simulation.wait_until_placed();
+    let failed_node = NodeId::new(HOME, 5);
+    simulation.destroy_node(failed_node);
+    for _ in 0..6 {
+        delay_reports(&mut simulation, Duration::from_millis(1_200));
+        simulation.run_for(SECOND);
+    }
+    assert_eq!(list_dead_nodes(&mut simulation), [failed_node]);
+}
+
 #[test]
 fn founding_whose_founder_is_destroyed_is_abandoned() {
     let mut simulation = start_cluster(&[3], build_fast_placement());

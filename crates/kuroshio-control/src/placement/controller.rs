@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future;
 use kuroshio_proto::{
     DatabaseId, Operation, RegionId, RequestError, Response, Route, ShardId, ShardOperation, ShardStatus,
+    Unknown, UnknownReason,
 };
 
 use super::Placement;
@@ -21,6 +22,8 @@ use crate::{ShardState, Topology, get_control_shard};
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The rounds per interval after one that acted, because a change takes several rounds. The rate then decays.
 const BUSY_ROUND_RATIO: u32 = 8;
+/// The consecutive failed observations after which the delays start again. On a saturated node single ones are common.
+const MAX_FAILED_ROUND_COUNT: u32 = 3;
 
 /// The liveness of the region's nodes, and that of the other regions' while the planner needs it.
 struct Observer {
@@ -44,7 +47,7 @@ impl Placement<'_> {
         }
     }
 
-    /// Runs rounds while this node leads the control shard and can read it. Otherwise nodes may be unable to
+    /// Runs rounds while this node leads the control shard and it works. Otherwise nodes may be unable to
     /// report, so the times in `hysteresis` end with the call.
     async fn control_region(&self, region: RegionId) -> Result<(), RequestError> {
         let cluster = &self.catalog.client.cluster;
@@ -53,10 +56,16 @@ impl Placement<'_> {
         let mut hysteresis = Hysteresis::default();
         let mut observer = Observer { local: Liveness::new(self.config.interval_ms), remote: None };
         let mut delay = self.config.get_interval();
+        let mut failed_round_count = 0;
         while self.is_controller() {
             delay = self.config.get_interval().min(2 * delay);
             let topology = self.catalog.get_topology();
-            if let Some(observation) = self.observe_region(&topology, region, &mut observer).await? {
+            let result = self.observe_region(&topology, region, &mut observer).await;
+            failed_round_count = if result.is_ok() { 0 } else { failed_round_count + 1 };
+            if failed_round_count == MAX_FAILED_ROUND_COUNT {
+                return result.map(drop);
+            }
+            if let Ok(Some(observation)) = result {
                 hysteresis.begin_round(self.read_time_ms());
                 let shards_per_node = self.catalog.spec.shards_per_node;
                 let plan = plan_round(
@@ -96,6 +105,10 @@ impl Placement<'_> {
         let Some(reports) = observer.local.select_live_reports(self.read_time_ms(), local_reports) else {
             return Ok(None);
         };
+        // This node reports too, so the control shard is too slow to tell which nodes are silent.
+        if reports.is_empty() {
+            return Err(Unknown::new(UnknownReason::Unavailable, "no report has changed recently").into());
+        }
         let led_shards = reports.values().flat_map(|report| report.shards.keys().copied());
         let foreign_shards =
             led_shards.filter(|shard| shard.get_region() != region && topology.shards.contains_key(shard));

@@ -152,6 +152,11 @@ impl Simulation {
         tracing::info!(%shard, "failing the pipeline");
     }
 
+    /// Makes the leader of `shard` on `node` propose no entries, or ends that.
+    pub fn set_writer_paused(&mut self, shard: ShardId, node: NodeId, is_paused: bool) {
+        self.call_replica(shard, node, move |replica, _| replica.set_writer_paused(is_paused));
+    }
+
     /// Tells `node` whether its disk is at the free-space reserve.
     pub fn set_disk_full(&mut self, node: NodeId, is_full: bool) {
         self.update_process(node, |process| process.budget.set_disk_full(is_full));
