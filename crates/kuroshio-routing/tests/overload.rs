@@ -155,7 +155,7 @@ fn overload_keeps_the_goodput_and_a_short_queue_and_ends_without_a_backlog() {
     // With 2,000 shards, no shard has more than a few requests in flight.
     for (shard_count, latency_ms) in [(1, 10), (1, 300), (2000, 10), (2000, 300)] {
         let mut model = Model::new(shard_count, latency_ms);
-        model.run_load(3000, 2 * CAPACITY_PER_MS);
+        model.run_load(4000, 2 * CAPACITY_PER_MS);
         let overload_ms = model.run_load(20_000, 2 * CAPACITY_PER_MS);
         model.run_load(500, CAPACITY_PER_MS / 2);
         let recovered_ms = model.run_load(5000, CAPACITY_PER_MS * 9 / 10);
@@ -198,6 +198,16 @@ fn heavy_database_is_limited_although_a_light_one_bypasses_its_queue() {
 }
 
 #[test]
+fn limit_ends_although_no_request_follows_the_overload() {
+    let mut model = Model::new(1, 10);
+    let overload_ms = model.run_load(4000, 2 * CAPACITY_PER_MS);
+    (0..3000).for_each(|_| model.advance_server());
+    let burst_ms = model.run_load(10, 30 * CAPACITY_PER_MS);
+    assert!(model.count_refusals(&overload_ms) > 0);
+    assert_eq!(model.count_refusals(&burst_ms), 0);
+}
+
+#[test]
 fn stalls_below_the_capacity_cause_no_refusal() {
     for (stall_ms, latency_ms) in [(100, 10), (100, 300), (450, 10), (450, 300), (900, 10)] {
         let mut model = Model::new(1, latency_ms);
@@ -213,6 +223,17 @@ fn stalls_below_the_capacity_cause_no_refusal() {
 }
 
 #[test]
+fn delay_that_rises_and_then_stays_below_400_ms_causes_no_refusal() {
+    let mut model = Model::new(1, 10);
+    for latency_ms in (60..=360).step_by(50) {
+        model.latency_ms = latency_ms;
+        model.run_load(200, 8);
+    }
+    let end_ms = model.run_load(5000, 8).end;
+    assert_eq!(model.count_refusals(&(0..end_ms)), 0);
+}
+
+#[test]
 fn longer_path_causes_no_refusal() {
     let mut model = Model::new(1, 10);
     model.latency_ms = 300;
@@ -223,7 +244,7 @@ fn longer_path_causes_no_refusal() {
 #[test]
 fn limit_ends_if_the_delay_is_no_queue() {
     let mut model = Model::new(1, 10);
-    for latency_ms in [100, 150, 200, 250, 300] {
+    for latency_ms in (100..=550).step_by(50) {
         model.latency_ms = latency_ms;
         model.run_load(200, 8);
     }

@@ -3,6 +3,7 @@
 use kuroshio_budget::compute_share_index;
 use kuroshio_proto::{Now, ReplyAddress, ShardRequest, UnknownReason};
 
+use super::window::Completion;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, encode_unknown};
 use crate::message::{Header, Relay};
 
@@ -117,16 +118,15 @@ impl<C> Router<C> {
         self.deliver_result(origin, None, encode_unknown(UnknownReason::Overloaded, message));
     }
 
-    /// Removes a request whose result is an answer if `is_answered`, and otherwise an error.
     pub(super) fn remove_request(
         &mut self,
         now_us: u64,
         token: u64,
-        is_answered: bool,
+        completion: Completion,
     ) -> Option<Pending<C>> {
         let mut pending = self.pending.remove(&token)?;
         if let Some(permit) = pending.permit.take() {
-            self.windows.release_permit(now_us, permit, is_answered);
+            self.windows.release_permit(now_us, permit, completion);
         }
         self.pending_bytes -= get_memory_bytes(&pending.request);
         self.share_bytes[get_share_index(&pending.request)] -= get_memory_bytes(&pending.request);

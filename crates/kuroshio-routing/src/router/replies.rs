@@ -5,7 +5,8 @@ use kuroshio_proto::{Forwarding, NodeId, Now, ReplyAddress, ShardReply};
 
 use super::admission::{get_memory_bytes, get_share_index};
 use super::peek::is_tenant_feed_poll;
-use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, is_ok_result};
+use super::window::Completion;
+use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::message::{Header, encode_reply};
 
 /// The size above which a result leaves the redundant datagram path, and is announced by `ResultFollows`.
@@ -37,7 +38,7 @@ impl<C> Router<C> {
         result: Bytes,
     ) {
         let Some(Pending { origin, request, target, .. }) =
-            self.remove_request(now_us, token, is_ok_result(&result))
+            self.remove_request(now_us, token, Completion::from_result(&result))
         else {
             return;
         };

@@ -2,6 +2,7 @@
 
 use kuroshio_proto::{NodeId, Now, ShardId, UnknownReason};
 
+use super::window::Completion;
 use super::{
     LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Origin, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
     Target, encode_unknown, get_poll_check_us,
@@ -68,7 +69,9 @@ impl<C> Router<C> {
         let permit_start_us = pending.permit.as_ref().map(|permit| permit.start_us);
         // While answers are late, a request that is as late is probably queued, and its ingress alive.
         let queue_margin_us = match target {
-            Target::Ingress(_) => (2 * self.windows.get_mean_delay_us(shard)).saturating_sub(RELAY_MARGIN_US),
+            Target::Ingress(_) => {
+                (2 * self.windows.get_mean_delay_us(now_us, shard)).saturating_sub(RELAY_MARGIN_US)
+            }
             Target::Parked | Target::Replica(_) => 0,
         };
         let queue_margin_us = queue_margin_us.min(2 * OVERLOAD_MARGIN_US);
@@ -130,7 +133,7 @@ impl<C> Router<C> {
 
     pub(super) fn expire_request(&mut self, now_us: u64, token: u64) {
         let Pending { origin, request, target, .. } =
-            self.remove_request(now_us, token, false).expect("the request is pending");
+            self.remove_request(now_us, token, Completion::Failed).expect("the request is pending");
         self.metrics.timeout_count += 1;
         let shard = request.route.shard;
         let result = match target {
@@ -152,7 +155,7 @@ impl<C> Router<C> {
     /// Leaves the retry to the client, which knows whether it still waits. A copy from here would displace a new request.
     fn abandon_request(&mut self, now_us: u64, token: u64, peer: NodeId) {
         let Pending { origin, .. } =
-            self.remove_request(now_us, token, false).expect("the request is pending");
+            self.remove_request(now_us, token, Completion::Refused).expect("the request is pending");
         let message = format!("the path through node {peer} is overloaded, and the request got no reply");
         self.refuse_request(origin, message);
     }

@@ -10,48 +10,80 @@
 //! - **Databases.** The target grows as a database's share of the requests in flight falls. A database that fills the
 //!   window therefore holds the delay below the point at which the others are refused. While one database has most of
 //!   the answers, only its latency counts, because the others bypass its queue at the leader, and only it is limited.
-//! - **End.** The limit ends after some rounds without a refusal. It also ends if the rate falls to a fraction of its
+//! - **End.** The limit ends after 2 s without a refusal. It also ends if the rate falls to a fraction of its
 //!   first value and the delay stays: that delay is no queue, and becomes part of the usual latency.
 
 use std::collections::VecDeque;
 
+use kuroshio_proto::{RequestError, UnknownReason};
+
+use super::is_ok_result;
+use crate::decode_result;
+
 const ROUND_US: u64 = 100_000;
-/// The queue delay at which a database with all requests in flight is held; it is doubled for one that has none.
-/// Only a round with a higher delay counts toward the start.
-const TARGET_DELAY_US: f64 = 50_000.0;
-/// The amount by which such a round must exceed the earlier ones, unless it has a refusal.
+/// The queue delay at which a database is held that has all requests in flight, and one that has none. The requests
+/// of many databases cost less in larger batches, so a shorter queue would lower the capacity.
+const HEAVY_TARGET_US: f64 = 50_000.0;
+const LIGHT_TARGET_US: f64 = 200_000.0;
+/// The queue delay that starts the limit without a refusal. A slow node sustains its load with a lower one, and a
+/// limit would then lengthen the tail.
+const START_DELAY_US: f64 = 400_000.0;
+/// The amount by which a round's delay must exceed the earlier ones to count toward the start without a refusal.
 const MIN_RISE_US: f64 = 10_000.0;
 const START_ROUND_COUNT: u32 = 3;
 /// The time beyond the usual latency after which a request is presumed lost, and no longer occupies the window.
-const LOST_DELAY_US: u64 = 400_000;
+const LOST_DELAY_US: u64 = 600_000;
 /// The requests that the limit adds to the square root of its size, which covers the variance of arrivals.
 const SPARE_REQUEST_COUNT: f64 = 2.0;
 /// The share of the requests in flight below which a database is not limited beside a dominant one.
 const LIGHT_SHARE: f64 = 0.125;
-/// The additional growth of the limit while the delay is below half of the target.
+/// The additional growth of the limit while the delay is below half of `HEAVY_TARGET_US`.
 const EMPTY_QUEUE_GAIN: f64 = 1.5;
 /// The weights of one round in the usual latency. A higher latency is adopted in about 10 s.
 const FALLING_WEIGHT: f64 = 0.25;
 const RISING_WEIGHT: f64 = 0.01;
-const END_ROUND_COUNT: u32 = 20;
+/// The time without a refusal after which the limit ends, and without an answer after which a delay is obsolete.
+const QUIET_US: u64 = 2_000_000;
 /// The fraction of the first answer rate below which a limit is ineffective, and the rounds until it then ends.
 const INEFFECTIVE_RATE_FRACTION: f64 = 0.3;
 const INEFFECTIVE_ROUND_COUNT: u32 = 10;
+
+/// The way in which a request ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Completion {
+    Answered,
+    /// The result is `Overloaded`.
+    Refused,
+    /// The result is another error, whose latency says nothing about the queues.
+    Failed,
+}
+
+impl Completion {
+    pub fn from_result(encoded_result: &[u8]) -> Self {
+        if is_ok_result(encoded_result) {
+            return Self::Answered;
+        }
+        match decode_result(encoded_result) {
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Overloaded => Self::Refused,
+            _ => Self::Failed,
+        }
+    }
+}
 
 #[derive(Default)]
 struct Round {
     start_us: u64,
     answer_count: u64,
     min_latency_us: u64,
-    /// The same for the requests of a database that had most of the requests in flight.
+    total_latency_us: u64,
+    /// The answers for a database that had most of the requests in flight, and their lowest latency.
     heavy_answer_count: u64,
     min_heavy_latency_us: u64,
-    total_latency_us: u64,
-    /// Whether a result was an error, such as the refusal of a later hop.
-    has_error: bool,
+    /// Whether a later hop refused a request as overloaded.
+    has_refusal: bool,
 }
 
-/// The consecutive rounds with a delay above `TARGET_DELAY_US`.
+/// The consecutive rounds with a delay above `HEAVY_TARGET_US`.
 #[derive(Default)]
 struct Onset {
     max_delay_us: f64,
@@ -70,8 +102,8 @@ struct Limit {
     /// The average of the recent rounds.
     flow: Flow,
     first_answers_per_us: f64,
-    /// The rounds since this window last refused a request.
-    quiet_round_count: u32,
+    /// The time of the start, or of this window's latest refusal.
+    last_refusal_us: u64,
     ineffective_round_count: u32,
 }
 
@@ -101,24 +133,25 @@ impl Window {
         {
             self.in_flight_count -= count;
         }
+        self.limit.take_if(|limit| now_us >= limit.last_refusal_us + QUIET_US);
         let Some(limit) = &mut self.limit else {
             return true;
         };
         let in_flight_count = f64::from(self.in_flight_count);
         let share = (f64::from(database_count) / in_flight_count.max(1.0)).min(1.0);
-        let max_count =
-            limit.flow.answers_per_us * (limit.flow.unqueued_latency_us + (2.0 - share) * TARGET_DELAY_US);
+        let target_us = LIGHT_TARGET_US + share * (HEAVY_TARGET_US - LIGHT_TARGET_US);
+        let max_count = limit.flow.answers_per_us * (limit.flow.unqueued_latency_us + target_us);
         let has_capacity = (self.is_dominated && share < LIGHT_SHARE)
             || in_flight_count < max_count + max_count.sqrt() + SPARE_REQUEST_COUNT;
         if !has_capacity {
-            limit.quiet_round_count = 0;
+            limit.last_refusal_us = now_us;
         }
         has_capacity
     }
 
     /// Returns the mean time by which the latest answers were late. It is at most `LOST_DELAY_US`.
-    pub fn get_mean_delay_us(&self) -> u64 {
-        self.mean_delay_us
+    pub fn get_mean_delay_us(&self, now_us: u64) -> u64 {
+        if now_us < self.round.start_us + QUIET_US { self.mean_delay_us } else { 0 }
     }
 
     pub fn is_limited(&self) -> bool {
@@ -133,17 +166,22 @@ impl Window {
         self.in_flight_count += 1;
     }
 
-    /// Removes the request that was added at `start_us`, one of `database_count` of its database. Its result is an
-    /// answer if `is_answered`, or else an error.
-    pub fn remove_request(&mut self, now_us: u64, start_us: u64, database_count: u32, is_answered: bool) {
+    /// Removes the request that was added at `start_us`, one of `database_count` of its database.
+    pub fn remove_request(
+        &mut self,
+        now_us: u64,
+        start_us: u64,
+        database_count: u32,
+        completion: Completion,
+    ) {
         let is_heavy = 2 * database_count >= self.in_flight_count;
         if let Some((_, count)) = self.cohorts.iter_mut().rfind(|(number, _)| *number == start_us / ROUND_US)
         {
             *count -= 1;
             self.in_flight_count -= 1;
         }
-        if !is_answered {
-            self.round.has_error = true;
+        if completion != Completion::Answered {
+            self.round.has_refusal |= completion == Completion::Refused;
             return;
         }
         if now_us >= self.round.start_us + ROUND_US || self.round.answer_count == 0 {
@@ -179,7 +217,8 @@ impl Window {
         let delay_us = min_latency_us - *usual_latency_us;
         let mean_latency_us = round.total_latency_us as f64 / round.answer_count as f64;
         let jitter_us = (mean_latency_us - min_latency_us).max(0.0);
-        self.mean_delay_us = (mean_latency_us - *usual_latency_us) as u64;
+        let is_recent = now_us < round.start_us + QUIET_US;
+        self.mean_delay_us = if is_recent { (mean_latency_us - *usual_latency_us) as u64 } else { 0 };
         let flow = Flow {
             answers_per_us: round.answer_count as f64 / (now_us - round.start_us) as f64,
             unqueued_latency_us: *usual_latency_us + jitter_us,
@@ -187,16 +226,14 @@ impl Window {
         *usual_latency_us += FALLING_WEIGHT * delay_us.min(0.0);
         let Some(limit) = &mut self.limit else {
             *usual_latency_us += RISING_WEIGHT * delay_us.max(0.0);
-            if self.onset.record_round(delay_us, round.has_error) {
-                self.limit = Some(Limit::new(flow));
+            if self.onset.record_round(delay_us, round.has_refusal) {
+                self.limit = Some(Limit::new(now_us, flow));
             }
             return;
         };
-        limit.record_round(flow, delay_us);
+        limit.record_round(round.start_us, flow, delay_us);
         if limit.ineffective_round_count >= INEFFECTIVE_ROUND_COUNT {
             *usual_latency_us = min_latency_us;
-            self.limit = None;
-        } else if limit.quiet_round_count >= END_ROUND_COUNT {
             self.limit = None;
         }
     }
@@ -204,14 +241,15 @@ impl Window {
 
 impl Onset {
     /// Returns whether the limit starts.
-    fn record_round(&mut self, delay_us: f64, has_error: bool) -> bool {
-        if delay_us > TARGET_DELAY_US {
-            let is_rising = delay_us >= self.max_delay_us + MIN_RISE_US;
-            self.max_delay_us = if is_rising { delay_us } else { self.max_delay_us };
-            self.round_count += u32::from(is_rising || has_error);
-        }
-        let is_start = self.round_count >= START_ROUND_COUNT;
-        if is_start || delay_us <= TARGET_DELAY_US {
+    fn record_round(&mut self, delay_us: f64, has_refusal: bool) -> bool {
+        let is_rising = delay_us >= self.max_delay_us + MIN_RISE_US;
+        self.max_delay_us = if is_rising { delay_us } else { self.max_delay_us };
+        self.round_count += u32::from(is_rising || has_refusal);
+        let is_high = delay_us > HEAVY_TARGET_US;
+        let is_start = is_high
+            && self.round_count >= START_ROUND_COUNT
+            && (has_refusal || (is_rising && delay_us > START_DELAY_US));
+        if is_start || !is_high {
             *self = Self::default();
         }
         is_start
@@ -219,26 +257,25 @@ impl Onset {
 }
 
 impl Limit {
-    fn new(flow: Flow) -> Self {
+    fn new(now_us: u64, flow: Flow) -> Self {
         Self {
             flow,
             first_answers_per_us: flow.answers_per_us,
-            quiet_round_count: 0,
+            last_refusal_us: now_us,
             ineffective_round_count: 0,
         }
     }
 
-    fn record_round(&mut self, sample: Flow, delay_us: f64) {
+    fn record_round(&mut self, start_us: u64, sample: Flow, delay_us: f64) {
         let flow = &mut self.flow;
         // Answers arrive in bursts that repeat with the latency, so the samples are averaged over that time.
         let weight = ROUND_US as f64 / (2.0 * ROUND_US as f64 + flow.unqueued_latency_us);
-        let gain = if delay_us < TARGET_DELAY_US / 2.0 { EMPTY_QUEUE_GAIN } else { 1.0 };
+        let gain = if delay_us < HEAVY_TARGET_US / 2.0 { EMPTY_QUEUE_GAIN } else { 1.0 };
         flow.answers_per_us += weight * (gain * sample.answers_per_us - flow.answers_per_us);
         flow.unqueued_latency_us += weight * (sample.unqueued_latency_us - flow.unqueued_latency_us);
-        let is_ineffective = self.quiet_round_count == 0
-            && delay_us > TARGET_DELAY_US
+        let is_ineffective = self.last_refusal_us >= start_us
+            && delay_us > HEAVY_TARGET_US
             && flow.answers_per_us < INEFFECTIVE_RATE_FRACTION * self.first_answers_per_us;
         self.ineffective_round_count = if is_ineffective { self.ineffective_round_count + 1 } else { 0 };
-        self.quiet_round_count += 1;
     }
 }

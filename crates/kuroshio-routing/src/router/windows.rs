@@ -10,7 +10,7 @@ use kuroshio_proto::{RegionId, ShardId, ShardRequest, UnknownReason};
 use super::admission::get_share_index;
 use super::encode_unknown;
 use super::peek::{is_tenant_commit, is_tenant_read};
-use super::window::Window;
+use super::window::{Completion, Window};
 use crate::DeterministicMap;
 
 /// The presence of one request in the windows. It keeps the first shard of a request that is forwarded.
@@ -65,18 +65,17 @@ impl Windows {
         Ok(Some(Permit { shard, share_index: share_index as u32, start_us: now_us }))
     }
 
-    /// Removes a request whose result is an answer if `is_answered`, and otherwise an error.
-    pub fn release_permit(&mut self, now_us: u64, permit: Permit, is_answered: bool) {
+    pub fn release_permit(&mut self, now_us: u64, permit: Permit, completion: Completion) {
         let database_count = self.share_counts[permit.share_index as usize];
         self.share_counts[permit.share_index as usize] -= 1;
         for window in self.get_windows(permit.shard) {
-            window.remove_request(now_us, permit.start_us, database_count, is_answered);
+            window.remove_request(now_us, permit.start_us, database_count, completion);
         }
     }
 
     /// Returns the mean time by which the latest answers of `shard` were late.
-    pub fn get_mean_delay_us(&self, shard: ShardId) -> u64 {
-        self.shards.get(&shard).map_or(0, Window::get_mean_delay_us)
+    pub fn get_mean_delay_us(&self, now_us: u64, shard: ShardId) -> u64 {
+        self.shards.get(&shard).map_or(0, |window| window.get_mean_delay_us(now_us))
     }
 
     /// Returns whether the requests to `shard` are limited.
