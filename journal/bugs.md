@@ -139,3 +139,13 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
   flush, so it led with a complete log and an empty store. It could commit only with the follower, which accepts no entry
   until an install completes, and it sent no snapshot at index 0.
 - **Fix:** a snapshot may be empty. Test: `leader_that_has_applied_nothing_completes_an_interrupted_install`.
+
+## Copies of `Configure` kept the catalog overloaded
+
+- **Found by:** the simulator, as a liveness failure in 1 of 20,000 seeds, with speculation off, a 300 ms round trip and 24 KiB
+  for requests in flight.
+- **Cause (inferred from one trace):** a node without a copy of the catalog begins each attempt with `Configure`. It has no request
+  id, so every retransmission took a batch of its own, which was one round trip. The queue outlasted the timeouts, and filled the
+  database's share of memory.
+- **Fix:** a `Configure` whose revision is already committed is answered like `Describe`. Test:
+  `repeated_configure_is_answered_without_a_batch`.

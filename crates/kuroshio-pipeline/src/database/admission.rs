@@ -63,7 +63,9 @@ impl Database {
             }
             Operation::Describe => QueryKind::Describe,
             Operation::Configure { revision, settings } => {
-                control = Some((revision, Some(settings)));
+                // A copy has no effect, and no request id joins it to the original. Each would take its own batch.
+                let is_copy = self.committed.header.is_active() && revision <= self.committed.header.revision;
+                control = (!is_copy).then_some((revision, Some(settings)));
                 QueryKind::Describe
             }
             Operation::Delete { revision } => {

@@ -477,3 +477,13 @@ fn applier_rejects_a_batch_without_its_predecessor() {
     let result = Applier::new(SHARD).build_write_batch(&*snapshot, &entries, &mut WriteBatch::default());
     assert!(matches!(result, Err(StorageError::Corruption(_))), "{result:?}");
 }
+
+#[test]
+fn repeated_configure_is_answered_without_a_batch() {
+    let mut host = start_default_host();
+    let batch_count = host.pipeline.get_metrics().batch_count;
+    let settings = DatabaseSettings { max_size_bytes: 1, ..DatabaseSettings::default() };
+    let result = host.execute_operation(Operation::Configure { revision: 1, settings });
+    assert!(matches!(result, Ok(Response::Database(DatabaseStatus { revision: 1, .. }))), "{result:?}");
+    assert_eq!(host.pipeline.get_metrics().batch_count, batch_count);
+}
