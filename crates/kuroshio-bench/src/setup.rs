@@ -1,14 +1,16 @@
 //! The creation and the preload of a run's databases.
 
+use std::collections::HashMap;
 use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use kuroshio_client::{DatabaseDefinition, generate_request_id};
 use kuroshio_progress::start_step_progress;
 use kuroshio_proto::{Bundle, Mutation, Outcome};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::history::{History, Interval, Record};
 use crate::plan::{DatabaseIndex, TransactionId};
@@ -17,6 +19,9 @@ use crate::run::RunContext;
 const DATABASES_PER_REQUEST: usize = 2000;
 const CONCURRENT_CREATION_COUNT: usize = 4;
 const MAX_CONCURRENT_PRELOAD_COUNT: usize = 2048;
+/// A database has one group of this many bundles in flight. With a continuous backlog, a slow shard would take the whole
+/// window, and the SDK's throttle would prefer new bundles until the oldest timed out.
+const GROUP_BUNDLE_COUNT: u32 = 4;
 
 /// Creates `databases` in their home regions.
 pub async fn create_databases(context: &RunContext, databases: &[DatabaseIndex]) -> Result<()> {
@@ -55,31 +60,39 @@ pub async fn preload_databases(
     let progress =
         start_step_progress("preloading", bundle_counts.iter().map(|&(_, count)| u64::from(count)).sum());
     let window = Semaphore::new(window_bytes as usize);
-    let commits = stream::iter(interleave_bundles(bundle_counts)).map(async |(database, bundle_index)| {
-        let size_bytes = plan.get_tenant(database).get_preload_bundle_bytes() as u32;
-        let _permit = window.acquire_many(size_bytes).await?;
-        let record = tokio::spawn(commit_preload_bundle(context.clone(), database, bundle_index)).await??;
-        anyhow::Ok((database, record))
-    });
-    let mut commits = commits.buffer_unordered(MAX_CONCURRENT_PRELOAD_COUNT);
+    let turns: HashMap<_, _> = databases.iter().map(|&database| (database, Mutex::new(()))).collect();
+    let group_counts =
+        bundle_counts.iter().map(|&(database, count)| (database, count.div_ceil(GROUP_BUNDLE_COUNT)));
+    let groups =
+        stream::iter(interleave_groups(group_counts.collect())).map(async |(database, group_index)| {
+            let tenant = plan.get_tenant(database);
+            let first_index = group_index * GROUP_BUNDLE_COUNT;
+            let indexes = first_index..tenant.count_preload_bundles().min(first_index + GROUP_BUNDLE_COUNT);
+            let _turn = turns[&database].lock().await;
+            let _permit =
+                window.acquire_many((tenant.get_preload_bundle_bytes() * indexes.len()) as u32).await?;
+            let commits = indexes.map(async |index| {
+                tokio::spawn(commit_preload_bundle(context.clone(), database, index)).await?
+            });
+            anyhow::Ok((database, try_join_all(commits).await?))
+        });
+    let mut groups = groups.buffer_unordered(MAX_CONCURRENT_PRELOAD_COUNT);
     let mut history = History::new(plan);
-    while let Some((database, record)) = commits.try_next().await? {
-        history.get_records_mut(database).push(record);
-        progress.inc(1);
+    while let Some((database, records)) = groups.try_next().await? {
+        progress.inc(records.len() as u64);
+        history.get_records_mut(database).extend(records);
     }
     Ok(history)
 }
 
-/// Returns each database with each of its bundle indexes, so that all databases advance at the same relative rate.
-/// Consecutive bundles then go to different shards, and no large database is left to load alone at the end.
-fn interleave_bundles(
-    bundle_counts: Vec<(DatabaseIndex, u32)>,
-) -> impl Iterator<Item = (DatabaseIndex, u32)> {
-    let schedules = bundle_counts.into_iter().map(|(database, bundle_count)| {
-        // Without different phases, databases of equal size would send their bundles in bursts.
+/// Returns each database with each of its group indexes, so that all databases advance at the same relative rate.
+/// Consecutive groups then go to different shards, and no large database is left to load alone at the end.
+fn interleave_groups(group_counts: Vec<(DatabaseIndex, u32)>) -> impl Iterator<Item = (DatabaseIndex, u32)> {
+    let schedules = group_counts.into_iter().map(|(database, group_count)| {
+        // Without different phases, databases of equal size would send their groups in bursts.
         let phase = (f64::from(database) * std::f64::consts::SQRT_2).fract();
-        (0..bundle_count)
-            .map(move |index| ((f64::from(index) + phase) / f64::from(bundle_count), database, index))
+        (0..group_count)
+            .map(move |index| ((f64::from(index) + phase) / f64::from(group_count), database, index))
     });
     schedules.kmerge_by(|left, right| left.0 < right.0).map(|(_, database, index)| (database, index))
 }
@@ -113,7 +126,7 @@ mod tests {
 
     #[test]
     fn databases_of_any_size_advance_at_the_same_relative_rate() {
-        let bundles: Vec<_> = interleave_bundles(vec![(0, 1000), (1, 0), (2, 10), (3, 10)]).collect();
+        let bundles: Vec<_> = interleave_groups(vec![(0, 1000), (1, 0), (2, 10), (3, 10)]).collect();
         assert_eq!((bundles.len(), bundles.iter().unique().count()), (1020, 1020));
         for tenth in bundles.chunks(102) {
             let counts = tenth.iter().counts_by(|&(database, _)| database);
