@@ -29,6 +29,8 @@ pub(crate) const MAX_ROUND_COUNT: u32 = 20;
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The expected number of nodes that finish abandoned changes in one interval, in a cluster of any size.
 const RECONCILING_NODE_COUNT: u64 = 3;
+/// The changes that a node finishes in one interval. While the catalog is slow, a whole bulk creation looks abandoned.
+const MAX_RECONCILED_COUNT: usize = 250;
 
 /// Decides the change to the name at an index, given its record, which is never pending.
 pub(crate) type ChangePlanner<'a> =
@@ -108,11 +110,16 @@ impl Lifecycle {
         loop {
             let is_chosen = self.wait_for_reconciliation().await;
             let revisions = self.cache.get_pending_revisions();
-            let names: Vec<&str> = revisions
+            let mut names: Vec<&str> = revisions
                 .iter()
                 .filter(|&(name, revision)| previous_revisions.get(name) == Some(revision))
                 .map(|(name, _)| name.as_str())
                 .collect();
+            if names.len() > MAX_RECONCILED_COUNT {
+                let first_index = self.client.generate_random_below(names.len() as u64);
+                names.rotate_left(first_index as usize);
+                names.truncate(MAX_RECONCILED_COUNT);
+            }
             if !names.is_empty()
                 && is_chosen
                 && let Err(error) = self.finish_changes(&names).await

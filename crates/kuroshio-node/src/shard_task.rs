@@ -21,8 +21,6 @@ use crate::dispatch::push_to_group;
 use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
 
-/// The number of inputs after which the replica advances even if more are waiting.
-const MAX_INPUT_COUNT: usize = 256;
 /// This many requests fill an entry well enough, so they do not wait for more.
 const MAX_HELD_REQUEST_COUNT: usize = 512;
 const DEFAULT_MAX_REQUEST_INTERVAL_US: u16 = 1500;
@@ -178,7 +176,10 @@ impl ShardTask {
             if deadline_us <= now.monotonic_us || !self.inbox.is_empty() {
                 // The tasks that send this iteration's outputs may be queued on this thread.
                 tokio::task::yield_now().await;
-                inputs.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(MAX_INPUT_COUNT));
+                // The whole backlog is taken, because only the replica can refuse requests. Any fixed number could stay
+                // below what many connections deliver per turn, and the inbox would grow without a bound.
+                let input_count = self.inbox.len();
+                inputs.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(input_count));
                 continue;
             }
             // A timer that fires early costs one iteration, which is cheaper than moving it on every iteration.
@@ -189,7 +190,7 @@ impl ShardTask {
             let idle_start = Instant::now();
             tokio::select! {
                 biased;
-                _ = self.inbox.recv_many(&mut inputs, MAX_INPUT_COUNT) => {}
+                _ = self.inbox.recv_many(&mut inputs, usize::MAX) => {}
                 () = &mut timer => {}
             }
             meter.record_idle_time(idle_start.elapsed().as_micros() as u64);

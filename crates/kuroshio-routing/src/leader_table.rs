@@ -22,6 +22,8 @@ pub(crate) struct ShardState {
     pub last_reply_us: u64,
     /// The earliest time of the next `QueryGroup`.
     pub next_query_us: u64,
+    /// The time of the first `QueryGroup` since the leader last answered or changed.
+    pub first_query_us: Option<u64>,
     pub feed_offload: FeedOffload,
 }
 
@@ -40,6 +42,9 @@ impl ShardState {
         let is_news = view.term > self.term || (view.term == self.term && view.leader == Some(sender));
         if !is_news || view.leader.is_none() {
             return false;
+        }
+        if view.term > self.term {
+            self.first_query_us = None;
         }
         self.term = view.term;
         self.members.clone_from(&view.members);

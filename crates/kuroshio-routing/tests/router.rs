@@ -31,6 +31,7 @@ struct Network {
     is_sealed: bool,
     /// The nodes whose replicas were told of unanswered requests.
     queried_nodes: BTreeSet<NodeId>,
+    query_count: usize,
     /// The time that is added to each message to the gateway.
     queue_delay_us: u64,
     /// The operations that a leader executed.
@@ -118,7 +119,10 @@ impl Network {
                     RouterOutput::Result(caller, result) => {
                         assert_eq!(self.results.insert(caller, (now.monotonic_us, result)), None);
                     }
-                    RouterOutput::LeaderQuery(_) => _ = self.queried_nodes.insert(node),
+                    RouterOutput::LeaderQuery(_) => {
+                        self.queried_nodes.insert(node);
+                        self.query_count += 1;
+                    }
                     RouterOutput::ReplicaMessage(..) => panic!("no replica sends messages"),
                 }
             }
@@ -224,6 +228,23 @@ fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
     network.run_for_ms(100);
     assert!(network.get_completion_ms(1) < 10);
     assert!((400..=450).contains(&network.get_completion_ms(2)));
+}
+
+#[test]
+fn queries_back_off_only_during_a_long_outage() {
+    let mut network = Network::new(build_config());
+    for (term, caller) in [(2, 1), (3, 2)] {
+        network.elect_leader(term, None);
+        network.submit_request(NON_MEMBER, caller, false);
+        let query_counts = [500, 2500, 1000].map(|duration_ms| {
+            network.run_for_ms(duration_ms);
+            std::mem::take(&mut network.query_count) / MEMBERS.len()
+        });
+        assert!(matches!(query_counts, [12..=50, _, 1..=3]), "query_counts is {query_counts:?}");
+        network.elect_leader(term, Some(MEMBERS[2]));
+        network.run_for_ms(600);
+        assert!(network.results.contains_key(&caller) && network.executed.len() == caller as usize);
+    }
 }
 
 #[test]

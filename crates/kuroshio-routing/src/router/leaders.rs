@@ -5,6 +5,11 @@ use kuroshio_proto::{NodeId, Now, ShardId};
 use super::{QUERY_INTERVAL_US, Router, RouterOutput, Target};
 use crate::message::{GroupView, Header};
 
+/// The time that an ordinary failover takes. After it queries back off, because those of all gateways together can
+/// saturate the members, and so prevent the election for which they wait.
+const QUERY_BACKOFF_DELAY_US: u64 = 500_000;
+const MAX_QUERY_BACKOFF_US: u64 = 500_000;
+
 impl<C> Router<C> {
     /// Sets the nodes with a replica of `shard`. The first is presumed to lead until a replica says otherwise.
     pub fn set_shard_members(&mut self, shard: ShardId, members: &[NodeId]) {
@@ -41,8 +46,13 @@ impl<C> Router<C> {
         if now_us < state.next_query_us {
             return;
         }
+        state.first_query_us.take_if(|first_us| {
+            *first_us < state.last_reply_us || state.next_query_us + MAX_QUERY_BACKOFF_US < now_us
+        });
+        let outage_us = now_us - *state.first_query_us.get_or_insert(now_us);
+        let backoff_us = (outage_us.saturating_sub(QUERY_BACKOFF_DELAY_US) / 4).min(MAX_QUERY_BACKOFF_US);
         let min_rtt_us = state.members.iter().map(|&member| self.ingresses.get_rtt_us(member)).min();
-        state.next_query_us = now_us + QUERY_INTERVAL_US + min_rtt_us.unwrap_or(0);
+        state.next_query_us = now_us + QUERY_INTERVAL_US + min_rtt_us.unwrap_or(0) + backoff_us;
         let (members, local_view) = (state.list_query_targets(), state.local_view.clone());
         for member in members {
             if member != self.node {
