@@ -105,6 +105,11 @@ pub(crate) struct Sequencer {
     rate_time_ns: u64,
 }
 
+/// Returns whether a `Configure` or a `Delete` with `revision` has no effect on a database with `header`.
+fn is_revision_obsolete(header: &Header, revision: u64) -> bool {
+    revision <= header.revision && header.state != DatabaseState::Absent
+}
+
 impl Sequencer {
     /// Continues after `header`, with the inputs that are queued.
     pub fn restart_after_header(&mut self, header: Header) {
@@ -167,8 +172,10 @@ impl Sequencer {
         let mut cost_bytes = 0;
         while batch.bundles.len() < config.max_batch_bundle_count
             && cost_bytes < config.max_entry_bytes
-            && let Some(input) = self.queue.pop_front_if(|input| {
-                batch.bundles.is_empty() || !matches!(input, Input::Control(_) | Input::Move(..))
+            && let Some(input) = self.queue.pop_front_if(|input| match input {
+                Input::Control(control) if is_revision_obsolete(&self.header, control.0) => true,
+                Input::Control(_) | Input::Move(..) => batch.bundles.is_empty(),
+                _ => true,
             })
         {
             match input {
@@ -205,6 +212,10 @@ impl Sequencer {
                     let is_current = plan.revision == self.header.revision;
                     batch.final_effect = FinalEffect::Trim(is_current.then_some(plan));
                     break;
+                }
+                // Retries would otherwise take one batch each, and could arrive faster than batches commit.
+                Input::Control(control) if is_revision_obsolete(&self.header, control.0) => {
+                    batch.outputs.push(GatedOutput::Status(control.2));
                 }
                 Input::Control(control) => {
                     let (revision, settings, query) = *control;
@@ -290,9 +301,6 @@ impl Sequencer {
         time_ms: u64,
         term: u64,
     ) -> FinalEffect {
-        if revision <= self.header.revision && self.header.state != DatabaseState::Absent {
-            return FinalEffect::None;
-        }
         let was_active = self.header.is_active();
         self.header.revision = revision;
         self.header.state = if settings.is_some() { DatabaseState::Active } else { DatabaseState::Deleted };
