@@ -24,6 +24,7 @@ No answer was wrong or unknown. The baseline had no election in headline runs wi
 The load generator's p99 send delay was only 10 ms and the read p99 80 ms, so the machine as a whole did not stop. About 6% of the
 commits waited for 0.3 to 1.4 s. That fits a stall of the one disk for over 1 s, after which a leader resigns, although its
 followers share the disk. **This is a hypothesis:** the script deletes the logs, and nothing recorded the disk's latency.
+A frozen file system later [reproduced such elections](elections.md#a-stall-of-all-disks).
 
 The baseline had one election without a fault, while it was overloaded at 250,000/s.
 On one region it had seven, overloaded by the hot counter with 74 s of steal time.
