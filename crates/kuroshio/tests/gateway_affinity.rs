@@ -21,7 +21,7 @@ async fn sdk_learns_to_use_the_leader_as_its_gateway() {
             expect_commit(database.commit(BundleBuilder::new().add_to_counter(key!["counter"], 1)).await);
         }
         let submitted_count = cluster.read_metric(&leader, SUBMISSION_METRIC).await - initial_count;
-        (submitted_count >= COMMIT_COUNT.into()).then_some(())
+        submitted_count >= COMMIT_COUNT.into()
     })
     .await;
 }

@@ -267,7 +267,7 @@ async fn check_reads(client: &ValidatingClient) {
     }
     wait_until("an eventual read sees the commit", async || {
         let reply = client.read_entries(json!({"keys": [["list", 1]], "consistency": "eventual"})).await;
-        (reply["entries"][0]["value"]["int"] == 1).then_some(())
+        reply["entries"][0]["value"]["int"] == 1
     })
     .await;
 }
@@ -369,12 +369,9 @@ async fn check_tokens(client: &ValidatingClient) {
     let rotated = client.expect_reply("POST", &format!("{token_path}/rotate"), Json::Null, 200).await;
     let rotated_token = rotated["token"].as_str().unwrap();
     assert_eq!(get_status(rotated_token).await, 200);
-    wait_until("the old token is refused", async || (get_status(token).await == 401).then_some(())).await;
+    wait_until("the old token is refused", async || get_status(token).await == 401).await;
     client.expect_reply("DELETE", &token_path, Json::Null, 200).await;
-    wait_until("the revoked token is refused", async || {
-        (get_status(rotated_token).await == 401).then_some(())
-    })
-    .await;
+    wait_until("the revoked token is refused", async || get_status(rotated_token).await == 401).await;
     assert_eq!(
         client.expect_reply("DELETE", &token_path, Json::Null, 404).await["reason"],
         "token_not_found"

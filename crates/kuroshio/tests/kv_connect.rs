@@ -140,7 +140,7 @@ async fn run_sums_under_faults(runtime: Runtime) {
             (acknowledged_count.load(Relaxed) + 2000, proxy.reset_count.load(Relaxed) + 10);
         wait_until("writes have succeeded and connections were reset", async || {
             let has_progressed = acknowledged_count.load(Relaxed) >= min_acknowledged_count;
-            (has_progressed && proxy.reset_count.load(Relaxed) >= min_reset_count).then_some(())
+            has_progressed && proxy.reset_count.load(Relaxed) >= min_reset_count
         })
         .await;
         let name = cluster.file.nodes[node_index].name.clone();

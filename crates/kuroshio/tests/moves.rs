@@ -125,7 +125,7 @@ async fn move_keeps_records_and_deadlines_and_recreation_keeps_only_numbers() {
     }
     let after = wait_for_home(&cluster, "us-east-1", "game", "us-west").await;
     let is_counted = async || cluster.read_metric("us-east-1", "kuroshio_moves_completed_total").await == 1.0;
-    wait_until("the move is counted", async || is_counted().await.then_some(())).await;
+    wait_until("the move is counted", is_counted).await;
     assert_eq!((&after["leader"], &after["sequence"]), (&json!("us-west-1"), &json!(2)));
     assert_eq!((&before["move_count"], &after["move_count"]), (&json!(0), &json!(1)));
     for field in ["size_bytes", "max_size_bytes", "moving_to"] {

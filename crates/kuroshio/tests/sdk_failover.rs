@@ -36,7 +36,7 @@ async fn commits_and_feed_survive_paused_and_killed_gateways() {
     };
     let wait_for_commits = async || {
         let expected_count = commit_count.load(SeqCst) + 200;
-        let has_progressed = async || (commit_count.load(SeqCst) >= expected_count).then_some(());
+        let has_progressed = async || commit_count.load(SeqCst) >= expected_count;
         wait_until("200 more bundles have committed", has_progressed).await;
     };
     let inject_faults = async {

@@ -44,7 +44,8 @@ async fn calls_use_the_preferred_gateway_until_it_fails() {
     run_calls(&mut cluster).await;
     assert_eq!(run_calls(&mut cluster).await, [2].into());
     cluster.kill_gateway(2);
-    wait_until(|| client.get_metrics().connected_gateway_count == 3).await;
+    wait_until("the gateways are connected", async || client.get_metrics().connected_gateway_count == 3)
+        .await;
     assert_eq!(run_calls(&mut cluster).await, [0, 1, 3].into());
 }
 
@@ -236,13 +237,13 @@ async fn overloaded_database_queues_its_calls_and_delays_no_other() {
     let first_attempt = cluster.receive_attempt().await;
     // Refusals spend the whole retry budget, so that afterwards only an answer releases a call.
     let mut calls: Vec<_> = (0..10_000).map(|_| spawn_commit(&client)).collect();
-    wait_until(|| client.get_metrics().call_count == 10_001).await;
+    wait_until("the calls have started", async || client.get_metrics().call_count == 10_001).await;
     for _ in 0..20_000 {
         cluster.receive_attempt().await.send_unknown(UnknownReason::Overloaded);
     }
-    wait_until(|| client.get_metrics().refusal_count == 20_000).await;
+    wait_until("the calls are refused", async || client.get_metrics().refusal_count == 20_000).await;
     calls.push(spawn_commit(&client));
-    wait_until(|| client.get_metrics().call_count == 10_002).await;
+    wait_until("the calls have started", async || client.get_metrics().call_count == 10_002).await;
 
     let other = client.get_database("other");
     let other_call = tokio::spawn(async move { other.commit(BundleBuilder::new()).await });
@@ -272,7 +273,7 @@ async fn pending_calls_are_bounded() {
     let cluster = MockCluster::start(1, None);
     let client = cluster.connect_client(|config| config.max_pending_call_count = 1).await;
     let _pending_call = spawn_commit(&client);
-    wait_until(|| client.get_metrics().call_count == 1).await;
+    wait_until("the calls have started", async || client.get_metrics().call_count == 1).await;
     assert_eq!(get_unknown_reason(spawn_commit(&client).await.unwrap()), UnknownReason::Overloaded);
 }
 

@@ -42,7 +42,8 @@ async fn dropping_the_client_closes_its_streams() {
     let client = cluster.connect_client(|_| {}).await;
     assert_eq!(cluster.open_stream_count.load(Ordering::SeqCst), 2);
     drop(client);
-    wait_until(|| cluster.open_stream_count.load(Ordering::SeqCst) == 0).await;
+    wait_until("the streams are closed", async || cluster.open_stream_count.load(Ordering::SeqCst) == 0)
+        .await;
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ use kuroshio_client::{Client, ClientConfig, Commit, Outcome, Unknown, UnknownRea
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply};
 use kuroshio_grpc::{RequestBatch, convert_to_status, decode_stream_request};
 use kuroshio_proto::{Operation, OperationResult, Response};
+pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use tokio::runtime::Runtime;
 use tonic::transport::{Identity, Server, ServerTlsConfig, server::TcpIncoming};
 use tonic::{Request, Status, Streaming};
@@ -19,7 +20,6 @@ use tonic::{Request, Status, Streaming};
 pub const TOKEN: &str = "test-token";
 /// Longer than any test, so that a timer with this duration never decides a result.
 pub const NEVER: Duration = Duration::from_secs(3600);
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One received attempt of a call.
 pub struct Attempt {
@@ -127,8 +127,8 @@ impl MockCluster {
         ClientConfig {
             attempt_timeout: NEVER,
             silence_timeout: NEVER,
-            total_timeout: TEST_TIMEOUT,
-            connect_timeout: TEST_TIMEOUT,
+            total_timeout: WAIT_TIMEOUT,
+            connect_timeout: WAIT_TIMEOUT,
             ..ClientConfig::new(urls, TOKEN)
         }
     }
@@ -138,12 +138,15 @@ impl MockCluster {
         let mut config = self.build_config();
         configure(&mut config);
         let client = Client::connect(config).await.unwrap();
-        wait_until(|| client.get_metrics().connected_gateway_count == self.addresses.len()).await;
+        wait_until("the gateways are connected", async || {
+            client.get_metrics().connected_gateway_count == self.addresses.len()
+        })
+        .await;
         client
     }
 
     pub async fn receive_attempt(&mut self) -> Attempt {
-        tokio::time::timeout(TEST_TIMEOUT, self.attempts.next()).await.expect("no attempt arrived").unwrap()
+        tokio::time::timeout(WAIT_TIMEOUT, self.attempts.next()).await.expect("no attempt arrived").unwrap()
     }
 
     /// Passes every further attempt to `handler`.
@@ -194,12 +197,4 @@ fn open_exchange(
         open_stream_count.fetch_sub(1, Ordering::SeqCst);
     });
     Ok(tonic::Response::new(replies))
-}
-
-pub async fn wait_until(condition: impl Fn() -> bool) {
-    let deadline = tokio::time::Instant::now() + TEST_TIMEOUT;
-    while !condition() {
-        assert!(tokio::time::Instant::now() < deadline, "the condition is false after {TEST_TIMEOUT:?}");
-        tokio::time::sleep(Duration::from_millis(2)).await;
-    }
 }

@@ -9,6 +9,7 @@ use kuroshio_control::{
 };
 use kuroshio_gateway::{GatewayContext, GatewayLimits, NodeInspector, serve_clients};
 use kuroshio_proto::{DiskId, Operation};
+pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use reqwest::{Client, Method, RequestBuilder};
 use serde_json::{Value as Json, json};
 use tokio::net::TcpListener;
@@ -18,8 +19,6 @@ use tokio_util::sync::CancellationToken;
 use crate::local_cluster::{LocalCluster, NODE};
 
 pub const ADMIN_TOKEN: &str = "admin";
-/// Generous, because tests share the machine.
-pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct RecoveringNode;
 
@@ -115,14 +114,4 @@ impl TestGateway {
 pub async fn fetch_json(request: RequestBuilder) -> (u16, Json) {
     let response = request.send().await.unwrap();
     (response.status().as_u16(), response.json().await.unwrap())
-}
-
-pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
-    let poll_condition = async {
-        while !condition().await {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    };
-    let result = tokio::time::timeout(WAIT_TIMEOUT, poll_condition).await;
-    result.unwrap_or_else(|_| panic!("timed out waiting until {description}"));
 }

@@ -10,7 +10,7 @@ use crate::harness::*;
 /// Returns the error with which a message of `local` to `peer` fails.
 async fn wait_for_refusal(local: &TestNode, peer: NodeId) -> Arc<str> {
     let mut error = None;
-    wait_until("the refusal", || {
+    wait_until("the refusal", async || {
         local.send_text(peer, "message");
         error = local.get_status(peer).last_error;
         error.is_some()

@@ -36,7 +36,7 @@ async fn delivers_every_size_once_with_the_sender_id() {
                 priority,
                 expected.iter().map(|(_, message)| message.clone()).collect(),
             );
-            wait_until("all messages", || remote.get_message_count() >= expected.len()).await;
+            wait_until("all messages", async || remote.get_message_count() >= expected.len()).await;
             // Any copy is sent within this time.
             tokio::time::sleep(Duration::from_millis(100)).await;
             let mut received = remote.recorder.messages.lock().clone();
@@ -57,7 +57,7 @@ async fn delivers_the_largest_message_and_drops_a_larger_one() {
         // The normal message is queued later, but does not wait for the bulk message.
         local.send_text(peer, "normal");
         let get_last_message = || remote.recorder.messages.lock().last().unwrap().1.clone();
-        wait_until("the largest message", || get_last_message().len() == largest.len()).await;
+        wait_until("the largest message", async || get_last_message().len() == largest.len()).await;
         assert!(get_last_message() == largest);
         assert!(remote.has_received("normal"));
         assert_eq!(local.get_status(peer).dropped_message_count, 1);
@@ -68,11 +68,11 @@ async fn delivers_the_largest_message_and_drops_a_larger_one() {
 async fn urgent_message_overtakes_a_full_queue() {
     let (local, remote) = start_pair(SAME_REGION, |_| {});
     local.transport.send_messages(SAME_REGION, Priority::Urgent, vec![Bytes::from("first")]);
-    wait_until("both connections", || local.get_status(SAME_REGION).connection_count == 2).await;
+    wait_until("both connections", async || local.get_status(SAME_REGION).connection_count == 2).await;
     local.transport.send_messages(SAME_REGION, Priority::Normal, vec![generate_message(0, 1 << 20); 40]);
     local.transport.send_messages(SAME_REGION, Priority::Urgent, vec![Bytes::from("urgent")]);
     assert_eq!(local.get_status(SAME_REGION).dropped_message_count, 8);
-    wait_until("all accepted messages", || remote.get_message_count() == 34).await;
+    wait_until("all accepted messages", async || remote.get_message_count() == 34).await;
     assert!(remote.has_received("urgent"));
     assert_eq!(remote.recorder.messages.lock().last().unwrap().1.len(), 1 << 20);
 }
@@ -82,10 +82,10 @@ async fn normal_message_overtakes_large_ones() {
     let (local, remote) = start_pair(SAME_REGION, |_| {});
     local.transport.send_messages(SAME_REGION, Priority::Large, vec![Bytes::from("first")]);
     local.send_text(SAME_REGION, "first");
-    wait_until("both connections", || local.get_status(SAME_REGION).connection_count == 2).await;
+    wait_until("both connections", async || local.get_status(SAME_REGION).connection_count == 2).await;
     local.transport.send_messages(SAME_REGION, Priority::Large, vec![generate_message(0, 1 << 20); 16]);
     local.send_text(SAME_REGION, "normal");
-    wait_until("all messages", || remote.get_message_count() == 19).await;
+    wait_until("all messages", async || remote.get_message_count() == 19).await;
     assert_eq!(remote.recorder.messages.lock().last().unwrap().1.len(), 1 << 20);
 }
 
@@ -96,7 +96,7 @@ async fn urgent_message_overtakes_queued_datagrams() {
     // The test and the transport share one thread, so nothing is sent before both calls have returned.
     local.transport.send_messages(OTHER_REGION, Priority::Normal, vec![generate_message(0, 1000); 1000]);
     local.transport.send_messages(OTHER_REGION, Priority::Urgent, vec![Bytes::from("urgent")]);
-    wait_until("the urgent message", || remote.has_received("urgent")).await;
+    wait_until("the urgent message", async || remote.has_received("urgent")).await;
     let messages = remote.recorder.messages.lock();
     let earlier_messages = messages.iter().take_while(|(_, message)| message != "urgent");
     assert!(earlier_messages.filter(|(_, message)| message.len() == 1000).count() < 500);
@@ -109,7 +109,8 @@ async fn replies_on_the_inbound_connection() {
         local.deliver_text(&remote, "request").await;
         remote.send_text(LOCAL, "reply");
         remote.transport.send_messages(LOCAL, Priority::Bulk, vec![Bytes::from("bulk reply")]);
-        wait_until("both replies", || local.has_received("reply") && local.has_received("bulk reply")).await;
+        wait_until("both replies", async || local.has_received("reply") && local.has_received("bulk reply"))
+            .await;
     }
 }
 
@@ -123,8 +124,10 @@ async fn loses_nothing_in_a_simultaneous_open() {
             remote.send_text(LOCAL, "message");
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        wait_until("all messages", || local.get_message_count() == 100 && remote.get_message_count() == 100)
-            .await;
+        wait_until("all messages", async || {
+            local.get_message_count() == 100 && remote.get_message_count() == 100
+        })
+        .await;
     }
 }
 
@@ -146,8 +149,8 @@ async fn copies_and_parity_repair_packet_loss() {
         messages.iter().map(|(_, message)| message.clone()).filter(|message| message != "connected").collect()
     };
     // Without redundancy, about 200 messages are lost; with it, fewer than one on average.
-    wait_until("97% of the messages", || list_received().len() >= 970).await;
-    wait_until("measured loss", || local.get_status(OTHER_REGION).lost_packet_count > 0).await;
+    wait_until("97% of the messages", async || list_received().len() >= 970).await;
+    wait_until("measured loss", async || local.get_status(OTHER_REGION).lost_packet_count > 0).await;
     let received = list_received();
     assert_eq!(received.iter().collect::<BTreeSet<_>>().len(), received.len(), "a message was duplicated");
     assert!(received.iter().all(|message| sent.contains(message)));
@@ -159,8 +162,10 @@ async fn streams_are_reliable_under_packet_loss() {
     local.deliver_text(&remote, "connected").await;
     let message = generate_message(0, 24 << 20);
     local.transport.send_messages(OTHER_REGION, Priority::Bulk, vec![message.clone()]);
-    wait_until("the bulk message", || remote.recorder.messages.lock().contains(&(LOCAL, message.clone())))
-        .await;
+    wait_until("the bulk message", async || {
+        remote.recorder.messages.lock().contains(&(LOCAL, message.clone()))
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -205,13 +210,13 @@ async fn reports_congestion_on_a_capped_link_and_recovers() {
             ..Emulation::default()
         });
     });
-    wait_until("congestion", || {
+    wait_until("congestion", async || {
         local.transport.send_messages(OTHER_REGION, Priority::Normal, vec![generate_message(0, 1000); 50]);
         let status = local.get_status(OTHER_REGION);
         status.is_congested && status.copy_count == 0
     })
     .await;
-    wait_until("recovery", || {
+    wait_until("recovery", async || {
         let status = local.get_status(OTHER_REGION);
         !status.is_congested && status.copy_count > 0
     })

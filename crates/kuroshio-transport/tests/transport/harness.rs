@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kuroshio_proto::{NodeId, RegionId};
+pub use kuroshio_testing::wait_until;
 use kuroshio_transport::{
     ClusterAuthority, LinkStatus, MessageHandler, Priority, RedundancyConfig, Transport, TransportConfig,
 };
@@ -80,7 +80,7 @@ impl TestNode {
 
     /// Sends `text` repeatedly until `receiver` has it.
     pub async fn deliver_text(&self, receiver: &TestNode, text: &'static str) {
-        wait_until(text, || {
+        wait_until(text, async || {
             self.send_text(receiver.config.node, text);
             receiver.has_received(text)
         })
@@ -98,12 +98,4 @@ pub fn start_pair(peer: NodeId, configure: impl Fn(&mut TransportConfig)) -> (Te
     });
     local.add_peer(&remote);
     (local, remote)
-}
-
-pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !condition() {
-        assert!(Instant::now() < deadline, "timeout while waiting for: {description}");
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
 }

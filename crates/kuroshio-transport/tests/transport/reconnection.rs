@@ -16,9 +16,9 @@ async fn reports_a_stopped_peer_once_and_reconnects_after_its_restart() {
     for peer in PEERS {
         let (local, remote) = start_pair(peer, |_| {});
         local.transport.keep_link_warm(peer);
-        wait_until("the warm connection", || local.get_status(peer).is_connected).await;
+        wait_until("the warm connection", async || local.get_status(peer).is_connected).await;
         remote.transport.shut_down().await;
-        wait_until("the disconnect", || {
+        wait_until("the disconnect", async || {
             local.send_text(peer, "lost");
             !local.recorder.disconnects.lock().is_empty()
         })
@@ -29,7 +29,7 @@ async fn reports_a_stopped_peer_once_and_reconnects_after_its_restart() {
         assert!(!local.get_status(peer).is_connected);
 
         let restarted = TestNode::start(remote.config.clone());
-        wait_until("the second connection", || local.get_status(peer).connection_count == 2).await;
+        wait_until("the second connection", async || local.get_status(peer).connection_count == 2).await;
         local.deliver_text(&restarted, "after restart").await;
     }
 }
@@ -86,7 +86,7 @@ async fn closes_the_connection_of_a_removed_peer_without_a_failure() {
         let (local, remote) = start_pair(peer, |_| {});
         local.deliver_text(&remote, "message").await;
         local.transport.remove_peer(peer);
-        wait_until("the close", || !remote.get_status(LOCAL).is_connected).await;
+        wait_until("the close", async || !remote.get_status(LOCAL).is_connected).await;
         assert_eq!(local.transport.list_links(), []);
         assert_eq!(*remote.recorder.disconnects.lock(), []);
         assert_eq!(*local.recorder.disconnects.lock(), []);

@@ -51,7 +51,7 @@ async fn tokens_work_through_a_url_until_rotated_or_revoked() {
     };
     let wait_until_refused = async |issued| {
         let is_refused = async || run_with_token("list game", issued).await.status.code() == Some(1);
-        wait_until("the token is refused", async || is_refused().await.then_some(())).await;
+        wait_until("the token is refused", is_refused).await;
     };
     expect_exit_code(&run_with_token("list game", &issued).await, 0);
     let refusal = parse_lines(&run_with_token(&format!("commit game {DEPOSIT} --json"), &issued).await, 4);

@@ -13,27 +13,14 @@ use std::time::{Duration, Instant};
 use kuroshio_client::{
     Client, ClientConfig, ClusterFile, ClusterNode, Commit, CommitOutcome, Database, DatabaseDefinition,
 };
+pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value as Json;
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kuroshio");
-/// Generous, because tests share the machine.
-pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The client ports of one test cluster. Its peer ports are 1,000 higher.
 const PORT_BLOCK_SIZE: u16 = 50;
-
-/// Polls `condition` until it returns a value, and panics with `description` after [`WAIT_TIMEOUT`].
-pub async fn wait_until<T>(description: &str, mut condition: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    loop {
-        if let Some(value) = condition().await {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-}
 
 /// Reserves a block of ports below the ephemeral range, for as long as the returned listener is open.
 pub fn reserve_base_port() -> (u16, TcpListener) {
@@ -201,8 +188,7 @@ impl TestCluster {
 
     pub async fn wait_until_ready(&self) {
         for ClusterNode { name, .. } in &self.file.nodes {
-            wait_until(&format!("{name} is ready"), async || self.is_node_ready(name).await.then_some(()))
-                .await;
+            wait_until(&format!("{name} is ready"), async || self.is_node_ready(name).await).await;
         }
     }
 
@@ -216,7 +202,7 @@ impl TestCluster {
         self.signal_node(name, signal);
         let url = format!("{}/healthz", self.get_node(name).url);
         let has_ended = async || lock_file.try_lock().is_ok() && self.http.get(&url).send().await.is_err();
-        wait_until(&format!("{name} has ended"), async || has_ended().await.then_some(())).await;
+        wait_until(&format!("{name} has ended"), has_ended).await;
     }
 
     pub async fn kill_node(&self, name: &str) {

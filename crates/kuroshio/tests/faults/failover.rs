@@ -182,7 +182,7 @@ async fn leader_with_a_stalled_disk_is_replaced() {
     let (load, leader) = (ledger.start_load(2000.0), cluster.find_leader(DATABASE_NAME).await);
     ledger.wait_for_commits(100).await;
     cluster.inject_faults(&leader, Faults { fsync_stall_ms: u32::MAX, ..Faults::default() }).await;
-    let has_successor = async || (cluster.find_leader(DATABASE_NAME).await != leader).then_some(());
+    let has_successor = async || cluster.find_leader(DATABASE_NAME).await != leader;
     wait_until("another node leads", has_successor).await;
     ledger.commit_additions(100).await;
     cluster.inject_faults(&leader, Faults::default()).await;

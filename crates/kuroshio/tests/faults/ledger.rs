@@ -113,8 +113,7 @@ impl Ledger {
     pub async fn wait_for_commits(&self, count: i64) {
         let read_count = || self.committed_call_count.load(Ordering::Relaxed);
         let target_count = read_count() + count;
-        wait_until("more additions have committed", async || (read_count() >= target_count).then_some(()))
-            .await;
+        wait_until("more additions have committed", async || read_count() >= target_count).await;
     }
 
     /// Follows the feed and reads through each of `clients`, to expose any result that is visible too early.

@@ -86,7 +86,7 @@ async fn cluster_that_does_not_recover_fails_the_run() {
                 .iter()
                 .any(|record| record.name.contains("short"))
         };
-        wait_until("the load has begun", async || has_load().await.then_some(())).await;
+        wait_until("the load has begun", has_load).await;
         for name in &cluster.list_node_names()[1..] {
             cluster.stop_node(name, Signal::KILL).await;
         }

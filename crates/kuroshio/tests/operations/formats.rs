@@ -121,7 +121,7 @@ async fn write_fixture() {
             record_exchange(tenant_token, "POST", format!("{GAME}/{operation}"), body).await;
         }
         let has_flushed = async || cluster.read_metric(NODE_NAME, "kuroshio_store_file_bytes").await > 8000.0;
-        wait_until("the store has flushed", async || has_flushed().await.then_some(())).await;
+        wait_until("the store has flushed", has_flushed).await;
     }
     let ranges = json!({"keys": [["gold"]], "ranges": [{"prefix": ["stored"]}, {"prefix": ["logged"]}]});
     record_exchange(tenant_token, "POST", format!("{GAME}/read"), ranges).await;

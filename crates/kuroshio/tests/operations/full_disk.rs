@@ -107,7 +107,7 @@ async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
     deployment.connect_client("east").await.delete_database("archive").await.unwrap();
     wait_until("half of the disk is free", async || {
         let space = rustix::fs::statvfs(&file_system.path).unwrap();
-        (space.f_bavail > space.f_blocks / 2).then_some(())
+        space.f_bavail > space.f_blocks / 2
     })
     .await;
     assert_committed(write_values(&game, 0).await);

@@ -75,7 +75,7 @@ impl Load {
         let expected_count = self.progress.commit_count.load(Relaxed) + 3 * self.clients.len() as i64;
         wait_until("the clients commit", async || {
             assert!(self.clients.try_join_next().is_none(), "a client has failed");
-            (self.progress.commit_count.load(Relaxed) >= expected_count).then_some(())
+            self.progress.commit_count.load(Relaxed) >= expected_count
         })
         .await;
     }

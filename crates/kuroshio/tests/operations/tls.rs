@@ -50,7 +50,7 @@ impl Deployment {
         let count_reloads = || self.read_log(index).matches(RELOAD_MESSAGE).count();
         let earlier_count = count_reloads();
         self.signal_node(index, Signal::HUP);
-        wait_until("the node reloads", async || (count_reloads() > earlier_count).then_some(())).await;
+        wait_until("the node reloads", async || count_reloads() > earlier_count).await;
     }
 
     async fn reload_nodes(&self) {
