@@ -148,10 +148,11 @@ paths:
               schema:
                 $ref: "#/components/schemas/Definition"
                 unevaluatedProperties: false
-                required: [moving_to, move_count, leader, replicas, sequence, size_bytes]
+                required: [moving_to, move_count, revision, leader, replicas, sequence, size_bytes]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
+                  revision: {type: integer, description: "Increases with every creation, deletion and change of the settings."}
                   leader: {type: [string, "null"]}
                   replicas: {type: array, items: {type: string}}
                   sequence: {oneOf: [$ref: "#/components/schemas/Int64", type: "null"]}
@@ -160,6 +161,8 @@ paths:
     delete:
       operationId: deleteDatabase
       summary: Deletes a database with all its keys.
+      parameters:
+        - {name: revision, in: query, description: A database of another revision is a conflict., schema: {type: integer, minimum: 0}}
       responses:
         "200":
           description: The database is deleted.

@@ -10,6 +10,7 @@ leak it?
 | `/metrics` showed the version, the topology and the rate of each dedicated shard to anyone | Require `read` on `*`, like the status page: Prometheus could then read all data. A second port: one more listener and certificate, and still open to tenants in the same network | The access level `monitor`, also for the status page. `kuroshio dev`, which listens on loopback, stays open |
 | An HTTP proxy voids the rule that keeps Deno's writes at most once | The node cannot restore the rule through a proxy | Refuse a write without a request id if it has a proxy's header. A proxy that adds none is still undetected |
 | Without systemd's `UMask`, the log, the store and a backup in an existing directory were readable by all local users | A mode at each `open`: RocksDB and `object_store` create their own files | The program sets its umask |
+| An SDK retried a deletion on another node. The first attempt, delayed on a paused node, could then delete a database that was created again | Never retry: the abandoned attempt is just as dangerous. A request id: the catalog would need records for it | The SDKs read the `revision` first, and every attempt names it. A plain `DELETE` stays unconditional |
 | The TypeScript SDK stored NaN as `null` and a `Map` as `{}` | | It throws |
 
 ## Request records above the size quota

@@ -126,8 +126,8 @@ Writing the check of recreated names showed two limits that the manual did not s
 
 - A replica that lags answers an eventual read from the deleted database. It cannot know of the deletion, and neither can a
   gateway with an old catalog. `verify` records such a read as unknown.
-- Administrative calls have no request id. `verify` therefore reuses a name only after a deletion that took under 3 s, and gives
-  that database no string ids, whose late copies would execute in its successor.
+- A delayed deletion could remove a later database, until [deletions named a revision](safe-defaults.md). `verify` gives a database
+  whose name it reuses no string ids, whose late copies would execute in its successor.
 
 A second reading of the replica, the pipeline, moves, backups, the log and the gateway found no wrong answer. Bundles at the
 limits (a `delete_range` of 10,000 keys of 2 KiB with deadlines, which is one entry of about 40 MB; 100 failed checks and 1,000

@@ -59,6 +59,8 @@ pub struct DatabaseDescription {
     pub moving_to: Option<String>,
     /// The moves that have begun under this name, also automatic ones. Each that completes takes one sequence number.
     pub move_count: u64,
+    /// Increases with every creation, deletion and change of the settings under this name.
+    pub revision: u64,
 }
 
 impl DatabaseDefinition {
@@ -122,9 +124,19 @@ impl Client {
             size_bytes,
             moving_to,
             move_count,
+            revision,
         } = self.call_unary(v1::DatabaseName { name: name.into() }, send).await?;
         let record = definition.unwrap_or_default().into();
-        Ok(DatabaseDescription { record, leader, replicas, sequence, size_bytes, moving_to, move_count })
+        Ok(DatabaseDescription {
+            record,
+            leader,
+            replicas,
+            sequence,
+            size_bytes,
+            moving_to,
+            move_count,
+            revision,
+        })
     }
 
     /// Returns up to `limit` databases whose names follow `after`, and the `after` of the next page if there is one.
@@ -167,11 +179,18 @@ impl Client {
         }
     }
 
-    /// Deletes a database with all its keys. `DatabaseNotFound` includes its deletion by an earlier attempt of
-    /// this call.
+    /// Deletes a database with all its keys. It succeeds if the database is already deleted. All attempts name the
+    /// revision that the database has now, so none can delete a later one, and a concurrent change is a `Conflict`.
     pub async fn delete_database(&self, name: &str) -> Result<(), RequestError> {
+        let revision = match self.describe_database(name).await {
+            // No database has revision 0. The request still finishes an interrupted deletion.
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => 0,
+            result => result?.revision,
+        };
         let send = |mut stub: GatewayStub, request| async move { stub.delete_database(request).await };
-        self.call_unary(v1::DatabaseName { name: name.into() }, send).await.map(drop)
+        self.call_unary(v1::DeleteDatabaseRequest { name: name.into(), revision: Some(revision) }, send)
+            .await
+            .map(drop)
     }
 
     /// Calls `send` until it succeeds or fails for good. The request must be safe to repeat.

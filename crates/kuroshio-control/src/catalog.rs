@@ -24,6 +24,7 @@ use crate::catalog_client::{CatalogClient, build_catalog_error};
 use crate::coalesced_reader::CoalescedReader;
 use crate::database::PlannedChange;
 use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
+use crate::membership::build_conflict;
 use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::record::{Record, Table};
 use crate::replication::{Replicator, load_stored_copy};
@@ -233,12 +234,18 @@ impl Catalog {
     }
 
     /// Deletes a database and returns once its shard has done so. It also succeeds if the database is already
-    /// deleted, so that a retry does; a name that never existed is `DatabaseNotFound`.
-    pub async fn delete_database(&self, name: &str) -> Result<(), RequestError> {
+    /// deleted, so that a retry does; a name that never existed is `DatabaseNotFound`. With `revision`, a database of
+    /// another revision is a `Conflict`, so a delayed copy of the request cannot delete a later database of that name.
+    pub async fn delete_database(&self, name: &str, revision: Option<u64>) -> Result<(), RequestError> {
         validate_database_name(name).map_err(|_| build_not_found_error(name))?;
         let plan_deletion = |_, current: Option<&DatabaseRecord>| match current {
             None => Err(build_not_found_error(name)),
             Some(record) if record.state == DatabaseState::Deleted => Ok(PlannedChange::Keep),
+            Some(record) if let Some(expected) = revision.filter(|&expected| expected != record.revision) => {
+                let message =
+                    format!("database {name:?} has revision {}, expected {expected}", record.revision);
+                Err(build_conflict(message))
+            }
             Some(record) => Ok(PlannedChange::Replace(
                 record.build_next_revision(DatabaseState::Deleting, record.settings.clone()),
             )),
@@ -300,6 +307,7 @@ impl Catalog {
             settings: record.settings.clone(),
             moving_to: record.move_target.map(|target| topology.get_region_name(target.shard.get_region())),
             move_count: record.move_count.max(database.as_ref().map_or(0, |status| status.move_count)),
+            revision: record.revision,
             leader: leader.map(|node| topology.get_node_name(node)),
             replicas: replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
             sequence: database.as_ref().map(|status| status.sequence),
@@ -377,7 +385,7 @@ mod tests {
         require_send(catalog.run_replication());
         require_send(catalog.resolve_database(""));
         require_send(catalog.create_databases(Vec::new()));
-        require_send(catalog.delete_database(""));
+        require_send(catalog.delete_database("", None));
         require_send(catalog.move_database("", "", None));
         require_send(catalog.describe_database(""));
         require_send(catalog.list_databases(None, 1));

@@ -273,6 +273,8 @@ pub struct DatabaseDescription {
     pub moving_to: Option<String>,
     /// The moves that have begun under this name. Each that completes takes one sequence number.
     pub move_count: u64,
+    /// Increases with every creation, deletion and change of the settings under this name.
+    pub revision: u64,
     /// The name of the leader's node, or `None` if no leader answered.
     pub leader: Option<String>,
     /// The names of the voters' nodes.

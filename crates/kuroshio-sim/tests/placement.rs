@@ -301,7 +301,7 @@ fn moves_from_a_retired_region_end_and_its_lost_databases_can_only_be_deleted() 
         let error = create_database("new", "region-2").await.unwrap_err().to_string();
         assert!(error.contains(r#"expected one of ["region-0", "region-1"]"#), "{error}");
         let move_error = catalog.move_database("resident", "region-0", None).await.unwrap_err();
-        catalog.delete_database("resident").await.unwrap();
+        catalog.delete_database("resident", None).await.unwrap();
         for error in [move_error, create_database("resident", "region-0").await.unwrap_err()] {
             assert!(error.to_string().contains("was lost with the retired region"), "{error}");
         }

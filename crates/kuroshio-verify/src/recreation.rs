@@ -1,16 +1,11 @@
 //! The creation of a database under the name of one that an earlier round has deleted.
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use kuroshio_proto::{Operation, ReadRequest, RequestError, UnknownReason};
 
 use crate::recorder::{RecordedDatabase, send_operation};
 use crate::run::Run;
-
-/// A slower deletion may have left an attempt on a paused node, which would delete the next database of that name.
-const MAX_DELETION_DURATION: Duration = Duration::from_secs(3);
 
 /// What remains known of a deleted database.
 pub(crate) struct DeletedDatabase {
@@ -20,14 +15,12 @@ pub(crate) struct DeletedDatabase {
 }
 
 impl DeletedDatabase {
-    /// Deletes `database`. Returns `None` if its name must not be used again.
-    pub(crate) async fn delete_database(run: &Run, database: &RecordedDatabase) -> Result<Option<Self>> {
-        let (name, start_time) = (database.get_name().to_owned(), Instant::now());
+    /// Deletes `database`.
+    pub(crate) async fn delete_database(run: &Run, database: &RecordedDatabase) -> Result<Self> {
+        let name = database.get_name().to_owned();
         run.delete_database(&name).await?;
         let last_sequence = database.lock_history().find_last_sequence();
-        let deleted =
-            Self { name, last_sequence, recorded_commits: database.sample_recorded_commits(last_sequence) };
-        Ok((start_time.elapsed() < MAX_DELETION_DURATION).then_some(deleted))
+        Ok(Self { name, last_sequence, recorded_commits: database.sample_recorded_commits(last_sequence) })
     }
 
     /// Checks the database that was just created under this name, and returns its initial sequence number.

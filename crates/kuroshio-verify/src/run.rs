@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use kuroshio_checker::{ClockBounds, Summary};
 use kuroshio_client::{Client, ClientConfig, ClusterFile, CommitOutcome, DatabaseDefinition};
-use kuroshio_proto::{Bundle, RequestError};
+use kuroshio_proto::{Bundle, RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -257,7 +257,13 @@ impl Run {
 
     pub(crate) async fn delete_database(&self, name: &str) -> Result<()> {
         let deletion = self.retry_until_recovered(|client| async {
-            allow_deleted(client.delete_database(name).await).map(drop)
+            match client.delete_database(name).await {
+                // A delayed attempt of the creation has created the database again.
+                Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict => {
+                    Err(Unknown { reason: UnknownReason::Unavailable, ..cause }.into())
+                }
+                result => allow_deleted(result).map(drop),
+            }
         });
         deletion.await.with_context(|| format!("cannot delete database {name}"))
     }

@@ -194,7 +194,7 @@ impl DatabaseLoad {
                 check_restore(run, database).await?;
             }
             let deleted = DeletedDatabase::delete_database(run, database).await?;
-            Ok(deleted.filter(|_| self.index == RECREATED_INDEX))
+            Ok((self.index == RECREATED_INDEX).then_some(deleted))
         };
         result.await.unwrap_or_else(|error| {
             run.record_result(Err(error));

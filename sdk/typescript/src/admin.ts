@@ -32,6 +32,8 @@ export interface DatabaseDescription extends DatabaseRecord {
   movingTo: string | null;
   /** The moves that have begun under this name, also automatic ones. */
   moveCount: number;
+  /** Increases with every creation, deletion and change of the settings under this name. */
+  revision: number;
   leader: string | null;
   replicas: string[];
   sequence: bigint | null;
@@ -69,6 +71,7 @@ export interface WireDatabaseRecord {
 interface WireDatabaseDescription extends WireDatabaseRecord {
   moving_to: string | null;
   move_count: WireInteger;
+  revision: WireInteger;
   leader: string | null;
   replicas: string[];
   sequence: WireInteger | null;
@@ -112,6 +115,7 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
     ...decodeDatabaseRecord(reply),
     movingTo: reply.moving_to,
     moveCount: Number(reply.move_count),
+    revision: Number(reply.revision),
     leader: reply.leader,
     replicas: [...reply.replicas],
     sequence: reply.sequence === null ? null : BigInt(reply.sequence),

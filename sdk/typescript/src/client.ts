@@ -97,9 +97,17 @@ export class Client {
     return this.#sendRequest({ method: "POST", path, body }, requireField("moving_to"));
   }
 
-  /** Returns false if the database did not exist, which a retry also finds after a lost reply. */
-  deleteDatabase(name: string): Promise<boolean> {
-    return this.#deleteResource(formatDatabasePath(name), "deleted", "database_not_found");
+  /**
+   * Returns false if no database ever had the name. All attempts name the revision that the database has now, so none
+   * can delete a later one, and a concurrent change is a `conflict`.
+   */
+  async deleteDatabase(name: string): Promise<boolean> {
+    const { revision } = await this.describeDatabase(name).catch((error: unknown) => {
+      // No database has revision 0. The request still finishes an interrupted deletion.
+      if (error instanceof RequestError && error.reason === "database_not_found") return { revision: 0 };
+      throw error;
+    });
+    return this.#deleteResource(appendQuery(formatDatabasePath(name), { revision }), "deleted", "database_not_found");
   }
 
   /** Issues a token. The request is never retried, because each copy would issue another token. */

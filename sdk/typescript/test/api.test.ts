@@ -200,6 +200,22 @@ test("feed iterators share polls, and each gets its own changes", async () => {
   await waitUntil("the poll without iterators has ended", () => client.getMetrics().pendingCallCount === 0);
 });
 
+test("a delayed copy of a deletion spares a later database of the name", async () => {
+  let sendCopy: (() => Promise<Response>) | undefined;
+  const client = cluster.connectClient({
+    fetch: (url, init) => {
+      if (init.method === "DELETE") sendCopy = () => fetch(url, { method: "DELETE", headers: init.headers });
+      return fetch(url, init);
+    },
+  });
+  await client.createDatabase({ name: "recreated", homeRegion });
+  assert.equal(await client.deleteDatabase("recreated"), true);
+  assert.equal((await sendCopy?.())?.status, 200);
+  await client.createDatabase({ name: "recreated", homeRegion });
+  assert.equal((await sendCopy?.())?.status, 409);
+  assert.equal((await client.describeDatabase("recreated")).revision, 3);
+});
+
 test("databases are created, configured, listed and deleted", async () => {
   const client = cluster.connectClient();
   const names = createRange(5).map((index) => `zone-${index}`);

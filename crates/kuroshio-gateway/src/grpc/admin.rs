@@ -74,9 +74,19 @@ pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDesc
         size_bytes,
         moving_to,
         move_count,
+        revision,
     } = description;
     let definition = Some(build_definition(name, home_region, survive, settings));
-    v1::DatabaseDescription { definition, leader, replicas, sequence, size_bytes, moving_to, move_count }
+    v1::DatabaseDescription {
+        definition,
+        leader,
+        replicas,
+        sequence,
+        size_bytes,
+        moving_to,
+        move_count,
+        revision,
+    }
 }
 
 pub fn parse_token_definition(definition: v1::TokenDefinition) -> Result<TokenDefinition, InvalidRequest> {

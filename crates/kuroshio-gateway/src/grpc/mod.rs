@@ -219,9 +219,9 @@ impl Kuroshio for GrpcApi {
         .await
     }
 
-    async fn delete_database(&self, request: Request<v1::DatabaseName>) -> CallResult<v1::Empty> {
+    async fn delete_database(&self, request: Request<v1::DeleteDatabaseRequest>) -> CallResult<v1::Empty> {
         self.handle_call(request, |session, message| async move {
-            self.0.delete_database(&session, &message.name).await.map(|()| v1::Empty {})
+            self.0.delete_database(&session, &message.name, message.revision).await.map(|()| v1::Empty {})
         })
         .await
     }

@@ -151,6 +151,7 @@ pub async fn describe_database(
         );
         object.add_field("moving_to", &database.moving_to);
         object.add_field("move_count", &database.move_count);
+        object.add_field("revision", &database.revision);
         object.add_field("leader", &database.leader);
         object.add_field("replicas", &database.replicas);
         object.add_field("sequence", &database.sequence);
@@ -173,12 +174,19 @@ pub async fn move_database(
     Ok((StatusCode::ACCEPTED, response).into_response())
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeletionParameters {
+    revision: Option<u64>,
+}
+
 pub async fn delete_database(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
+    QueryParameters(DeletionParameters { revision }): QueryParameters<DeletionParameters>,
 ) -> HttpResult {
-    service.delete_database(&session, &name).await?;
+    service.delete_database(&session, &name, revision).await?;
     Ok(reply_with_object(|object| object.add_field("deleted", &true)))
 }
 

@@ -39,10 +39,15 @@ impl Service {
         self.catalog.describe_database(name).await
     }
 
-    /// Deletes the database `name`.
-    pub async fn delete_database(&self, session: &Session, name: &str) -> Result<(), RequestError> {
+    /// Deletes the database `name`, unless it has another `revision`.
+    pub async fn delete_database(
+        &self,
+        session: &Session,
+        name: &str,
+        revision: Option<u64>,
+    ) -> Result<(), RequestError> {
         session.authorize_access(name, Access::Admin)?;
-        self.catalog.delete_database(name).await
+        self.catalog.delete_database(name, revision).await
     }
 
     /// Starts a move of the database `name`.

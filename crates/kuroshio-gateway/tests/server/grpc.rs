@@ -290,7 +290,9 @@ async fn databases_are_created_updated_listed_and_deleted() {
         client.create_database(DatabaseDefinition::new("b", "mars")).await,
         Err(RequestError::Invalid(_))
     ));
-    assert_eq!(client.delete_database("a").await, Ok(()));
+    for _ in 0..2 {
+        assert_eq!(client.delete_database("a").await, Ok(()));
+    }
     assert_eq!(
         get_reason(&client.get_database("a").get_entry(key!["a"]).await),
         Some(UnknownReason::DatabaseNotFound)

@@ -106,7 +106,7 @@ impl CatalogWorkload {
                 if choice == 0 && catalog.create_databases(vec![definition]).await.is_ok() {
                     workload.0.created_names.borrow_mut().push(name);
                 } else if choice == 1 && DELETED_NAMES.contains(&name) {
-                    let result = catalog.delete_database(name).await;
+                    let result = catalog.delete_database(name, None).await;
                     tracing::debug!(name, ?result, "a deletion ended");
                 } else if choice == 2 {
                     let result = catalog.move_database_to_shard(name, target).await;
