@@ -8,7 +8,6 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::Once;
-use std::time::{Duration, Instant};
 
 use kuroshio_client::{
     Client, ClientConfig, ClusterFile, ClusterNode, Commit, CommitOutcome, Database, DatabaseDefinition,
