@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use kuroshio_client::{DatabaseDefinition, generate_request_id};
 use kuroshio_progress::start_step_progress;
-use kuroshio_proto::{Bundle, Mutation, Outcome};
+use kuroshio_proto::{Bundle, Mutation, Outcome, RequestError};
 use tokio::sync::{Mutex, Semaphore};
 
 use crate::history::{History, Interval, Record};
@@ -19,6 +19,8 @@ use crate::run::RunContext;
 const DATABASES_PER_REQUEST: usize = 2000;
 const CONCURRENT_CREATION_COUNT: usize = 4;
 const MAX_CONCURRENT_PRELOAD_COUNT: usize = 2048;
+/// Each attempt lasts a whole timeout. One overloaded shard should not end a load of many minutes.
+const MAX_PRELOAD_ATTEMPT_COUNT: u32 = 4;
 /// A database has one group of this many bundles in flight. With a continuous backlog, a slow shard would take the whole
 /// window, and the SDK's throttle would prefer new bundles until the oldest timed out.
 const GROUP_BUNDLE_COUNT: u32 = 4;
@@ -110,9 +112,16 @@ async fn commit_preload_bundle(
     });
     let bundle = Bundle { checks: Vec::new(), mutations: mutations.collect() };
     let name = context.plan.get_database_name(database);
-    let outcome =
-        context.get_home_connection(database).commit_bundle(name, generate_request_id(), bundle).await;
-    let outcome = outcome.with_context(|| format!("preloading {name}"))?;
+    let (connection, id) = (context.get_home_connection(database), generate_request_id());
+    let mut attempt_count = 0;
+    let outcome = loop {
+        attempt_count += 1;
+        match connection.commit_bundle(name, id.clone(), bundle.clone()).await {
+            Err(RequestError::Unknown(cause))
+                if cause.reason.is_retryable() && attempt_count < MAX_PRELOAD_ATTEMPT_COUNT => {}
+            result => break result.with_context(|| format!("preloading {name}"))?,
+        }
+    };
     if let Outcome::NotCommitted(rejection) = &outcome {
         bail!("preloading {name}: the bundle was rejected with {:?}", rejection.reason);
     }
