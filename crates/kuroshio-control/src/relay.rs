@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog_client::{CatalogClient, LOOKUP_TIMEOUT};
 use crate::record::{CatalogUpdate, RecordChange};
 use crate::regional::RegionalDatabase;
-use crate::replication::{FEED_WAIT_MS, fetch_events};
+use crate::replication::{FEED_EVENT_LIMIT, FEED_WAIT_MS, fetch_events};
 use crate::{Catalog, PlacementHost, get_control_shard};
 
 const FORMAT_VERSION: u8 = 1;
@@ -94,7 +94,7 @@ async fn relay_events(
         // The polls of all regions expire together, so that one read barrier of the catalog confirms them.
         let one_way_ms = catalog.get_topology().get_rtt_ms(region, ShardId::CATALOG.get_region()) / 2.0;
         let wait_ms = client.compute_aligned_delay_ms(FEED_WAIT_MS, one_way_ms as u64);
-        let events = fetch_events(client, after, wait_ms).await?;
+        let events = fetch_events(client, after, FEED_EVENT_LIMIT, wait_ms).await?;
         let next_after = after + events.len() as u64;
         for chunks in split_events(after, events).chunks(MAX_BUNDLE_CHUNK_COUNT) {
             let mutations = (0u32..).zip(chunks).map(|(index, chunk)| {

@@ -25,9 +25,27 @@ use crate::{ClusterSpec, ControlStorage};
 
 /// Short enough that a lost reply delays a revocation by much less than 10 s.
 pub(crate) const FEED_WAIT_MS: u32 = 3_000;
-const FEED_EVENT_LIMIT: u32 = 1_000;
+pub(crate) const FEED_EVENT_LIMIT: u32 = 1_000;
 /// The stored copy is rewritten once the appended frames exceed both this size and that of the snapshot.
 const MIN_COMPACTION_BYTES: usize = 1 << 20;
+
+/// The number of events to request. After a bulk creation, full pages for all nodes can take the catalog's leader longer
+/// than the timeout to send. If every node then asked for a full page again, none would ever arrive in time.
+struct PageLimit(u32);
+
+impl PageLimit {
+    /// A page of one event would not show that more may follow.
+    const MIN_EVENT_COUNT: u32 = 2;
+
+    /// Takes the length of a page, or `None` after a failure.
+    fn record_page(&mut self, event_count: Option<usize>) {
+        self.0 = match event_count {
+            None => Self::MIN_EVENT_COUNT,
+            Some(event_count) if event_count < self.0 as usize => self.0,
+            Some(_) => (2 * self.0).min(FEED_EVENT_LIMIT),
+        };
+    }
+}
 
 pub(crate) struct Replicator {
     client: CatalogClient,
@@ -37,6 +55,7 @@ pub(crate) struct Replicator {
     relay: RelayFollower,
     /// Whether the latest page from the catalog itself had several events, so that more may follow.
     is_catching_up: bool,
+    page_limit: PageLimit,
     /// The bytes that may be appended before a rewrite, or `None` if the stored copy may differ from the cache.
     append_budget_bytes: Option<usize>,
 }
@@ -57,9 +76,10 @@ pub(crate) fn load_stored_copy(storage: &dyn ControlStorage, cache: &CatalogCach
 pub(crate) async fn fetch_events(
     client: &CatalogClient,
     after: u64,
+    limit: u32,
     wait_ms: u32,
 ) -> Result<Vec<Vec<RecordChange>>, Unknown> {
-    let request = ChangesRequest { after: Some(after), limit: FEED_EVENT_LIMIT, wait_ms, prefix: None };
+    let request = ChangesRequest { after: Some(after), limit, wait_ms, prefix: None };
     let page = match client
         .cluster
         .call_operation(CATALOG_ROUTE, &Operation::Changes(request), LOOKUP_TIMEOUT)
@@ -89,7 +109,16 @@ impl Replicator {
         relay_region: Arc<OnceLock<RegionId>>,
     ) -> Self {
         let relay = RelayFollower::new(relay_region);
-        Self { client, cache, spec, storage, relay, is_catching_up: false, append_budget_bytes: None }
+        Self {
+            client,
+            cache,
+            spec,
+            storage,
+            relay,
+            is_catching_up: false,
+            page_limit: PageLimit(FEED_EVENT_LIMIT),
+            append_budget_bytes: None,
+        }
     }
 
     pub(crate) async fn run_forever(mut self) {
@@ -132,7 +161,7 @@ impl Replicator {
         }
     }
 
-    async fn fetch_snapshot(&self) -> Result<CatalogUpdate, Unknown> {
+    async fn fetch_snapshot(&mut self) -> Result<CatalogUpdate, Unknown> {
         let all_keys = KeyRange { start: Key::default(), end: Key(vec![0xff].into()) };
         let mut page = self.client.read_page(all_keys, MAX_READ_ENTRY_COUNT).await?;
         let mut update = CatalogUpdate { sequence: page.sequence, is_snapshot: true, changes: Vec::new() };
@@ -150,8 +179,10 @@ impl Replicator {
     }
 
     /// Adds the next page of the catalog's own feed to `update`.
-    async fn extend_from_feed(&self, update: &mut CatalogUpdate, wait_ms: u32) -> Result<(), Unknown> {
-        let events = fetch_events(&self.client, update.sequence, wait_ms).await?;
+    async fn extend_from_feed(&mut self, update: &mut CatalogUpdate, wait_ms: u32) -> Result<(), Unknown> {
+        let result = fetch_events(&self.client, update.sequence, self.page_limit.0, wait_ms).await;
+        self.page_limit.record_page(result.as_ref().ok().map(Vec::len));
+        let events = result?;
         update.sequence += events.len() as u64;
         update.changes.extend(events.into_iter().flatten());
         Ok(())
@@ -181,5 +212,21 @@ impl Replicator {
             Ok(()) => self.append_budget_bytes = Some(budget_bytes),
             Err(error) => tracing::warn!(%error, "cannot store the copy of the catalog"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn page_limit_falls_after_a_failure_and_grows_with_full_pages() {
+        let mut limit = PageLimit(FEED_EVENT_LIMIT);
+        let limits =
+            [Some(1000), None, Some(2), Some(4), Some(0), Some(7), Some(8), None].map(|event_count| {
+                limit.record_page(event_count);
+                limit.0
+            });
+        assert_eq!(limits, [1000, 2, 4, 8, 8, 8, 16, 2]);
     }
 }
