@@ -34,7 +34,7 @@ that rises from 27,000/s to 162,000/s in six steps of 8 s:
 | The same on a later commit | 99,000 | 71,000 | 128,000 | 35,628 |
 
 These runs vary too much to show a gain of the budget by itself, and it does not remove the collapse: in one run the rate ended at
-28,000/s, for a reason that we did not find. The evidence for the budget is the retransmission counts and the arcade run.
+28,000/s, for a reason that we found [later](overload-control.md). The evidence for the budget is the retransmission counts and the arcade run.
 
 `routing.prefers_leader` and more shards were not tried. The first triples the links and so the packets, which were the
 bottleneck; the busiest shard thread was half idle. Doubling the nodes to 54 did not shorten the tail, because the leader of a popular

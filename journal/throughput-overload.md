@@ -1,5 +1,7 @@
 # Overload
 
+[overload-control.md](overload-control.md) continues this page, and has the later figures.
+
 ## Problem
 
 The first load above capacity destroyed the throughput. With 200,000 adds/s offered to three nodes on a 4-vCPU VM,
