@@ -74,3 +74,9 @@ The restart's own elections account for about 50 ms, so only the first pair show
 The 17 MiB/s measured on VMs was the throttle of 16 MiB/s, since a node receives one snapshot at a time. At 64 MiB/s the same copy took 16 to 18 s
 instead of 42, and the p99 rose by 11 to 14% instead of 7 to 12% ([figures](../docs/replication.md#log-truncation-and-snapshots)). The default stays 16:
 these nodes had fast links and no disk, and an [earlier run](placement.md#latency-during-repair) under more load missed the target of 25% at 32 MiB/s.
+
+## A snapshot after a restart of seconds
+
+After 108 nodes under a bulk load were killed and restarted within 3 s, two needed a snapshot of 2 GB. A node whose shared log exceeds its target
+asks the shards to compact, which under such a load is always. That request retained nothing for an unreachable member. It now retains the usual
+256 MiB until the member has lagged for 60 s, unless the disk is full. A replica scenario reproduces the snapshot; the VM run was not repeated.

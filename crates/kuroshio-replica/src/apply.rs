@@ -14,6 +14,9 @@ use crate::job::{Completion, JobKind};
 use crate::records::{AppliedState, StoreState, decode_record, get_store_state_key, put_store_state};
 use crate::{Replica, ReplicaConfig};
 
+/// The time for which a requested compaction retains the log for an absent member, so that a restart needs no snapshot.
+const MAX_SHORT_ABSENCE_US: u64 = 60_000_000;
+
 /// A backlog of this size accumulates for several apply intervals. The store's cost follows the number of
 /// databases and keys in a run, not the number of writes, so a longer run costs less per commit.
 const BUSY_BACKLOG_BYTES: u64 = 32 << 10;
@@ -40,6 +43,8 @@ pub(crate) struct Store {
     pub catch_up_index: Option<u64>,
     /// The index up to which no member needs the log, according to the leader.
     pub replicated_index: u64,
+    /// The last `replicated_index`, and the last age at which it changed or covered everything that is applied.
+    replication_progress: (u64, u64),
     /// The index after which the log is retained for a member that is catching up, as of the last heartbeat.
     pub releasable_index: u64,
     /// Absent while a job holds it, and after an install.
@@ -69,6 +74,7 @@ impl Store {
             write_started_us: None,
             catch_up_index: None,
             replicated_index: 0,
+            replication_progress: (0, 0),
             releasable_index: u64::MAX,
             applier: None,
             backlog: None,
@@ -100,7 +106,7 @@ pub(crate) fn read_durable_index(store: &dyn StateStore, shard: ShardId) -> Resu
 }
 
 impl Replica {
-    /// Flushes the store and truncates the log as far as reachable members permit, because the shard's old
+    /// Flushes the store and truncates the log as far as the other members permit, because the shard's old
     /// records keep the node from reusing a log segment.
     pub fn request_compaction(&mut self) {
         self.store.is_compaction_requested = true;
@@ -204,10 +210,14 @@ impl Replica {
     }
 
     fn start_flush(&mut self) {
-        // A flush releases nothing while a follower's catch-up retains the log, and the host keeps asking.
+        let Store { replicated_index, applied, replication_progress, .. } = &mut self.store;
+        if *replicated_index != replication_progress.0 || *replicated_index >= applied.index {
+            *replication_progress = (*replicated_index, self.clock.age_us);
+        }
+        // A flush releases nothing while the log is retained for another member, and the host keeps asking.
         if self.store.is_compaction_requested
             && !self.budget.is_disk_full()
-            && self.get_releasable_index() <= self.store.durable_index
+            && self.find_compaction_index() <= self.store.durable_index
         {
             self.compact_log();
         }
@@ -248,18 +258,23 @@ impl Replica {
         }
     }
 
+    /// Returns the index up to which the log may be truncated once the store is durable.
+    fn find_compaction_index(&self) -> u64 {
+        let is_absence_long = self.clock.age_us - self.store.replication_progress.1 >= MAX_SHORT_ABSENCE_US;
+        let retained_bytes =
+            if self.store.is_compaction_requested && (is_absence_long || self.budget.is_disk_full()) {
+                0
+            } else {
+                self.config.log_retention_bytes
+            };
+        let retained_index = self.raft.store().find_suffix_start(retained_bytes);
+        self.store.replicated_index.max(retained_index).min(self.get_releasable_index())
+    }
+
     fn compact_log(&mut self) {
-        let log = self.raft.store();
-        let is_requested = std::mem::take(&mut self.store.is_compaction_requested);
-        let retained_index =
-            log.find_suffix_start(if is_requested { 0 } else { self.config.log_retention_bytes });
-        let index = self
-            .store
-            .replicated_index
-            .max(retained_index)
-            .min(self.get_releasable_index())
-            .min(self.store.durable_index);
-        if index > log.get_base().index {
+        let index = self.find_compaction_index().min(self.store.durable_index);
+        self.store.is_compaction_requested = false;
+        if index > self.raft.store().get_base().index {
             self.metrics.compaction_count += 1;
             self.raft.mut_store().compact_through(index);
             self.write_hard_state();

@@ -160,6 +160,37 @@ fn log_is_truncated_only_after_a_flush() {
     assert!(cluster.get_status(0).compacted_index > 10);
 }
 
+fn request_compactions(cluster: &mut Cluster) {
+    (0..2).for_each(|index| cluster.call_replica(index, |replica, _| replica.request_compaction()));
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn requested_compaction_retains_the_log_for_a_member_that_restarts() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.commit_many(10);
+    // The retention begins with the first missed entry, however long the shard was idle before.
+    cluster.run_for(100 * SECOND);
+    cluster.power_off(2);
+    cluster.commit_many(10);
+    cluster.run_for(5 * SECOND);
+    request_compactions(&mut cluster);
+    assert!(cluster.get_status(0).compacted_index > 10);
+    cluster.start_node(2);
+    cluster.assert_convergence(&[0, 1, 2]);
+    assert_eq!(cluster.get_metrics(2).installed_snapshot_count, 0);
+}
+
+#[test]
+fn requested_compaction_releases_the_log_after_a_long_absence() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.power_off(2);
+    cluster.commit_many(10);
+    cluster.run_for(61 * SECOND);
+    request_compactions(&mut cluster);
+    assert_eq!([0, 1].map(|index| cluster.get_metrics(index).log_bytes), [0, 0]);
+}
+
 #[test]
 fn slow_apply_on_followers_throttles_commits() {
     let mut cluster = Cluster::start(3, |config| config.max_apply_lag_bytes = 1_000);
