@@ -75,7 +75,7 @@ pub(crate) fn read_chunk(
             }
             ControlFlow::Continue(())
         };
-        view.scan_range(table, &start, &end, Direction::Forward, ReadMode::Blocking, &mut visit_item)
+        view.scan_range(table, &start, &end, Direction::Forward, ReadMode::Bulk, &mut visit_item)
             .map_err(records::convert_read_error)?;
         if next_cursor.is_some() {
             return Ok((items.into(), next_cursor));

@@ -16,7 +16,7 @@ const MAX_CACHED_SKIP_COUNT: u64 = 4096;
 
 struct SnapshotState<'a> {
     /// The options of point reads, by `ReadMode`. They refer to `snapshot`, so they are dropped first.
-    point_options: [OnceLock<ReadOptions>; 2],
+    point_options: [OnceLock<ReadOptions>; 3],
     snapshot: Snapshot<'a>,
 }
 
@@ -24,6 +24,7 @@ impl SnapshotState<'_> {
     fn build_read_options(&self, mode: ReadMode) -> ReadOptions {
         let mut options = ReadOptions::default();
         options.set_snapshot(&self.snapshot);
+        options.fill_cache(mode != ReadMode::Bulk);
         if mode == ReadMode::CachedOnly {
             options.set_read_tier(ReadTier::BlockCache);
             options.set_max_skippable_internal_keys(MAX_CACHED_SKIP_COUNT);
@@ -71,6 +72,9 @@ impl StoreSnapshot for RocksSnapshot {
             return Ok(());
         }
         let database = self.borrow_owner();
+        // Feed blocks are far larger than the blocks that they would evict, so they could not reuse that memory
+        // until most of the cache was replaced. They are also read about once.
+        let mode = if (table, mode) == (Table::Feed, ReadMode::Blocking) { ReadMode::Bulk } else { mode };
         let mut options = self.borrow_dependent().build_read_options(mode);
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);

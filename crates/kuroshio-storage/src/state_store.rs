@@ -136,6 +136,8 @@ pub enum ReadMode {
     Blocking,
     /// The read fails with [`ReadError::NotCached`] instead of blocking, so an event loop may perform it.
     CachedOnly,
+    /// The read may block, and adds nothing to the cache. It is for data that is read once.
+    Bulk,
 }
 
 /// The failure of a read.
