@@ -58,3 +58,32 @@ No unaccounted consumer was hiding there. The difference is the program (30 MiB)
 
 What remains does not shrink with the setting, so 192 MiB come off the top, and the minimum rose from 128 to 512 MiB. With 18 replicas
 a node of that size still peaks 10% above it, because each replica needs room for the largest entry.
+
+## On small machines
+
+[The manual](../docs/scale.md#small-machines) has the results. The 3 nodes ran 28b9fcb. The 108 nodes ran 3ebbc7e with the fix of 5fc6554
+until their restart, and then 5fc6554 with the fix of 9fb8c30. Six nodes on one machine had shown none of the following.
+
+**The first cluster stalled within a minute.** Two leaders stepped down after a slow write, and their shards never elected another. Each of 108
+gateways asked the members who leads every 10 ms, and one member had sent 2.9 million messages after 4 minutes. Its memory grew by up to 12 MB/s,
+to 2 GiB, while every accounted figure stayed small. We first suspected the disk. Samples of the heap showed encoded catalog requests, which
+points to the shard's unbounded inbox: each query also put an input there, and the task took only 256 per turn. The requests came from
+the nodes' reconciliation of 10,870 databases that were still being created. We changed three things at once: queries back off after 500 ms,
+the task takes its whole backlog, and a node reconciles 250 databases at a time. The next cluster started with 23,000 creations and 29
+step-downs, and did not stall. Only the backoff has a test of its own.
+
+**Creating 12,000 more databases under load made the catalog unavailable for 6 minutes.** 102 nodes lost the relay and asked the
+catalog's leader for full pages. It could not send them all within the timeout of 5 s, so each was requested again. Memory held (46 MiB of results
+in the send queues), but nothing arrived in time, and the controller on the same node starved. A node now asks for 2 events after a failure, and doubles from
+there. The message of 9fb8c30 says that the catalog never recovered, which is wrong: the logs later showed that it did, 40 s before the restart and
+without the fix. 3,474 later creations passed with it, but 12,000 were not repeated, so its gain is unproven.
+
+**The preload failed twice, at 83 and at 158 GB.** One VM gave its node 17% of a vCPU. Its shards collected the whole window, and some bundle was then
+refused for 180 s; the SDK's throttle serves the newest call first in a lasting overload. One group of bundles per database did not
+prevent that. A window of 6 to 8 MiB per client, with repeated attempts, loaded the rest. A failed load loses its history, so those rows were not verified;
+we also stopped one load of 51 GB by mistake during its final scan.
+
+**A snapshot's sender grew by up to 460 MiB in its last 20 s,** and shrank again at once. The feed is the last table of a snapshot. Its blocks of 256 KiB evict blocks
+of 16 KiB all over the heap, so the cache's size stays constant while its old pages cannot be freed. With snapshots and feed scans outside the cache, two
+senders with `memory_mib = 1500` on one machine grew by 8 and 1 MiB, against 219 and 166 before (one run each). Any other change of the
+cache's block sizes can have this effect in part, and the 13% of slack is all that covers it.
