@@ -44,7 +44,8 @@ pub(crate) struct Store {
     /// The index up to which no member needs the log, according to the leader.
     pub replicated_index: u64,
     /// The last `replicated_index`, and the last age at which it changed or covered everything that is applied.
-    replication_progress: (u64, u64),
+    observed_replicated_index: u64,
+    replication_progress_us: u64,
     /// The index after which the log is retained for a member that is catching up, as of the last heartbeat.
     pub releasable_index: u64,
     /// Absent while a job holds it, and after an install.
@@ -74,7 +75,8 @@ impl Store {
             write_started_us: None,
             catch_up_index: None,
             replicated_index: 0,
-            replication_progress: (0, 0),
+            observed_replicated_index: 0,
+            replication_progress_us: 0,
             releasable_index: u64::MAX,
             applier: None,
             backlog: None,
@@ -210,9 +212,10 @@ impl Replica {
     }
 
     fn start_flush(&mut self) {
-        let Store { replicated_index, applied, replication_progress, .. } = &mut self.store;
-        if *replicated_index != replication_progress.0 || *replicated_index >= applied.index {
-            *replication_progress = (*replicated_index, self.clock.age_us);
+        let index = self.store.replicated_index;
+        if index != self.store.observed_replicated_index || index >= self.store.applied.index {
+            self.store.observed_replicated_index = index;
+            self.store.replication_progress_us = self.clock.age_us;
         }
         // A flush releases nothing while the log is retained for another member, and the host keeps asking.
         if self.store.is_compaction_requested
@@ -260,7 +263,7 @@ impl Replica {
 
     /// Returns the index up to which the log may be truncated once the store is durable.
     fn find_compaction_index(&self) -> u64 {
-        let is_absence_long = self.clock.age_us - self.store.replication_progress.1 >= MAX_SHORT_ABSENCE_US;
+        let is_absence_long = self.clock.age_us - self.store.replication_progress_us >= MAX_SHORT_ABSENCE_US;
         let retained_bytes =
             if self.store.is_compaction_requested && (is_absence_long || self.budget.is_disk_full()) {
                 0
