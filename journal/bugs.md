@@ -149,3 +149,11 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
   database's share of memory.
 - **Fix:** a `Configure` whose revision is already committed is answered like `Describe`. Test:
   `repeated_configure_is_answered_without_a_batch`.
+
+## A lagging replica answered from a deleted database
+
+- **Found by:** review. After a name was created again, an isolated follower, a deposed leader or a gateway's shared feed tail
+  could still return the deleted database's rows or events.
+- **Fix:** reads and feed requests carry the catalog's confirmed revision, which the replica must have reached, and a tail is used
+  only at the revision at which it started. Tests: `isolated_follower_serves_no_deleted_database`,
+  `deposed_leader_serves_no_deleted_database`, `shared_tail_delivers_no_event_of_a_deleted_database`.

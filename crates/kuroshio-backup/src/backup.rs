@@ -204,8 +204,13 @@ impl Backup {
     }
 
     async fn fetch_events(&self, after: u64, limit: u32) -> Result<Vec<FeedEvent>> {
-        let request =
-            ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: Some(EXPORT_FEED_PREFIX) };
+        let request = ChangesRequest {
+            after: Some(after),
+            limit,
+            wait_ms: 0,
+            prefix: Some(EXPORT_FEED_PREFIX),
+            min_revision: 0,
+        };
         match self.database.get_changes(request).await.map_err(anyhow::Error::from) {
             Err(error) if get_unknown_reason(&error) == Some(UnknownReason::FeedTrimmed) => Err(error
                 .context(format!(

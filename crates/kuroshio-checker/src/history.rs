@@ -152,7 +152,13 @@ impl History {
         }
         let build_request = |after| {
             let limit = MAX_FEED_EVENT_COUNT;
-            Operation::Changes(ChangesRequest { after: Some(after), limit, wait_ms: 1000, prefix: None })
+            Operation::Changes(ChangesRequest {
+                after: Some(after),
+                limit,
+                wait_ms: 1000,
+                prefix: None,
+                min_revision: 0,
+            })
         };
         let feed_end = self.find_contiguous_feed_end();
         (feed_end < self.find_last_sequence()).then(|| build_request(feed_end)).into_iter().collect()

@@ -162,7 +162,13 @@ impl Database {
         after: Option<u64>,
         prefix: Option<Key>,
     ) -> impl Stream<Item = Result<FeedEvent, RequestError>> + Send + Unpin + use<> {
-        let request = ChangesRequest { after, limit: WATCH_PAGE_EVENT_COUNT, wait_ms: WATCH_WAIT_MS, prefix };
+        let request = ChangesRequest {
+            after,
+            limit: WATCH_PAGE_EVENT_COUNT,
+            wait_ms: WATCH_WAIT_MS,
+            prefix,
+            min_revision: 0,
+        };
         let pages = stream::try_unfold((self.clone(), request), |(database, mut request)| async move {
             let page = loop {
                 match database.get_changes(request.clone()).await {

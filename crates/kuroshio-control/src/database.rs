@@ -99,6 +99,12 @@ impl DatabaseRecord {
         (self.revision, !self.state.is_pending(), self.move_count, self.move_target.is_none())
     }
 
+    /// Returns the latest revision that the shard has confirmed. If clients see the database, every state of the
+    /// shard from that revision on is later than the deletion of any earlier database of this name.
+    pub fn get_confirmed_revision(&self) -> u64 {
+        self.revision - u64::from(self.state.is_pending())
+    }
+
     /// Returns whether the database has this placement and is not moving.
     pub(crate) fn is_settled_at(&self, home_region: RegionId, survive: Survive) -> bool {
         (self.home_region, self.survive, self.move_target) == (home_region, survive, None)

@@ -130,7 +130,8 @@ impl RelayFollower {
         let Some(&region) = self.region.get() else { return false };
         let after = self.after.take();
         let wait_ms = if after.is_some() { SILENCE_TIMEOUT_MS } else { 0 };
-        let operation = Operation::Changes(ChangesRequest { after, limit: 100, wait_ms, prefix: None });
+        let operation =
+            Operation::Changes(ChangesRequest { after, limit: 100, wait_ms, prefix: None, min_revision: 0 });
         let route = RegionalDatabase::Relay.get_route(region);
         let Ok(Response::Changes(page)) =
             client.cluster.call_operation(route, &operation, REGIONAL_TIMEOUT).await

@@ -79,7 +79,7 @@ pub(crate) async fn fetch_events(
     limit: u32,
     wait_ms: u32,
 ) -> Result<Vec<Vec<RecordChange>>, Unknown> {
-    let request = ChangesRequest { after: Some(after), limit, wait_ms, prefix: None };
+    let request = ChangesRequest { after: Some(after), limit, wait_ms, prefix: None, min_revision: 0 };
     let page = match client
         .cluster
         .call_operation(CATALOG_ROUTE, &Operation::Changes(request), LOOKUP_TIMEOUT)

@@ -11,7 +11,7 @@ use crate::{DatabaseOperation, convert_list, parse_list, v1};
 impl v1::ChangesRequest {
     /// Addresses `request` to `database`.
     pub fn new(database: String, request: ChangesRequest) -> Self {
-        let ChangesRequest { after, limit, wait_ms, prefix } = request;
+        let ChangesRequest { after, limit, wait_ms, prefix, .. } = request;
         Self { database, after, limit: Some(limit), wait_ms, prefix: prefix.map(|key| key.0) }
     }
 
@@ -22,6 +22,7 @@ impl v1::ChangesRequest {
             limit: self.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT),
             wait_ms: self.wait_ms,
             prefix: self.prefix.map(parse_key).transpose()?,
+            min_revision: 0,
         };
         request.validate_limits()?;
         Ok((self.database, request))

@@ -36,6 +36,7 @@ impl v1::ReadRequest {
             })?,
             consistency,
             is_unpaged: false,
+            min_revision: 0,
         };
         read.validate_limits()?;
         Ok((self.database, read))

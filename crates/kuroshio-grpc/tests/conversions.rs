@@ -83,14 +83,20 @@ fn every_request_round_trips() {
     assert_eq!(send_request(Lookup(request)), Ok(Operation::Lookup(request_id)));
 
     let ranges = vec![RangeRead { range: build_token().range, limit: 2, reverse: true, count_only: false }];
-    let read =
-        ReadRequest { keys: vec![key![true]], ranges, consistency: Consistency::Eventual, is_unpaged: false };
+    let read = ReadRequest {
+        keys: vec![key![true]],
+        ranges,
+        consistency: Consistency::Eventual,
+        is_unpaged: false,
+        min_revision: 0,
+    };
     assert_eq!(
         send_request(Read(v1::ReadRequest::new("game".into(), read.clone()))),
         Ok(Operation::Read(read))
     );
 
-    let changes = ChangesRequest { after: Some(0), limit: 3, wait_ms: 4, prefix: Some(key!["p"]) };
+    let changes =
+        ChangesRequest { after: Some(0), limit: 3, wait_ms: 4, prefix: Some(key!["p"]), min_revision: 0 };
     let request = v1::ChangesRequest::new("game".into(), changes.clone());
     assert_eq!(send_request(Changes(request)), Ok(Operation::Changes(changes)));
 }

@@ -88,6 +88,7 @@ impl FromJson for ReadRequest {
             ranges: ranges.collect(),
             consistency: object.parse_optional("consistency")?.unwrap_or_default(),
             is_unpaged: false,
+            min_revision: 0,
         })
     }
 }

@@ -15,9 +15,11 @@ use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::job::convert_blocking_error;
 use crate::result_meter::ResultLimit;
 
-fn has_feed_after(descriptor: &Descriptor, after: u64) -> bool {
+fn has_feed_after(descriptor: &Descriptor, after: u64, min_revision: u64) -> bool {
     let Descriptor { header, contents, .. } = descriptor;
-    header.is_active() && header.settings.load_id.is_none() && after >= contents.feed_trimmed_sequence
+    header.is_active_since(min_revision)
+        && header.settings.load_id.is_none()
+        && after >= contents.feed_trimmed_sequence
 }
 
 /// Returns a page with at least one event, or `None` if only the leader can answer `request`. `entries` are
@@ -33,7 +35,8 @@ pub fn serve_follower_changes(
 ) -> Result<Option<ShardReply>, StorageError> {
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
     let mut descriptor = Descriptor::load_record(view).map_err(convert_blocking_error)?;
-    let Some(after) = request.after.filter(|&after| has_feed_after(&descriptor, after)) else {
+    let Some(after) = request.after.filter(|&after| has_feed_after(&descriptor, after, request.min_revision))
+    else {
         return Ok(None);
     };
     let (applied_sequence, mut unapplied_records) = (descriptor.header.sequence, Vec::new());
@@ -46,7 +49,8 @@ pub fn serve_follower_changes(
                 continue;
             }
             descriptor = Descriptor::decode_record(batch.descriptor)?;
-            if batch.kind != BatchKind::Ordinary || !has_feed_after(&descriptor, after) {
+            if batch.kind != BatchKind::Ordinary || !has_feed_after(&descriptor, after, request.min_revision)
+            {
                 return Ok(None);
             }
             for write in iter_writes(batch.writes).take_while(|_| descriptor.header.sequence > after) {
@@ -76,7 +80,7 @@ mod tests {
     use crate::tests::scenarios::{DATABASE, start_host};
 
     fn build_request(after: u64, limit: u32) -> ChangesRequest {
-        ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: None }
+        ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: None, min_revision: 0 }
     }
 
     /// Commits the proposed entries, and applies none.

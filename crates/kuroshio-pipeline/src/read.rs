@@ -25,7 +25,8 @@ use crate::request_export::read_request_ids;
 use crate::result_meter::{ResultLimit, ResultMeter};
 
 /// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database has not
-/// moved and is not active in that state, because only the leader can tell whether it exists.
+/// moved and is not active at `request.min_revision` or later in that state, because only the leader can tell whether
+/// it exists.
 pub fn serve_eventual_read(
     shard: ShardId,
     snapshot: &dyn StoreSnapshot,
@@ -35,7 +36,8 @@ pub fn serve_eventual_read(
 ) -> Result<Option<ShardReply>, StorageError> {
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
     let header = Descriptor::load_record(view).map_err(convert_blocking_error)?.header;
-    if !header.is_active() || !request.is_permitted_during(header.settings.load_id) {
+    if !header.is_active_since(request.min_revision) || !request.is_permitted_during(header.settings.load_id)
+    {
         return Ok(header.get_forwarding().map(ShardReply::Moved));
     }
     let read = CapturedRead::capture_state(request, &mut Overlay::default(), &header, header.time_ms, limit);

@@ -118,7 +118,7 @@ mod tests {
     }
 
     fn build_changes(limit: u32) -> ChangesRequest {
-        ChangesRequest { after: Some(0), limit, wait_ms: 0, prefix: None }
+        ChangesRequest { after: Some(0), limit, wait_ms: 0, prefix: None, min_revision: 0 }
     }
 
     /// Returns the encoded reply, which holds its reservation.

@@ -16,6 +16,8 @@ pub struct ChangesRequest {
     pub wait_ms: u32,
     /// Omits the changes of keys that do not extend this tuple. It never omits an event.
     pub prefix: Option<Key>,
+    /// See [`crate::ReadRequest::min_revision`].
+    pub min_revision: u64,
 }
 
 /// One page of the change feed.

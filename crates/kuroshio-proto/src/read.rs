@@ -27,6 +27,9 @@ pub struct ReadRequest {
     pub consistency: Consistency,
     /// Disables `READ_PAGE_BYTES`, for KV Connect clients, which take a short result for the end of a range.
     pub is_unpaged: bool,
+    /// The catalog revision that a replica must have reached to answer, so that it never answers from a deleted
+    /// database of the same name. The gateway sets it; a client's value is ignored.
+    pub min_revision: u64,
 }
 
 impl ReadRequest {

@@ -84,7 +84,7 @@ impl HttpClient {
                 self.build_request(Method::GET, database, &format!("requests/{request_id}"))
             }
             Operation::Read(request) => build_post("read", format_read(request)?),
-            Operation::Changes(ChangesRequest { after: Some(after), limit, wait_ms, prefix }) => {
+            Operation::Changes(ChangesRequest { after: Some(after), limit, wait_ms, prefix, .. }) => {
                 let path = format!("changes?after={after}&limit={limit}&wait_ms={wait_ms}");
                 let prefix = prefix.as_ref().map(|prefix| convert_to_json(prefix).to_string());
                 self.build_request(Method::GET, database, &path).query(&[("prefix", prefix)])
@@ -123,6 +123,7 @@ impl HttpClient {
                     limit: MAX_FEED_EVENT_COUNT,
                     wait_ms: 0,
                     prefix: None,
+                    min_revision: 0,
                 };
                 after = page.next_after;
                 database.record_call(Operation::Changes(request), start_us, Ok(Response::Changes(page))).ok();

@@ -80,8 +80,13 @@ async fn follow_feed(
         let is_last_poll = is_load_finished.load(Ordering::Relaxed);
         let wait_ms = if is_last_poll { 0 } else { POLL_WAIT_MS };
         let next_poll = tokio::time::sleep(MIN_POLL_INTERVAL);
-        let request =
-            ChangesRequest { after: Some(after), limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix: None };
+        let request = ChangesRequest {
+            after: Some(after),
+            limit: MAX_FEED_EVENT_COUNT,
+            wait_ms,
+            prefix: None,
+            min_revision: 0,
+        };
         match connection.get_changes(name, request).await {
             Ok(page) => {
                 let end_tick = context.clock.get_tick(Instant::now());

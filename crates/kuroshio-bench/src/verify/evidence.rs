@@ -134,7 +134,13 @@ impl EvidenceCollector<'_> {
             let mut after = gap.start.max(*oldest_retained_sequence) - 1;
             while after + 1 < gap.end {
                 let limit = (gap.end - 1 - after).min(MAX_FEED_REQUEST_LENGTH) as u32;
-                let request = ChangesRequest { after: Some(after), limit, wait_ms: 2000, prefix: None };
+                let request = ChangesRequest {
+                    after: Some(after),
+                    limit,
+                    wait_ms: 2000,
+                    prefix: None,
+                    min_revision: 0,
+                };
                 let result = self.circuit_breaker.send_request(async {
                     match connection.get_changes(name, request).await {
                         Err(RequestError::Unknown(Unknown { oldest_sequence: Some(oldest), .. })) => {

@@ -29,7 +29,7 @@ use tonic::{Status, Streaming};
 
 use super::get_required_access;
 use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
-use crate::service::query::{can_be_large, is_probably_large};
+use crate::service::query::{bind_read, can_be_large, is_probably_large};
 use crate::service::{FeedPage, Reservation, Service, Session};
 
 /// The memory that a routed request holds, here and in the router, besides its encoding.
@@ -155,16 +155,18 @@ impl Exchange {
         }
         self.session.authorize_access(&request.database, get_required_access(&request.operation))?;
         let DatabaseOperation { database, operation } = request;
-        let route = self.service.catalog.get_cached_database(&database).map(|record| record.route);
-        Ok(match (operation, route) {
+        let record = self.service.catalog.get_cached_database(&database);
+        Ok(match (operation, record) {
             (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
-            (Operation::Read(read), _) if can_be_large(&read) => match route {
-                Some(route) if !is_probably_large(&read) => {
-                    Dispatch::SmallRead(ShardRequest::new(route, &Operation::SmallRead(read)))
-                }
-                _ => Dispatch::Read(Box::new((database, read))),
-            },
-            (operation, Some(route)) => Dispatch::Routed(ShardRequest::new(route, &operation)),
+            (Operation::Read(read), Some(record)) if !can_be_large(&read) => {
+                Dispatch::Routed(ShardRequest::new(record.route, &Operation::Read(bind_read(&record, read))))
+            }
+            (Operation::Read(read), Some(record)) if !is_probably_large(&read) => {
+                let operation = Operation::SmallRead(bind_read(&record, read));
+                Dispatch::SmallRead(ShardRequest::new(record.route, &operation))
+            }
+            (Operation::Read(read), _) => Dispatch::Read(Box::new((database, read))),
+            (operation, Some(record)) => Dispatch::Routed(ShardRequest::new(record.route, &operation)),
             (operation, None) => Dispatch::Unresolved(Box::new(DatabaseOperation { database, operation })),
         })
     }
@@ -217,8 +219,8 @@ impl Exchange {
         let mut reservation = service.create_reservation(&self.session);
         self.tasks.spawn(async move {
             let read = async {
-                let route = service.catalog.resolve_database(&name).await?.route;
-                service.read_entries(route, request, &mut reservation).await.map(Response::Read)
+                let database = service.catalog.resolve_database(&name).await?;
+                service.read_entries(&database, request, &mut reservation).await.map(Response::Read)
             };
             queue.deliver_result(tag, read.await, reservation);
         });

@@ -94,7 +94,8 @@ impl GrpcApi {
     ) -> CallResult<v1::Outcome> {
         self.handle_call(request, |session, message| async move {
             let DatabaseOperation { database, operation } = parse_message(message)?;
-            let route = self.0.resolve_route(&session, &database, get_required_access(&operation)).await?;
+            let route =
+                self.0.resolve_database(&session, &database, get_required_access(&operation)).await?.route;
             Ok(self.0.fetch_outcome(route, &operation).await?.into())
         })
         .await
@@ -121,9 +122,9 @@ impl Kuroshio for GrpcApi {
     async fn read(&self, request: Request<v1::ReadRequest>) -> CallResult<v1::ReadResponse> {
         let response = self.handle_call(request, |session, message| async move {
             let (name, read) = message.parse_request()?;
-            let route = self.0.resolve_route(&session, &name, Access::Read).await?;
+            let database = self.0.resolve_database(&session, &name, Access::Read).await?;
             let mut reservation = self.0.create_reservation(&session);
-            let response = self.0.read_entries(route, read, &mut reservation).await?;
+            let response = self.0.read_entries(&database, read, &mut reservation).await?;
             Ok(reply_with_message(&response.into(), reservation))
         });
         response.await.map(Response::into_inner)

@@ -18,7 +18,7 @@ pub async fn commit_bundle(
     PathParameters(name): PathParameters<String>,
     body: Body,
 ) -> HttpResult {
-    let route = service.resolve_route(&session, &name, Access::Write).await?;
+    let route = service.resolve_database(&session, &name, Access::Write).await?.route;
     let (CommitRequest { request_id, bundle }, _reservation) = read_json(&service, &session, body).await?;
     let request_id = request_id
         .ok_or_else(|| InvalidRequest::new("the document lacks the required field `request_id`"))?;
@@ -41,7 +41,7 @@ pub async fn cancel_request(
     PathParameters(name): PathParameters<String>,
     body: Body,
 ) -> HttpResult {
-    let route = service.resolve_route(&session, &name, Access::Write).await?;
+    let route = service.resolve_database(&session, &name, Access::Write).await?.route;
     let (CancelRequest { request_id }, _reservation) =
         read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
     Ok(reply_with_json(&service.fetch_outcome(route, &Operation::Cancel(request_id.parse()?)).await?))
@@ -52,7 +52,7 @@ pub async fn look_up_request(
     session: Session,
     PathParameters((name, request_id)): PathParameters<(String, String)>,
 ) -> HttpResult {
-    let route = service.resolve_route(&session, &name, Access::Read).await?;
+    let route = service.resolve_database(&session, &name, Access::Read).await?.route;
     Ok(reply_with_json(&service.fetch_outcome(route, &Operation::Lookup(request_id.parse()?)).await?))
 }
 
@@ -62,9 +62,9 @@ pub async fn read_entries(
     PathParameters(name): PathParameters<String>,
     body: Body,
 ) -> HttpResult {
-    let route = service.resolve_route(&session, &name, Access::Read).await?;
+    let database = service.resolve_database(&session, &name, Access::Read).await?;
     let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
     let ranges = request.ranges.clone();
-    let response = service.read_entries(route, request, &mut reservation).await?;
+    let response = service.read_entries(&database, request, &mut reservation).await?;
     reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
 }

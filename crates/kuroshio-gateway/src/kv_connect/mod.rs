@@ -20,10 +20,10 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use denokv_proto::datapath::{KvEntry, ValueEncoding};
-use kuroshio_control::Access;
+use kuroshio_control::{Access, DatabaseRecord};
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
-use kuroshio_proto::{Consistency, Entry, InvalidRequest, RequestError, Route, Value};
+use kuroshio_proto::{Consistency, Entry, InvalidRequest, RequestError, Value};
 use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
@@ -80,7 +80,7 @@ impl IntoResponse for KvError {
 /// A request that has been authorized, admitted and decoded.
 struct AdmittedRequest<M> {
     session: Session,
-    route: Route,
+    database: Arc<DatabaseRecord>,
     message: M,
     reservation: Reservation,
 }
@@ -93,9 +93,9 @@ async fn admit_request<M: Message + Default>(
 ) -> Result<AdmittedRequest<M>, KvError> {
     let (head, body) = request.into_parts();
     let session = service.open_session(&head.headers, &head.extensions).await?;
-    let route = service.resolve_route(&session, name, access).await?;
+    let database = service.resolve_database(&session, name, access).await?;
     let (content, reservation) = service.read_body(&session, body).await?;
-    Ok(AdmittedRequest { session, route, message: decode_message(&content)?, reservation })
+    Ok(AdmittedRequest { session, database, message: decode_message(&content)?, reservation })
 }
 
 /// Counts the fields first, because a field of two bytes occupies more than 100 once it is decoded.

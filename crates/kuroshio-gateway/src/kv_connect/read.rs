@@ -23,7 +23,7 @@ pub(super) async fn read_snapshot(
     consistency: Consistency,
     request: Request,
 ) -> Result<Response, KvError> {
-    let AdmittedRequest { route, message: SnapshotRead { ranges }, mut reservation, .. } =
+    let AdmittedRequest { database, message: SnapshotRead { ranges }, mut reservation, .. } =
         admit_request(&service, &name, Access::Read, request).await?;
     validate_limits(&ranges)?;
     let is_point_read: Vec<bool> = ranges.iter().map(covers_one_key).collect();
@@ -37,7 +37,7 @@ pub(super) async fn read_snapshot(
         }
     }
 
-    let response = service.read_entries(route, request, &mut reservation).await?;
+    let response = service.read_entries(&database, request, &mut reservation).await?;
     let (mut point_results, mut range_results) = (response.entries.into_iter(), response.ranges.into_iter());
     let take_result = |is_point| ReadRangeOutput {
         values: if is_point {

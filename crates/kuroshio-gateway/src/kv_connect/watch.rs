@@ -31,7 +31,7 @@ pub(super) async fn watch_keys(
     Path(name): Path<String>,
     request: Request,
 ) -> Result<Response, KvError> {
-    let AdmittedRequest { session, route, message: Watch { keys }, mut reservation } =
+    let AdmittedRequest { session, database, message: Watch { keys }, mut reservation } =
         admit_request(&service, &name, Access::Read, request).await?;
     if keys.len() > MAX_WATCHED_KEY_COUNT {
         let message = format!("keys has {} elements, expected at most {MAX_WATCHED_KEY_COUNT}", keys.len());
@@ -39,7 +39,7 @@ pub(super) async fn watch_keys(
     }
     let keys: Vec<Key> = keys.into_iter().map(|watched| Key(watched.key.into())).collect();
     let request = ReadRequest { keys: keys.clone(), ..ReadRequest::default() };
-    let snapshot = service.read_entries(route, request, &mut reservation).await?;
+    let snapshot = service.read_entries(&database, request, &mut reservation).await?;
     let watcher = Watcher {
         subscription: Subscription::new_after_read(&service, session, &name, snapshot.sequence),
         keys,

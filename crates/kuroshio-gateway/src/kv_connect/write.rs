@@ -21,9 +21,9 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use denokv_proto::datapath::{AtomicWrite, AtomicWriteOutput, AtomicWriteStatus};
 use futures::stream;
-use kuroshio_control::Access;
+use kuroshio_control::{Access, DatabaseRecord};
 use kuroshio_proto::{
-    Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId, Route,
+    Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
 };
 use prost::Message;
 use tokio::time::{Instant, sleep};
@@ -56,7 +56,7 @@ pub(super) async fn write_atomically(
 ) -> Result<Response, KvError> {
     let proxy_header = PROXY_HEADERS.into_iter().find(|&name| request.headers().contains_key(name));
     let receipt = request.extensions_mut().remove::<HeaderReceipt>();
-    let AdmittedRequest { session, route, message, reservation } =
+    let AdmittedRequest { session, database, message, reservation } =
         admit_request::<AtomicWrite>(&service, &name, Access::Write, request).await?;
     let write = KvWrite::try_from(message)?;
     let is_idempotent = write.request_id.is_some();
@@ -71,13 +71,14 @@ pub(super) async fn write_atomically(
         let confirmation = receipt.request_confirmation();
         return Ok(reply_with_protobuf(Body::from_stream(stream::once(async move {
             confirmation.await;
-            let output =
-                perform_write(&service, &session, route, write).await.unwrap_or_else(describe_error_in_body);
+            let output = perform_write(&service, &session, &database, write)
+                .await
+                .unwrap_or_else(describe_error_in_body);
             drop(reservation);
             Ok::<_, Infallible>(output.encode_to_vec())
         }))));
     }
-    match perform_write(&service, &session, route, write).await {
+    match perform_write(&service, &session, &database, write).await {
         Ok(output) => Ok(reply_with_protobuf(output.encode_to_vec())),
         Err(WriteError::Rejected(cause)) => Err(KvError {
             status: StatusCode::BAD_REQUEST,
@@ -108,10 +109,10 @@ fn describe_error_in_body(error: WriteError) -> AtomicWriteOutput {
 async fn perform_write(
     service: &Service,
     session: &Session,
-    route: Route,
+    database: &DatabaseRecord,
     write: KvWrite,
 ) -> Result<AtomicWriteOutput, WriteError> {
-    let writer = Writer { service, session, route, deadline: Instant::now() + WRITE_TIMEOUT };
+    let writer = Writer { service, session, database, deadline: Instant::now() + WRITE_TIMEOUT };
     if write.v8_sums.keys.is_empty() {
         describe_outcome(writer.commit_bundle(write.request_id, write.bundle).await?)
     } else {
@@ -145,7 +146,7 @@ fn describe_outcome(outcome: Outcome) -> Result<AtomicWriteOutput, WriteError> {
 struct Writer<'a> {
     service: &'a Service,
     session: &'a Session,
-    route: Route,
+    database: &'a DatabaseRecord,
     deadline: Instant,
 }
 
@@ -179,7 +180,7 @@ impl Writer<'_> {
             RequestId::from_time(self.service.cluster.read_clock().wall_ms, &random_bytes)
         });
         let operation = Operation::new_commit(request_id, bundle);
-        self.retry_request(|| self.service.fetch_outcome(self.route, &operation))
+        self.retry_request(|| self.service.fetch_outcome(self.database.route, &operation))
             .await
             .map_err(WriteError::Unknown)
     }
@@ -192,7 +193,7 @@ impl Writer<'_> {
             .retry_request(async || {
                 self.service
                     .read_entries(
-                        self.route,
+                        self.database,
                         read.clone(),
                         &mut self.service.create_reservation(self.session),
                     )

@@ -4,6 +4,9 @@
 //! window is gapless. A subscriber whose position lies outside it reads from the shard itself, so a slow
 //! subscriber costs the others nothing. The task ends when it has no subscriber or when a poll fails.
 //! It also ends if the budget of all tails has no room for its newest page.
+//!
+//! A window is used only while the database has the revision at which the tail started. After that, its events may be
+//! those of a deleted database of the same name.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -58,6 +61,8 @@ impl SharedEvent {
 
 /// The events with the sequence numbers `start_after + 1 ..= get_last_sequence()`.
 pub struct Window {
+    /// The confirmed revision of the database before the first poll, or `None` if the catalog had no such database.
+    revision: Option<u64>,
     start_after: u64,
     events: VecDeque<Arc<SharedEvent>>,
     size_bytes: usize,
@@ -120,6 +125,15 @@ impl FeedTails {
 }
 
 impl Service {
+    fn get_cached_revision(&self, name: &str) -> Option<u64> {
+        self.catalog.get_cached_database(name).map(|record| record.get_confirmed_revision())
+    }
+
+    /// Returns whether the database `name` still has the revision at which `tail` started.
+    pub(super) fn is_tail_current(&self, name: &str, tail: &watch::Receiver<Window>) -> bool {
+        self.get_cached_revision(name).is_some_and(|revision| tail.borrow().revision == Some(revision))
+    }
+
     /// Returns the tail of the database `name` if it has one.
     pub(super) fn find_tail(&self, name: &str) -> Option<watch::Receiver<Window>> {
         self.feed_tails.windows.lock().get(name).map(watch::Sender::subscribe)
@@ -128,14 +142,17 @@ impl Service {
     /// Returns the tail of the database `name`, and starts one if it has none. The shard has just reported that
     /// no event follows `after`.
     pub(super) fn join_tail(self: &Arc<Self>, name: &Arc<str>, after: u64) -> watch::Receiver<Window> {
+        let revision = self.get_cached_revision(name);
         let mut tails = self.feed_tails.windows.lock();
         // A tail that a subscriber started beyond the end of the feed is useless to others, and is replaced.
         let is_premature = |window: &Window| window.events.is_empty() && window.start_after > after;
-        if let Some(tail) = tails.get(name).filter(|tail| !is_premature(&tail.borrow())) {
+        let is_usable = |window: &Window| window.revision >= revision && !is_premature(window);
+        if let Some(tail) = tails.get(name).filter(|tail| is_usable(&tail.borrow())) {
             return tail.subscribe();
         }
         let reservation = self.feed_tails.budget.create_reservation(None);
         let window = Window {
+            revision,
             start_after: after,
             events: VecDeque::new(),
             size_bytes: 0,
@@ -156,7 +173,13 @@ impl Service {
             }
             let start_time = Instant::now();
             let after = Some(window.borrow().get_last_sequence());
-            let request = ChangesRequest { after, limit: STREAM_PAGE_EVENT_COUNT, wait_ms, prefix: None };
+            let request = ChangesRequest {
+                after,
+                limit: STREAM_PAGE_EVENT_COUNT,
+                wait_ms,
+                prefix: None,
+                min_revision: 0,
+            };
             let mut reservation = self.budget.create_reservation(None);
             let mut can_continue = false;
             if let Ok(page) = self.fetch_changes(&name, request, &mut reservation).await {

@@ -1,7 +1,7 @@
 //! The operations of the gateway, independent of the client's protocol.
 //!
 //! A request passes four steps: [`Service::open_session`] authenticates its token, [`Service::reserve_bytes`]
-//! admits it, [`Service::resolve_route`] authorizes it for one database, and an operation validates it and
+//! admits it, [`Service::resolve_database`] authorizes it for one database, and an operation validates it and
 //! sends it to the database's shard. Only validation produces `RequestError::Invalid`. Every other refusal is
 //! `Unknown`, because another copy of the request may be in flight.
 
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
-use kuroshio_control::{Access, Catalog, Grant};
+use kuroshio_control::{Access, Catalog, DatabaseRecord, Grant};
 use kuroshio_proto::{
     Bundle, Operation, Outcome, RequestError, RequestId, Response, Route, Unknown, UnknownReason,
 };
@@ -79,14 +79,14 @@ impl Service {
     }
 
     /// Authorizes `access` to the database `name` and locates it. It waits only if the name is not cached.
-    pub async fn resolve_route(
+    pub async fn resolve_database(
         &self,
         session: &Session,
         name: &str,
         access: Access,
-    ) -> Result<Route, RequestError> {
+    ) -> Result<Arc<DatabaseRecord>, RequestError> {
         session.authorize_access(name, access)?;
-        Ok(self.catalog.resolve_database(name).await?.route)
+        self.catalog.resolve_database(name).await
     }
 
     /// Validates and commits `bundle`, or returns the recorded outcome of `request_id`.

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use kuroshio_budget::Reservation;
+use kuroshio_control::DatabaseRecord;
 use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, Operation, OperationResult, ReadRequest, ReadResponse, RequestError,
@@ -60,18 +61,24 @@ pub fn can_be_large(request: &ReadRequest) -> bool {
     request.get_max_result_bytes() > SMALL_RESULT_BYTES
 }
 
+/// Returns `request` in a form that no replica answers from a database that was deleted before `database` was created.
+pub fn bind_read(database: &DatabaseRecord, request: ReadRequest) -> ReadRequest {
+    ReadRequest { min_revision: database.get_confirmed_revision(), ..request }
+}
+
 impl Service {
     /// Validates and performs a read. Afterwards `reservation` has the size of the result.
     pub async fn read_entries(
         &self,
-        route: Route,
+        database: &DatabaseRecord,
         request: ReadRequest,
         reservation: &mut Reservation,
     ) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
+        let request = bind_read(database, request);
         let operation =
             if can_be_large(&request) { Operation::SmallRead(request) } else { Operation::Read(request) };
-        match self.run_query(route, operation, reservation).await? {
+        match self.run_query(database.route, operation, reservation).await? {
             Response::Read(response) => Ok(response),
             _ => Err(describe_unexpected_response("a read result")),
         }
@@ -84,8 +91,9 @@ impl Service {
         request: ChangesRequest,
         reservation: &mut Reservation,
     ) -> Result<ChangesResponse, RequestError> {
-        let route = self.catalog.resolve_database(name).await?.route;
-        match self.run_query(route, Operation::SmallChanges(request), reservation).await? {
+        let database = self.catalog.resolve_database(name).await?;
+        let request = ChangesRequest { min_revision: database.get_confirmed_revision(), ..request };
+        match self.run_query(database.route, Operation::SmallChanges(request), reservation).await? {
             Response::Changes(response) => Ok(response),
             _ => Err(describe_unexpected_response("a page of changes")),
         }

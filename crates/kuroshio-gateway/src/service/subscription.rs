@@ -99,7 +99,7 @@ impl Service {
         prefix: Option<Key>,
     ) -> Result<(FeedPage, Subscription), RequestError> {
         let limit = STREAM_PAGE_EVENT_COUNT;
-        let request = ChangesRequest { after, limit, wait_ms: 0, prefix: prefix.clone() };
+        let request = ChangesRequest { after, limit, wait_ms: 0, prefix: prefix.clone(), min_revision: 0 };
         let page = self.poll_changes(session.clone(), name, request).await?;
         let subscription = Subscription::new(self, session, name, page.next_after, limit, prefix);
         Ok((page, subscription))
@@ -155,7 +155,8 @@ impl Subscription {
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let after = self.after;
-        let mut tail = match self.tail.take().filter(|tail| tail.borrow().can_deliver_after(after)) {
+        let tail = self.tail.take().filter(|tail| self.service.is_tail_current(&self.name, tail));
+        let mut tail = match tail.filter(|tail| tail.borrow().can_deliver_after(after)) {
             Some(tail) => tail,
             None => {
                 let page = self.fetch_page(0).await?;
@@ -173,7 +174,7 @@ impl Subscription {
         let has_news = |window: &Window| window.has_failed || window.get_last_sequence() > after;
         // After a timeout, the window yields an empty page.
         drop(timeout_at(deadline, tail.wait_for(has_news)).await);
-        let page = self.copy_page(&tail.borrow());
+        let page = self.copy_page(&tail.borrow()).filter(|_| self.service.is_tail_current(&self.name, &tail));
         self.tail = Some(tail);
         match page {
             Some(mut page) => {
@@ -181,7 +182,7 @@ impl Subscription {
                 self.service.reserve_result(&mut page.reservation, size_bytes).await?;
                 Ok(page)
             }
-            // The tail has failed, has passed `after` or has not reached it. The shard gives the exact answer.
+            // The tail has failed, is outdated, has passed `after` or has not reached it. The shard gives the exact answer.
             None => {
                 self.fetch_page(deadline.saturating_duration_since(Instant::now()).as_millis() as u32).await
             }
@@ -189,7 +190,13 @@ impl Subscription {
     }
 
     async fn fetch_page(&self, wait_ms: u32) -> Result<FeedPage, RequestError> {
-        let request = ChangesRequest { after: Some(self.after), limit: self.limit, wait_ms, prefix: None };
+        let request = ChangesRequest {
+            after: Some(self.after),
+            limit: self.limit,
+            wait_ms,
+            prefix: None,
+            min_revision: 0,
+        };
         self.service.fetch_page(&self.session, &self.name, request).await
     }
 

@@ -184,3 +184,19 @@ async fn revocation_and_deletion_end_open_streams() {
         assert_eq!(stream.read_message().await, None);
     }
 }
+
+#[tokio::test]
+async fn shared_tail_delivers_no_event_of_a_deleted_database() {
+    let gateway = TestGateway::start().await;
+    let mut stream = EventStream::open(request_changes(&gateway, "after=0")).await;
+    let is_long_poll =
+        |operation: &Operation| matches!(operation, Operation::SmallChanges(request) if request.wait_ms > 0);
+    wait_until("the tail polls", async || gateway.cluster.count_operations(is_long_poll) > 0).await;
+    // The tail receives one event, and never learns of the deletion.
+    gateway.cluster.state.lock().drops_long_polls = true;
+    gateway.set_key(json!(["secret"]), "x").await;
+    stream.read_event(1).await;
+    gateway.recreate_database().await;
+    let (_, reply) = fetch_json(request_changes(&gateway, "after=0&wait_ms=60000")).await;
+    assert_eq!(reply["reason"], "feed_trimmed", "reply {reply}");
+}

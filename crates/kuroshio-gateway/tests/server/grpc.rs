@@ -178,7 +178,8 @@ async fn transaction_validates_a_range_against_the_real_digest() {
 async fn failed_and_waiting_requests_do_not_affect_their_batch() {
     let mut fixture = Fixture::start(GatewayLimits::default()).await;
     let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
-    let long_poll = ChangesRequest { after: Some(1), limit: 1, wait_ms: 60_000, prefix: None };
+    let long_poll =
+        ChangesRequest { after: Some(1), limit: 1, wait_ms: 60_000, prefix: None, min_revision: 0 };
     stream.send_batch([
         Operation::Changes(v1::ChangesRequest::new("game".into(), long_poll)),
         Operation::Commit(build_commit("missing", build_addition())),
@@ -335,4 +336,35 @@ async fn token_is_scoped_and_its_rotation_ends_an_open_stream() {
     assert_eq!(stream.replies.message().await.unwrap_err().code(), Code::Unauthenticated);
     assert_eq!(fixture.client.revoke_token(id).await, Ok(true));
     assert_eq!(fixture.client.revoke_token(id).await, Ok(false));
+}
+
+#[tokio::test]
+async fn queries_of_every_protocol_carry_the_revision_of_the_database() {
+    use kuroshio_proto::Operation::{Changes, Read, SmallChanges, SmallRead};
+
+    let mut fixture = Fixture::start(GatewayLimits::default()).await;
+    fixture.gateway.recreate_database().await;
+    // Each size takes another path through the stream.
+    let reads = [0, 10, 200].map(|key_count| build_read("game", vec![key!["gold"]; key_count]));
+    fixture.stub.read(authorize_request(ADMIN_TOKEN, reads[1].clone())).await.unwrap();
+    let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
+    let changes = v1::ChangesRequest { database: "game".into(), ..Default::default() };
+    stream.send_batch(reads.map(Operation::Read).into_iter().chain([Operation::Changes(changes)]));
+    assert!(stream.receive_results(4).await.iter().all(Result::is_ok));
+    let gateway = &fixture.gateway;
+    assert_eq!(
+        gateway.post_json("/v1/databases/game/read", serde_json::json!({"keys": [["gold"]]})).await.0,
+        200
+    );
+    let kv_read = gateway.build_request(reqwest::Method::POST, "/kv/game/eventual/snapshot_read");
+    assert_eq!(kv_read.send().await.unwrap().status(), 200);
+
+    let get_min_revision = |operation: &kuroshio_proto::Operation| match operation {
+        Read(request) | SmallRead(request) => Some(request.min_revision),
+        Changes(request) | SmallChanges(request) => Some(request.min_revision),
+        _ => None,
+    };
+    let min_revisions: Vec<_> =
+        gateway.cluster.state.lock().operations.iter().filter_map(get_min_revision).collect();
+    assert_eq!(min_revisions, [3; 7]);
 }

@@ -105,6 +105,15 @@ impl TestGateway {
         assert_eq!(outcome["status"], "committed", "outcome {outcome}");
     }
 
+    /// Deletes `game`, and creates it again with revision 3.
+    pub async fn recreate_database(&self) {
+        let build_request = |method| self.build_request(method, "/v1/databases/game");
+        assert_eq!(fetch_json(build_request(Method::DELETE)).await.0, 200);
+        let (_, database) =
+            fetch_json(build_request(Method::PUT).json(&json!({"home_region": "home"}))).await;
+        assert_eq!(database["created"], true, "database {database}");
+    }
+
     pub fn count_commits(&self) -> usize {
         self.cluster.count_operations(|operation| matches!(operation, Operation::Commit { .. }))
     }

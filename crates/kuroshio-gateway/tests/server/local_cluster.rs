@@ -1,4 +1,4 @@
-//! A `ClusterClient` that runs one real pipeline per shard, and commits each entry at once.
+//! A `ClusterClient` that runs one real pipeline per shard, and commits and applies each entry at once.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -7,13 +7,14 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use kuroshio_pipeline::{NodeBudget, Pipeline, PipelineConfig};
+use kuroshio_pipeline::{Applier, NodeBudget, Pipeline, PipelineConfig};
 use kuroshio_proto::*;
 use kuroshio_routing::{ClusterClient, ResultSink, Submission};
-use kuroshio_storage::MemoryStore;
+use kuroshio_storage::{MemoryStore, StateStore, WriteBatch};
 use parking_lot::Mutex;
 
 pub const NODE: NodeId = NodeId(0);
+const TERM: u64 = 1;
 
 #[derive(Default)]
 pub struct ClusterState {
@@ -21,7 +22,9 @@ pub struct ClusterState {
     pub operations: Vec<Operation>,
     /// Each element replaces the reply to one commit to a tenant database, which takes effect all the same.
     pub commit_failures: Vec<UnknownReason>,
-    pipelines: BTreeMap<ShardId, Pipeline>,
+    /// Whether new feed requests that may wait are lost, as on a link that has failed.
+    pub drops_long_polls: bool,
+    pipelines: BTreeMap<ShardId, (Pipeline, Applier, Arc<MemoryStore>)>,
     waiters: HashMap<u64, Waiter>,
     next_token: u64,
     /// While this is `Some`, it takes the results of tenant databases.
@@ -68,8 +71,9 @@ impl LocalCluster {
             tokio::time::sleep(Duration::from_millis(1)).await;
             let now = self.read_clock();
             let ClusterState { pipelines, waiters, held_results, .. } = &mut *self.state.lock();
-            for (address, reply) in
-                pipelines.values_mut().flat_map(|pipeline| advance_pipeline(pipeline, now))
+            for (address, reply) in pipelines
+                .values_mut()
+                .flat_map(|(pipeline, applier, store)| advance_pipeline(pipeline, applier, store, now))
             {
                 let ShardReply::Done(result) = reply else { panic!("unexpected reply {reply:?}") };
                 let waiter = waiters.remove(&address.token).unwrap();
@@ -85,14 +89,23 @@ impl LocalCluster {
     }
 }
 
-fn advance_pipeline(pipeline: &mut Pipeline, now: Now) -> Vec<(ReplyAddress, ShardReply)> {
+fn advance_pipeline(
+    pipeline: &mut Pipeline,
+    applier: &mut Applier,
+    store: &MemoryStore,
+    now: Now,
+) -> Vec<(ReplyAddress, ShardReply)> {
     pipeline.set_quorum_time(now.wall_ms);
     pipeline.advance(now).unwrap();
     while let Some(job) = pipeline.poll_job() {
         pipeline.handle_job_result(now, job.run()).unwrap();
     }
-    while pipeline.poll_entry().is_some() {
+    while let Some(entry) = pipeline.poll_entry() {
         pipeline.handle_entry_committed(now);
+        let mut batch = WriteBatch::default();
+        applier.build_write_batch(&*store.take_snapshot(), &[(TERM, entry)], &mut batch).unwrap();
+        store.write_batch(&batch).unwrap();
+        pipeline.handle_entries_applied(1);
     }
     if let Some(barrier) = pipeline.poll_read_barrier() {
         pipeline.handle_read_barrier_confirmed(now, barrier);
@@ -116,9 +129,14 @@ impl ClusterClient for LocalCluster {
                 state.next_token,
                 Waiter { tag, sink: sink.clone(), failure, is_tenant: !database.is_system() },
             );
-            let pipeline = state.pipelines.entry(shard).or_insert_with(|| {
+            if state.drops_long_polls && !database.is_system() && request.wait_ms > 0 {
+                continue;
+            }
+            let (pipeline, ..) = state.pipelines.entry(shard).or_insert_with(|| {
                 let (store, budget) = (Arc::new(MemoryStore::default()), NodeBudget::new(4 << 30));
-                Pipeline::new(shard, 1, store, budget, PipelineConfig::default(), now)
+                let pipeline =
+                    Pipeline::new(shard, TERM, store.clone(), budget, PipelineConfig::default(), now);
+                (pipeline, Applier::new(shard), store)
             });
             pipeline.set_quorum_time(now.wall_ms);
             pipeline.handle_request(

@@ -1,7 +1,7 @@
 //! Reads, feed requests, lookups and descriptions. They see the committed state and never a speculative one.
 //!
 //! An answer that a newer leader could contradict waits for a read barrier. Only two answers are valid without
-//! one: an eventual read of an active database, and a feed page with events.
+//! one: an eventual read of an active database, and a feed page with events. Both need the request's `min_revision`.
 
 use std::sync::Arc;
 
@@ -76,18 +76,22 @@ impl Database {
     fn execute_query(&mut self, mut query: Query, context: &mut Context) -> Result<(), StorageError> {
         let header = &self.committed.header;
         let trimmed_sequence = self.committed.contents.feed_trimmed_sequence;
+        let is_active = header.is_active_since(match &query.kind {
+            QueryKind::Read { request, .. } => request.min_revision,
+            QueryKind::Changes { request, .. } => request.min_revision,
+            _ => 0,
+        });
         let reply = match &mut query.kind {
             QueryKind::Read { request, .. }
-                if header.is_active() && !request.is_permitted_during(header.settings.load_id) =>
+                if is_active && !request.is_permitted_during(header.settings.load_id) =>
             {
                 encode_load_mismatch(true)
             }
-            QueryKind::Changes { .. } if header.is_active() && header.settings.load_id.is_some() => {
+            QueryKind::Changes { .. } if is_active && header.settings.load_id.is_some() => {
                 encode_load_mismatch(true)
             }
             QueryKind::Read { request, start_time_ms, is_small_only }
-                if header.is_active()
-                    && (query.is_confirmed || request.consistency == Consistency::Eventual) =>
+                if is_active && (query.is_confirmed || request.consistency == Consistency::Eventual) =>
             {
                 // A repeated read keeps its start time, so it waits for at most one system bundle.
                 let current_time_ms = match request.consistency {
@@ -105,7 +109,7 @@ impl Database {
                 let task = Task::Read { query, request, read, output: ReadOutput::default() };
                 return self.dispatch_task(task, Some(read_count), context);
             }
-            QueryKind::Changes { request, deadline_us, .. } if header.is_active() => match request.after {
+            QueryKind::Changes { request, deadline_us, .. } if is_active => match request.after {
                 Some(after) if (trimmed_sequence..header.sequence).contains(&after) => {
                     let (limit, selection) = (request.limit, Selection::new(request.prefix.as_ref()));
                     return self.read_feed(query, after, limit, selection, context);
@@ -125,11 +129,11 @@ impl Database {
             },
             _ if !query.is_confirmed => Bytes::new(),
             QueryKind::Decided(reply) => reply.clone(),
-            QueryKind::Lookup(id) if header.is_active() => {
+            QueryKind::Lookup(id) if is_active => {
                 let id = id.clone();
                 return self.find_outcome(query, id, context);
             }
-            QueryKind::Describe if header.is_active() => {
+            QueryKind::Describe if is_active => {
                 encode_result(&Ok(Response::Database(self.committed.get_status())))
             }
             _ => encode_database_not_found(),

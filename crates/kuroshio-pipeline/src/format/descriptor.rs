@@ -47,6 +47,11 @@ impl Header {
         self.state == DatabaseState::Active && self.get_forwarding().is_none()
     }
 
+    /// Returns whether the database is active at `min_revision` or later. An earlier state may be a deleted database's.
+    pub fn is_active_since(&self, min_revision: u64) -> bool {
+        self.is_active() && self.revision >= min_revision
+    }
+
     /// Returns where requests go, if this shard does not serve the database.
     pub fn get_forwarding(&self) -> Option<Forwarding> {
         match self.residence {

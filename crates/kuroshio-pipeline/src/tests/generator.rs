@@ -174,6 +174,7 @@ impl Generator {
                 Consistency::Eventual,
             ]),
             is_unpaged: false,
+            min_revision: 0,
         }
     }
 }

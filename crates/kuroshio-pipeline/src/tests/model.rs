@@ -222,6 +222,7 @@ impl Simulation {
                 limit: generator.choose_value(&[1, 5, 1000]),
                 wait_ms: generator.choose_value(&[0, 300, 60_000]),
                 prefix: generator.generate_optional(0.3, Generator::generate_prefix),
+                min_revision: 0,
             }),
             985..993 => Operation::Describe,
             choice => {

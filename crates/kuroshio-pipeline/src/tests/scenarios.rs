@@ -46,7 +46,13 @@ fn build_commit(id: RequestId, mutations: Vec<Mutation>) -> Operation {
 }
 
 fn build_changes(after: u64) -> Operation {
-    Operation::Changes(ChangesRequest { after: Some(after), limit: 10_000, wait_ms: 0, prefix: None })
+    Operation::Changes(ChangesRequest {
+        after: Some(after),
+        limit: 10_000,
+        wait_ms: 0,
+        prefix: None,
+        min_revision: 0,
+    })
 }
 
 fn get_unknown_reason(result: &OperationResult) -> Option<UnknownReason> {

@@ -98,6 +98,7 @@ pub fn build_read(consistency: Consistency) -> Operation {
         ranges: Vec::new(),
         consistency,
         is_unpaged: false,
+        min_revision: 0,
     })
 }
 
@@ -489,7 +490,8 @@ impl Cluster {
         if matches!(operation, Operation::Read(read) if read.consistency == Consistency::Strong) {
             self.read_minimums.insert(token, self.get_last_sequence());
         }
-        let request = ShardRequest::new(Route { shard: SHARD, database: DATABASE }, operation);
+        let mut request = ShardRequest::new(Route { shard: SHARD, database: DATABASE }, operation);
+        request.allows_follower |= matches!(operation, Operation::Changes(_));
         self.schedule_event(0, index, Event::Request(token, request));
         token
     }

@@ -1,6 +1,8 @@
 //! Commits, reads, clocks, log truncation and snapshots.
 
-use kuroshio_proto::{Consistency, Response, ShardReply};
+use kuroshio_proto::{
+    ChangesRequest, Consistency, DatabaseSettings, Operation, ReadRequest, Response, ShardReply, key,
+};
 use kuroshio_replica::JobKind;
 
 use crate::cluster::*;
@@ -106,6 +108,68 @@ fn follower_serves_eventual_reads_only_when_caught_up() {
     cluster.restart_node(1);
     let token = cluster.send_request(1, &build_read(Consistency::Eventual));
     assert_eq!(cluster.wait_for_reply(token), ShardReply::NotLeader(None));
+}
+
+/// Deletes the database, and creates it again with revision 3.
+fn recreate_database(cluster: &mut Cluster) {
+    cluster.call_leader(&Operation::Delete { revision: 2 }).unwrap();
+    cluster
+        .call_leader(&Operation::Configure { revision: 3, settings: DatabaseSettings::default() })
+        .unwrap();
+}
+
+fn build_eventual_read(min_revision: u64) -> Operation {
+    Operation::Read(ReadRequest {
+        keys: vec![key!["counter"]],
+        consistency: Consistency::Eventual,
+        min_revision,
+        ..ReadRequest::default()
+    })
+}
+
+/// Asserts that the node, which holds only the deleted database, serves queries for revision 1 and none for revision 3.
+fn assert_revision_is_checked(cluster: &mut Cluster, index: usize) {
+    let tokens = [3, 1].map(|min_revision| {
+        let changes = ChangesRequest { after: Some(0), limit: 10, wait_ms: 0, prefix: None, min_revision };
+        [build_eventual_read(min_revision), Operation::Changes(changes)]
+            .map(|operation| cluster.send_request(index, &operation))
+    });
+    let [new_replies, old_replies] = tokens.map(|tokens| tokens.map(|token| cluster.wait_for_reply(token)));
+    let old_results = old_replies.each_ref().map(decode_result);
+    assert!(
+        matches!(old_results, [Some(Ok(Response::Read(_))), Some(Ok(Response::Changes(_)))]),
+        "{old_results:?}"
+    );
+    assert!(matches!(new_replies, [ShardReply::NotLeader(_), ShardReply::NotLeader(_)]), "{new_replies:?}");
+}
+
+#[test]
+fn isolated_follower_serves_no_deleted_database() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.commit_many(3);
+    cluster.assert_convergence(&[0, 1, 2]);
+    cluster.isolate_node(1);
+    recreate_database(&mut cluster);
+    assert_revision_is_checked(&mut cluster, 1);
+
+    // A follower that has the new database needs no leader. Its counter is absent, which the history check forbids.
+    cluster.is_checking_history = false;
+    cluster.run_for(SECOND);
+    cluster.power_off(0);
+    let token = cluster.send_request(2, &build_eventual_read(3));
+    let result = decode_result(&cluster.wait_for_reply(token));
+    assert!(matches!(&result, Some(Ok(Response::Read(read))) if read.sequence == 5), "{result:?}");
+}
+
+#[test]
+fn deposed_leader_serves_no_deleted_database() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.commit_many(3);
+    cluster.isolate_node(0);
+    cluster.nodes[0].paused_until_us = cluster.time_us + 2 * SECOND;
+    recreate_database(&mut cluster);
+    cluster.run_for(cluster.nodes[0].paused_until_us - cluster.time_us);
+    assert_revision_is_checked(&mut cluster, 0);
 }
 
 #[test]

@@ -42,7 +42,7 @@ mod tests {
 
     #[test]
     fn variant_indexes_match_the_encoding() {
-        let changes = ChangesRequest { after: Some(0), limit: 1, wait_ms: 0, prefix: None };
+        let changes = ChangesRequest { after: Some(0), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
         let request_id = RequestId::from_time(0, &Default::default());
         let route = Route { shard: ShardId(1), database: DatabaseId::FIRST_TENANT };
         // Each case: the operation, then whether it is a commit, a read and a feed poll.

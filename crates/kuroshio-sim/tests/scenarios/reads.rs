@@ -122,8 +122,13 @@ fn concurrent_transfers_keep_the_total_in_every_read() {
         let mutations = adds.into_iter().map(|(key, amount)| build_add(key, amount)).chain([push]).collect();
         let transfer = scenario.build_commit(vec![check], mutations);
         let consistency = [Consistency::Strong, Consistency::Eventual][index % 2];
-        let read =
-            ReadRequest { keys: keys.clone(), ranges: vec![range.clone()], consistency, is_unpaged: false };
+        let read = ReadRequest {
+            keys: keys.clone(),
+            ranges: vec![range.clone()],
+            consistency,
+            is_unpaged: false,
+            min_revision: 0,
+        };
         let gateway = [A, B, C, GATEWAY, SPARE][index % 5];
         transfers.push(scenario.send_operation(gateway, &transfer, SECOND));
         reads.push(scenario.send_operation(gateway, &Operation::Read(read), SECOND));
