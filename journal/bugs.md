@@ -157,3 +157,6 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
 - **Fix:** reads and feed requests carry the catalog's confirmed revision, which the replica must have reached, and a tail is used
   only at the revision at which it started. Tests: `isolated_follower_serves_no_deleted_database`,
   `deposed_leader_serves_no_deleted_database`, `shared_tail_delivers_no_event_of_a_deleted_database`.
+- **The first fix was incomplete.** A gateway whose copy of the catalog lagged accepted a new token by a strong read, and then sent
+  the deleted database's revision. A token now counts only once the copy has reached it. Test:
+  `new_token_is_not_accepted_with_the_record_of_a_deleted_database`.

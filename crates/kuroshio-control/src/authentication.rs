@@ -1,19 +1,23 @@
 //! Authentication, and the administration of tokens.
 //!
 //! A token is checked against the node's copy of the catalog. A creation or rotation may not have reached that
-//! copy, so a well-formed token that fails there is checked again by a rate-limited strong read. A revocation
-//! takes effect at once on the node that performs it, and on the others when the feed delivers it.
+//! copy, so a well-formed token that fails there is checked again by a rate-limited strong read. If it is valid,
+//! the request waits for the copy. A revocation takes effect at once on the node that performs it, and on the others
+//! when the feed delivers it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{Bundle, Check, Mutation, RequestError, Unknown, UnknownReason, Versionstamp};
 
-use crate::catalog_client::Stored;
+use crate::catalog_client::{LOOKUP_TIMEOUT, Stored};
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::record::{Record, Table};
 use crate::token::{TOKEN_ID_BYTES, parse_token_id, validate_token_id};
 use crate::{Catalog, ClusterSpec, Grant, IssuedToken, TokenDefinition, TokenHash, TokenRecord};
+
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 fn build_invalid_token_error() -> Unknown {
     Unknown::new(UnknownReason::Unauthenticated, "the bearer token is not valid")
@@ -32,7 +36,7 @@ impl Catalog {
     }
 
     /// Checks `token` against this node's copy, and then against the catalog itself. The error is retryable if
-    /// the catalog could not be asked.
+    /// the catalog could not be asked, or if the copy does not reach a valid token in time.
     pub async fn resolve_token(&self, token: &str) -> Result<Grant, Unknown> {
         if let Ok(grant) = self.authenticate_token(token) {
             return Ok(grant);
@@ -40,8 +44,25 @@ impl Catalog {
         let id = parse_token_id(token).ok_or_else(build_invalid_token_error)?;
         let stored = self.token_reader.read_record(Table::Token.build_key(id)).await?;
         let Stored { record, versionstamp } = stored.ok_or_else(build_invalid_token_error)?;
-        self.cache.merge_token(id, versionstamp.sequence, record.into_token());
+        self.cache.suspend_token(id, versionstamp.sequence);
+        if record.into_token().is_some_and(|record| record.hash == TokenHash::from_token(token)) {
+            self.wait_for_copy(versionstamp.sequence).await?;
+        }
         self.authenticate_token(token)
+    }
+
+    async fn wait_for_copy(&self, sequence: u64) -> Result<(), Unknown> {
+        let cluster = &self.client.cluster;
+        let deadline_us = cluster.read_clock().monotonic_us + LOOKUP_TIMEOUT.as_micros() as u64;
+        while self.cache.get_sequence() < Some(sequence) {
+            if cluster.read_clock().monotonic_us >= deadline_us {
+                let message =
+                    format!("this node's copy of the catalog has not reached the token at number {sequence}");
+                return Err(Unknown::new(UnknownReason::Unavailable, message));
+            }
+            cluster.sleep_for(COPY_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Accepts the admin tokens of `spec` in place of the current ones, on this node.
@@ -132,7 +153,7 @@ impl Catalog {
         let bundle =
             Bundle { checks: vec![Check::Versionstamp { key, expected }], mutations: vec![mutation] };
         let Some(commit) = self.client.commit_bundle(bundle).await? else { return Ok(false) };
-        self.cache.merge_token(id, commit.versionstamp.sequence, token);
+        self.cache.suspend_token(id, commit.versionstamp.sequence);
         Ok(true)
     }
 }

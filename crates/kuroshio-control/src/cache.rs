@@ -3,7 +3,8 @@
 //! The change feed moves the copy from one exact state of the catalog to a later one. Strong reads and this
 //! node's own writes can be ahead of the feed, and the feed must not undo them:
 //! - A database record is never removed and carries an increasing version, so the higher version wins.
-//! - A token can be removed, so such a token goes into an overlay until the feed reaches its sequence number.
+//! - A token with a later change is suspended until the feed reaches that change. So a token is never newer than the
+//!   database records beside it, and cannot reach a database that was deleted before the token was issued.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,8 +31,8 @@ struct CacheState {
     sequence: Option<u64>,
     /// Every record except those of databases.
     records: BTreeMap<Key, Record>,
-    /// The states of tokens at sequence numbers above `sequence`.
-    token_overlay: BTreeMap<Key, (u64, Option<Arc<TokenRecord>>)>,
+    /// The tokens that are known to change after `sequence`, each with the number of that change.
+    suspended_tokens: BTreeMap<Key, u64>,
     /// The revisions of the database records that are pending at `sequence`.
     pending_revisions: BTreeMap<String, u64>,
     /// The database records with an unfinished move at `sequence`.
@@ -47,7 +48,7 @@ impl CatalogCache {
             state: RwLock::new(CacheState {
                 sequence: None,
                 records: BTreeMap::new(),
-                token_overlay: BTreeMap::new(),
+                suspended_tokens: BTreeMap::new(),
                 pending_revisions: BTreeMap::new(),
                 moving_databases: BTreeMap::new(),
                 topology: Arc::new(founding_topology),
@@ -98,19 +99,15 @@ impl CatalogCache {
     pub(crate) fn get_token(&self, id: &str) -> Option<Arc<TokenRecord>> {
         let key = Table::Token.build_key(id);
         let state = self.state.read();
-        match state.token_overlay.get(&key) {
-            Some((_, token)) => token.clone(),
-            None => state.records.get(&key)?.clone().into_token(),
-        }
+        state.records.get(&key).filter(|_| !state.suspended_tokens.contains_key(&key))?.clone().into_token()
     }
 
-    /// Stores the state that the token had at `sequence` unless a later one is known.
-    pub(crate) fn merge_token(&self, id: &str, sequence: u64, token: Option<Arc<TokenRecord>>) {
+    /// Hides the token until the copy has reached its change at `sequence`.
+    pub(crate) fn suspend_token(&self, id: &str, sequence: u64) {
         let key = Table::Token.build_key(id);
         let mut state = self.state.write();
-        let known_sequence = state.token_overlay.get(&key).map(|(sequence, _)| *sequence).or(state.sequence);
-        if known_sequence < Some(sequence) {
-            state.token_overlay.insert(key, (sequence, token));
+        if state.suspended_tokens.get(&key).copied().or(state.sequence) < Some(sequence) {
+            state.suspended_tokens.insert(key, sequence);
             self.advance_token_revision();
         }
     }
@@ -179,7 +176,7 @@ impl CatalogCache {
             has_topology_change |= !is_token;
         }
         state.sequence = Some(update.sequence);
-        state.token_overlay.retain(|_, (sequence, _)| *sequence > update.sequence);
+        state.suspended_tokens.retain(|_, sequence| *sequence > update.sequence);
 
         if has_token_change {
             self.advance_token_revision();
@@ -268,17 +265,16 @@ mod tests {
     #[test]
     fn delayed_feed_or_read_does_not_revive_a_revoked_token() {
         let cache = CatalogCache::new(Topology::default());
-        cache.merge_token(TOKEN_ID, 5, Some(issue_token(1).record));
-        assert_eq!(cache.get_token(TOKEN_ID), Some(issue_token(1).record));
-        cache.merge_token(TOKEN_ID, 7, None);
+        cache.suspend_token(TOKEN_ID, 5);
+        cache.suspend_token(TOKEN_ID, 7);
         apply_changes(&cache, 5, vec![build_token_change(1)]);
-        cache.merge_token(TOKEN_ID, 5, Some(issue_token(1).record));
+        cache.suspend_token(TOKEN_ID, 5);
         assert_eq!(cache.get_token(TOKEN_ID), None);
 
         apply_changes(&cache, 7, vec![RecordChange::Remove(Table::Token.build_key(TOKEN_ID))]);
-        cache.merge_token(TOKEN_ID, 5, Some(issue_token(1).record));
+        cache.suspend_token(TOKEN_ID, 5);
         assert_eq!(cache.get_token(TOKEN_ID), None);
-        assert!(cache.state.read().token_overlay.is_empty());
+        assert!(cache.state.read().suspended_tokens.is_empty());
     }
 
     #[test]
@@ -286,7 +282,7 @@ mod tests {
         let cache = CatalogCache::new(Topology::default());
         apply_changes(&cache, 1, vec![build_database_change(1, Active), build_region_change(0)]);
         assert_eq!(cache.get_token_revision(), 0);
-        cache.merge_token(TOKEN_ID, 2, Some(issue_token(1).record));
+        cache.suspend_token(TOKEN_ID, 2);
         assert_eq!(cache.get_token_revision(), 1);
         apply_changes(&cache, 3, vec![build_token_change(2)]);
         assert_eq!(cache.get_token_revision(), 2);

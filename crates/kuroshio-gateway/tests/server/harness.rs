@@ -34,6 +34,7 @@ impl NodeInspector for RecoveringNode {
 pub struct TestGateway {
     pub address: SocketAddr,
     pub cluster: Arc<LocalCluster>,
+    pub spec: Arc<ClusterSpec>,
     pub client: Client,
     pub shutdown: CancellationToken,
     pub server: JoinHandle<()>,
@@ -57,9 +58,9 @@ impl TestGateway {
             core_count: 1,
         };
         let region = RegionSpec { name: "home".into(), rtt_ms: vec![0.0] };
-        let spec = ClusterSpec::plan_cluster(vec![region], vec![node], 1, ADMIN_TOKEN).unwrap();
+        let spec = Arc::new(ClusterSpec::plan_cluster(vec![region], vec![node], 1, ADMIN_TOKEN).unwrap());
         let cluster = LocalCluster::start();
-        let catalog = Catalog::new(spec.into(), cluster.clone(), Arc::new(MemoryControlStorage::default()));
+        let catalog = Catalog::new(spec.clone(), cluster.clone(), Arc::new(MemoryControlStorage::default()));
         tokio::spawn({
             let catalog = catalog.clone();
             async move { catalog.run_replication().await }
@@ -81,7 +82,7 @@ impl TestGateway {
         let shutdown = CancellationToken::new();
         let server = tokio::spawn(serve_clients(listener, context, shutdown.clone().cancelled_owned()));
         let client = Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap();
-        Self { address, cluster, client, shutdown, server }
+        Self { address, cluster, spec, client, shutdown, server }
     }
 
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {

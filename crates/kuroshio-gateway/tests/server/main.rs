@@ -7,3 +7,4 @@ mod harness;
 mod kv_connect;
 mod local_cluster;
 mod memory;
+mod tokens;
