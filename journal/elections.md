@@ -85,4 +85,8 @@ An unreachable follower now counts as the slowest clock.
 
 That defect cannot explain the old failure, because the simulator permits a commit time as far ahead as the second-fastest clock of the whole run.
 Learners are not counted, two voters use the slower clock, and a sole voter is exempt from the check. 15,000 seeds with only clock jumps, membership
-changes and their usual companions (160,000 jumps) found nothing. The old failure stays unexplained.
+changes and their usual companions (160,000 jumps) found nothing.
+
+Later, seed 57,401 at `ab59a71` had a commit time 5 s ahead. **The simulator's check was wrong.** It computed the permitted lead at 19.35 s, before the
+closing calls. At 19.55 s the shard shrank to one voter, whose clock was fast, and a closing call took that voter's time, as specified. The bounds are
+now computed after the last call, by the same rule. A clock jump of an hour in the same window would give the old failure, so this is its probable cause.

@@ -129,6 +129,11 @@ impl History {
         self.options.max_move_count += 1;
     }
 
+    /// Sets [`HistoryOptions::clock`], for a caller that knows the bounds only after the last call.
+    pub fn set_clock_bounds(&mut self, clock: ClockBounds) {
+        self.options.clock = Some(clock);
+    }
+
     /// Returns the recorded calls.
     pub fn get_calls(&self) -> &[Call] {
         &self.calls

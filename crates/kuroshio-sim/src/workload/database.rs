@@ -156,7 +156,7 @@ impl DatabaseClient {
             request_retention_ms: settings.request_retention_ms,
             allows_feed_trimming: settings.feed_retention_ms < settings.request_retention_ms
                 || settings.max_feed_bytes < DatabaseSettings::default().max_feed_bytes,
-            clock: Some(measure_clock_bounds(simulation, &self.0.routes.borrow())),
+            clock: None,
             max_move_count: 0,
         });
         let client = self.clone();
@@ -174,6 +174,8 @@ impl DatabaseClient {
         });
         self.follow_automatic_moves(simulation);
         (1..self.0.routes.borrow().len()).for_each(|_| history.record_move());
+        // The closing calls take numbers too, and a shard can shrink to one voter or move while they run.
+        history.set_clock_bounds(measure_clock_bounds(simulation, &self.0.routes.borrow()));
         check_history(&history)
             .unwrap_or_else(|violation| panic!("history: {violation} ({:?})", self.get_route()))
     }
