@@ -64,13 +64,18 @@ minus the RTT, in ms. The rows of one group shared a cluster.
   of 2 ms would only add its length to each hop.
 - **BBR**, the VMs' default, was slightly worse than CUBIC, but its run also had more steal. We kept CUBIC, and changed no code.
 - **Eager balancing hurt.** The controllers started 994 database moves in 75 s, and moved some replicas of the counter's region twice, while its
-  nodes had no spare CPU. The counter's own shard did not raise its rate, and 64,000 transactions got no outcome. The controller weighs request rates, and does not
-  know that a node is saturated.
+  nodes had no spare CPU. The counter's own shard did not raise its rate, and 64,000 transactions got no outcome. The controller weighed request rates, and did not
+  know that a node was saturated; it now gives nothing to a node at 70% CPU.
 - **One slow VM sets the p99.** Each cluster had a VM that lost about 2 of its 6 vCPUs to its host, in every run. It is also the ingress for a sixth of its
   region's remote traffic, and gateways leave an ingress only when it is silent. Not built: choosing the ingress by latency.
 - **The leader of the top leaderboard** used the most CPU, 2.7 to 3 vCPUs. Its 5,000 scans/s exceed what a database may read on the event loop per
-  turn, and each further scan wakes a thread. Not built: one job for several scans.
-- `routing.prefers_leader` and a larger `ingress_count` were still not tried. Both add links, and so packets.
+  turn of 4 ms, and each further scan wakes a thread. Not built: one job for several scans.
+- **Sending straight to the leader was worse.** With `routing.prefers_leader` and `ingress_count = 6`, 952,000/s of 1,000,000/s completed in 15 s,
+  against 980,000/s over 80 s on the same VMs. The busiest leader then sent 38,000 datagrams/s in place of 16,000, and its sockets dropped packets.
+- **A start at the full rate does not recover.** After a ramp, 1,000,000/s held for 10 s. From a cold start, the hot databases began with a backlog, and their leaders
+  had no capacity left to clear it: 1.7% of 80 s got no outcome. The two runs had partly different VMs, so the start is only the probable cause.
+- **Choosing VMs helped little.** A CPU probe missed the worst VM, and a VM that had lost 0.3 vCPU in one run lost 3.8 ten minutes later.
+- More than 2 shards per node, and more and smaller nodes, were not tried with `arcade.toml`. Neither divides one database's leader.
 
 ## Out of memory
 
@@ -96,6 +101,11 @@ election timeout that grows with the recent elections, and a snapshot that conti
 
 The first repair run killed a node and, 30 s later, another zone. A node receives one snapshot at a time, so the first repair was
 not finished, and three shards lost two replicas. They stayed unavailable, as specified. We repeated the two faults on separate clusters.
+
+## Repair of a zone
+
+Ten of the zone's 12 replicas were restored 39 s after its loss, 17 s of which passed before the first copy. The last two went to the same node one after the
+other, and each took 16 s where earlier ones had taken a few. We did not find out why; a larger shard under the snapshot's rate limit would explain it.
 
 ## A wrong CPU figure
 
