@@ -3,7 +3,9 @@
 ## Problem
 
 Earlier figures were single runs on busy machines. [The manual](../docs/performance.md) needed alternating runs on a quiet one,
-from a script that works with both versions. The plot's data is in `performance-current.txt` and `performance-baseline.txt`.
+from a script that works with both versions. The plot's data is in `performance-current.txt` and `performance-baseline.txt`
+([the last series](#the-series-on-a-contended-host)). The other sections describe the first series, whose headline runs are in
+`performance-earlier.txt` and `performance-earlier-baseline.txt`.
 
 ## Choices of method
 
@@ -24,7 +26,7 @@ No answer was wrong or unknown. The baseline had no election in headline runs wi
 The load generator's p99 send delay was only 10 ms and the read p99 80 ms, so the machine as a whole did not stop. About 6% of the
 commits waited for 0.3 to 1.4 s. That fits a stall of the one disk for over 1 s, after which a leader resigns, although its
 followers share the disk. **This is a hypothesis:** the script deletes the logs, and nothing recorded the disk's latency.
-A frozen file system later [reproduced such elections](elections.md#a-stall-of-all-disks).
+A frozen file system later [reproduced such elections](elections.md#a-stall-of-all-disks), and that cause is fixed.
 
 The baseline had one election without a fault, while it was overloaded at 250,000/s.
 On one region it had seven, overloaded by the hot counter with 74 s of steal time.
@@ -62,3 +64,42 @@ violation.
 
 The one undisturbed run shows no regression, and one run cannot exclude one. The servers need 19 of the 32 vCPUs, so the tail grows
 quickly when the host withholds any.
+
+## The series on a contended host
+
+`41aa056` alternated with the baseline on a new VM. Its vCPUs waited for the host for 4,118 s in 1,464 s, against 38 s in 232 s on the
+VM of a trial a few minutes before. Every scenario on 9 regions except `large-values` had at least 19 s of steal time. The series was run once,
+and the manual has all of it. To save time, the baseline ran four scenarios, and Valkey was the only peer.
+
+- **It shows** that no answer was wrong and that no fault-free scenario had an election, in 24 runs. The baseline had 94 elections in its 12.
+  At 100,000/s every transaction had an outcome; above that, up to 1.5 million per run had none.
+- **It cannot show** whether the changes since `22cc11f` cost latency. CPU per transaction in the headline did not rise: 167, 187 and 170 µs against 184 to 186,
+  but queueing also enlarges batches.
+- **Steal time understates the contention.** Two purchase runs with 6 s each completed 152,000 and 158,000/s, against 229,000/s in the trial. The
+  unchanged Valkey fell from 77,000/s to between 48,000 and 59,000/s.
+- **Unexplained:** one run at 3% loss had a commit p99 of 1,869 ms with a read p99 of 308 ms. In one headline run, the counter's p99 was 684 ms and that of
+  the other classes at most 260 ms.
+
+The trial tested the commands at `ebad76c`, once each:
+
+| Scenario | Result | Steal, vCPU s |
+|---|---|---|
+| `pause` | Gap 372 ms; commit p50/p99/p99.9/max 22/78.5/417/669 ms | 23 |
+| `purchase` | 229,000/s at 35.4 µs; the baseline 77,000/s at 80 µs | 0; 0 |
+| `hot-counter`, baseline only | 199,000/s at 25 µs | 1 |
+| All peers | In the manual | Not recorded |
+
+Its p99 at 200,000 purchases/s was 41 ms. **That may be a regression:** three passes of `dc9bc21`, the first two disturbed, had 13 to 20 ms.
+
+| Workload | System | Commits/s | p99, ms | CPU per commit, µs | Ratio |
+|---|---|---|---|---|---|
+| Purchase | **Kuroshio**, 200,000/s offered | 199,600–200,000 | 13–20 | 31–32 | |
+| | Valkey 9.1.0, pipelined (weaker) | 70,600–81,500 | 46–50 | 22–25 | 2.7, 2.8, 2.5 |
+| | etcd 3.4.16, version as counter (weaker) | 10,100–11,100 | 400–529 | 762–826 | 20, 18, 19 |
+| | PostgreSQL 18.6 | 8,200–9,500 | 335–380 | 695–760 | 24, 21, 21 |
+| | etcd 3.4.16, compare-and-swap | 2,400–2,900 | 437–564 | 3,007–3,462 | 83, 72, 68 |
+| Hot counter | **Kuroshio**, 500,000/s offered | 499,500–499,700 | 18–20 | 15–16 | |
+| | Valkey, pipelined (weaker) | 207,900–284,600 | 11–15 | 6–8 | 2.4, 2.4, 1.8 |
+| | etcd, version as counter (weaker) | 22,100–25,000 | 117–125 | 335–383 | 23, 22, 20 |
+| | PostgreSQL, one session | 960–1,175 | 1.1–1.4 | 793–915 | 506, 520, 425 |
+| | etcd, compare-and-swap, one session | 802–929 | 1.6–1.9 | 2,501–2,912 | 607, 623, 538 |

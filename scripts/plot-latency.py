@@ -11,7 +11,9 @@ POINTS_PER_NINE = 5
 # The targets for p50, p99 and p99.9, as (number of nines, ms).
 TARGETS = [(0.30103, 15), (2, 30), (3, 60)]
 ROOFLINE_MS = 8
-LATENCY_TICKS_MS = [8, 15, 30, 60, 120, 250, 500, 1000]
+LATENCY_TICKS_MS = [8, 15, 30, 60, 120, 250, 500, 1000, 2500, 5000, 10000]
+# A request without an outcome counts as 1e9 ms, so the axis ends at the request timeout.
+LATENCY_RANGE_MS = (7, 10000)
 
 
 def read_curves(path):
@@ -43,9 +45,10 @@ def main():
     axes.set_title("100,000 transactions/s, 9 regions, 1% loss, 8 ms disk")
     axes.set_xticks([TARGETS[0][0], 1, 2, 3, 4, 5], ["50", "90", "99", "99.9", "99.99", "99.999"])
     axes.set_yticks(LATENCY_TICKS_MS, [str(tick) for tick in LATENCY_TICKS_MS])
+    axes.set_ylim(LATENCY_RANGE_MS)
     axes.minorticks_off()
     axes.grid(alpha=0.3)
-    axes.legend(loc="upper left")
+    axes.legend(loc="lower right")
     figure.savefig(arguments.output, dpi=110)
 
 
