@@ -160,3 +160,10 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
 - **The first fix was incomplete.** A gateway whose copy of the catalog lagged accepted a new token by a strong read, and then sent
   the deleted database's revision. A token now counts only once the copy has reached it. Test:
   `new_token_is_not_accepted_with_the_record_of_a_deleted_database`.
+
+## Nodes without enough CPU did not become ready again
+
+- **Found by:** `kuroshio verify` with nine nodes on two cores, as a liveness failure ([runs](verify.md#cpu-starvation)).
+- **Symptom:** 144 QUIC connections were closed, and shards that span regions, the catalog among them, had no leader for 13 to 15 s at a time.
+- **Fix:** the changes to [elections](elections.md) and to admission under overload. They landed together, so the share of each is
+  unknown. Recovery in that state is still slow.

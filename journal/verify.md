@@ -48,7 +48,18 @@ writes and in the identity file (`bugs.md`).
 During the first run, benchmarks at `nice -n -20` took the machine (load 150 on 32 cores, CPU pressure 90%). Links between
 regions reported congestion for more than the 120 s timeout, and routers retransmitted about three times per request. At
 top priority, whole-cluster kills and partitions at the same rate recovered within 2.7 s. The second long run had both more
-CPU and newer code, so it does not show that the cluster recovers under such starvation.
+CPU and newer code, so it did not show that the cluster recovers under such starvation.
+
+### CPU starvation
+
+The retest pins all nine nodes to two cores with `taskset`, and offers 15,000 calls/s from the other cores, with all fault kinds,
+8 ms fsyncs and 1% loss. Each row is one run on a machine with other work, and none found a wrong answer.
+
+| Commit | Answered calls | Result |
+|---|---|---|
+| `40d4ca5` | 1,114,876 | **Failed liveness:** not ready 120 s after one kill (`bugs.md`) |
+| `04ad932` | 2,929,062 | Passed 26 faults, with another seed. The slowest recovery took 10.9 s |
+| `41aa056` | 3,684,032 | Passed 22 faults, with the seed that had failed. The slowest recovery took 45.8 s |
 
 ## Mistakes
 
@@ -121,14 +132,29 @@ Bugs were planted behind an environment variable, and each ran once at 500/s on 
 | A restore omits its last transaction | An old request was answered, after 16 s |
 | A deletion keeps the rows | The run failed, because the cluster stopped serving. The cause was not examined |
 
-Writing the check of recreated names showed two limits that the manual did not state. Both follow from the code, and
-`docs/guarantees.md` now has them:
+Writing the check of recreated names showed two defects:
 
-- A replica that lags answers an eventual read from the deleted database. It cannot know of the deletion, and neither can a
-  gateway with an old catalog. `verify` records such a read as unknown.
+- A replica that lagged answered an eventual read from the deleted database (`bugs.md`). A gateway with an old catalog still can, for
+  an old token, so `verify` records such a read as unknown. Only the targeted tests check the fix.
 - A delayed deletion could remove a later database, until [deletions named a revision](safe-defaults.md). `verify` gives a database
   whose name it reuses no string ids, whose late copies would execute in its successor.
 
 A second reading of the replica, the pipeline, moves, backups, the log and the gateway found no wrong answer. Bundles at the
 limits (a `delete_range` of 10,000 keys of 2 KiB with deadlines, which is one entry of about 40 MB; 100 failed checks and 1,000
 reads of 64 KiB values) committed, moved and restored at 1% loss.
+
+## Review of the last changes
+
+Every commit from `40d4ca5` to `ab59a71` in the replica, the pipeline, routing, the control plane and the transport was read for
+safety, and every changed test for strictness. That found no wrong answer, and one read path that bypassed the overload windows (`aad107e`).
+
+| Changed test | Judgment |
+|---|---|
+| The simulator's small log bound in seeds with controllers | Restored, which undoes `6ebdea6` |
+| `verify` allows exactly `move_count` numbers for moves | Stricter |
+| An isolated region's shards are adopted; quiescence is off in three tests | They follow deliberate changes of behavior |
+| `761b63b`: the overload test's warm-up and latency steps | It follows a deliberate change of behavior |
+| The shared `wait_until` allows 120 s instead of 60 s | Looser on time only |
+
+Shorter runs between those commits covered 12 nodes per region, repairs after 1 s, snapshots of 180 MB, `memory_mib = 256` with burst
+loss, and a nearly idle cluster. All passed. KV Connect is still in no recorded run.
