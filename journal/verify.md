@@ -42,7 +42,7 @@ writes and in the identity file (`bugs.md`).
 |---|---|
 | 30 minutes at 25,000/s, normal priority | **Failed liveness after 974 s.** No wrong answer in the 22 million calls that were checked |
 | 100 s at 4,000/s with moves and whole-cluster kills | **Failed:** the corruption of the state store |
-| 30 minutes at 25,000/s, `nice -n -15`, after that fix, with moves and node replacement added | Passed; `docs/verify.md` has the figures |
+| 30 minutes at 25,000/s, `nice -n -15`, after that fix, with moves and node replacement added | Passed at `f2f61be`: 324 faults, 44,283,536 answered calls, 3.5 GiB of peak memory in `verify` |
 | Six runs of 5 to 8 minutes at 2,000 to 2,500/s, on 1 to 3 regions and with different fault mixes | Passed, 5.4 million answered calls |
 
 During the first run, benchmarks at `nice -n -20` took the machine (load 150 on 32 cores, CPU pressure 90%). Links between
@@ -113,7 +113,7 @@ three subscribers resumed with `Last-Event-ID`. It reported a planted stale read
 | `28b839f` | HTTP for 180 s: 19 kills, 12 kills of all nodes, 15 pauses, 4 completed moves | 51,200 ids, 16,692 reads, 153,612 stream events. No violation |
 
 `docs/guarantees.md` has the latest runs. The binaries from `28b839f` on were release builds without link-time optimization.
-The run on separate machines precedes the router's retry budget, the node-wide bound on send queues and empty snapshots;
+The run on separate machines above precedes the router's retry budget, the node-wide bound on send queues and empty snapshots;
 only the runs on one machine include them. KV Connect clients are checked only by their own tests.
 
 ## Promises that no recorded run checked
@@ -158,3 +158,15 @@ safety, and every changed test for strictness. That found no wrong answer, and o
 
 Shorter runs between those commits covered 12 nodes per region, repairs after 1 s, snapshots of 180 MB, `memory_mib = 256` with burst
 loss, and a nearly idle cluster. All passed. KV Connect is still in no recorded run.
+
+## A deadlock that review missed
+
+In the first run of `ab59a71` on VMs, a node with two worker threads went silent 2 s after the load began, and stayed so until its
+restart. A second voter of the catalog then lost power and waited for it, as the restart rule demands, so `verify` failed on liveness.
+
+Since `14a36df`, a subscriber took the read lock of a feed tail twice in one statement, because the first guard was a temporary. If the
+tail's write queued in between, both workers blocked. There are no stacks of that node, but a stress test hung in that lock in 1 of 4 runs,
+and in 0 of 20 with the statement split. Review, a 15-minute run on one machine and 43 short runs on the same VMs had not shown it.
+The simulator has no gateway, and the feed's other tests use one thread.
+
+Nothing restarts a node whose asynchronous workers are all blocked. Only a supervisor that probes `/healthz` would.
