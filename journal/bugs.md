@@ -167,3 +167,9 @@ Each entry gives the symptom, the test that found it, the cause and the fix.
 - **Symptom:** 144 QUIC connections were closed, and shards that span regions, the catalog among them, had no leader for 13 to 15 s at a time.
 - **Fix:** the changes to [elections](elections.md) and to admission under overload. They landed together, so the share of each is
   unknown. Recovery in that state is still slow.
+
+## A feed subscriber deadlocked its node
+
+- **Found by:** `kuroshio verify` on separate VMs, as a liveness failure ([details](verify.md#a-deadlock-that-review-missed)).
+- **Cause:** `read_page` took the read lock of a tail twice, and the tail's write could queue in between.
+- **Fix:** the first guard is dropped first. Test: `parallel_subscribers_do_not_deadlock_with_the_tail`.

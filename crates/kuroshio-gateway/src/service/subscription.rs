@@ -174,7 +174,8 @@ impl Subscription {
         let has_news = |window: &Window| window.has_failed || window.get_last_sequence() > after;
         // After a timeout, the window yields an empty page.
         drop(timeout_at(deadline, tail.wait_for(has_news)).await);
-        let page = self.copy_page(&tail.borrow()).filter(|_| self.service.is_tail_current(&self.name, &tail));
+        let page = self.copy_page(&tail.borrow());
+        let page = page.filter(|_| self.service.is_tail_current(&self.name, &tail));
         self.tail = Some(tail);
         match page {
             Some(mut page) => {

@@ -200,3 +200,35 @@ async fn shared_tail_delivers_no_event_of_a_deleted_database() {
     let (_, reply) = fetch_json(request_changes(&gateway, "after=0&wait_ms=60000")).await;
     assert_eq!(reply["reason"], "feed_trimmed", "reply {reply}");
 }
+
+/// A subscriber that takes the window's read lock twice deadlocks with the tail's write. That needs parallel workers.
+#[test]
+fn parallel_subscribers_do_not_deadlock_with_the_tail() {
+    const EVENT_COUNT: u64 = 3000;
+    const TIMEOUT: Duration = Duration::from_secs(120);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let scenario = async || {
+        let gateway = TestGateway::start().await;
+        let streams =
+            join_all((0..32).map(|_| EventStream::open(request_changes(&gateway, "after=0")))).await;
+        let read_events = async |mut stream: EventStream| {
+            for sequence in 1..=EVENT_COUNT {
+                stream.read_event(sequence).await;
+            }
+        };
+        let readers: Vec<_> = streams.into_iter().map(|stream| tokio::spawn(read_events(stream))).collect();
+        for _ in 0..EVENT_COUNT {
+            gateway.set_key(json!(["a"]), "x").await;
+        }
+        join_all(readers).await.into_iter().for_each(Result::unwrap);
+    };
+    // A deadlock stops the runtime's timers, so another thread enforces the timeout.
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+        runtime.unwrap().block_on(scenario());
+        sender.send(()).unwrap();
+    });
+    receiver
+        .recv_timeout(TIMEOUT)
+        .expect("the subscribers did not receive EVENT_COUNT events within TIMEOUT");
+}
