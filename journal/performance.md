@@ -103,3 +103,28 @@ Its p99 at 200,000 purchases/s was 41 ms. **That may be a regression:** three pa
 | | etcd, version as counter (weaker) | 22,100–25,000 | 117–125 | 335–383 | 23, 22, 20 |
 | | PostgreSQL, one session | 960–1,175 | 1.1–1.4 | 793–915 | 506, 520, 425 |
 | | etcd, compare-and-swap, one session | 802–929 | 1.6–1.9 | 2,501–2,912 | 607, 623, 538 |
+
+## The headline on a quiet host
+
+The contended series could not exclude a regression, so we ran the headline once more on a new VM: `40d4ca5` alternating with `035b568`.
+The manual has both series, and `performance-quiet.txt` the output of the newer commit.
+
+| Version | Commit p50, ms | p99 | p99.9 | CPU, µs | Steal, vCPU s |
+|---|---|---|---|---|---|
+| `40d4ca5` | 20.9, 17.9, 17.7 | 36.9, 27.4, 26.9 | 50.6, 34.2, 33.0 | 186, 190, 189 | 56, 3, 1 |
+| `035b568` | 18.4, 18.3, 18.3 | 28.1, 27.6, 27.3 | 34.6, 33.2, 33.3 | 196, 200, 200 | 2, 1, 2 |
+
+**The changes between them cost about 0.5 ms and 5% of CPU** at this rate. They include the memory reservations, the gateway's windows and the
+polling of feeds on followers; we did not separate them. The disturbed run of `40d4ca5` had one election.
+
+An earlier pairing of `40d4ca5` with `4895910`, with runs of 5 or 6 s and up to 33 s of steal time each, gave:
+
+| Measure | `40d4ca5` | `4895910` |
+|---|---|---|
+| Mix at 250,000/s: commit p50, ms | 144, 31, 31 | 56, 45, 56 |
+| Its p99 | 5,542, 663, 128 | 6,009, 467, 448 |
+| Its CPU, µs | 75, 82, 82 | 80, 82, 80 |
+| Purchases completed of 300,000/s, thousands | 212, 226, 172 | 240, 263, 232 |
+| Their CPU, µs | 36.2, 33.1, 42.3 | 32.0, 31.0, 32.9 |
+| Hot counter at 500,000/s: p99, ms | 28.7, 30.0, 970 | 29.2, 23.8, 26.1 |
+| Gap with a paused leader, ms | 386, 359, 376 | 354, 353, 364 |
