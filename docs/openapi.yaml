@@ -653,7 +653,7 @@ components:
         time_ms: {type: integer}
         reason:
           enum: [check_failed, cancelled, type_mismatch, overflow, out_of_bounds, too_few_entries, quota_exceeded,
-                 result_too_large]
+                 result_too_large, key_exists]
         mutation_index: {type: integer}
         failed_checks:
           type: array

@@ -201,6 +201,17 @@ impl Generator {
                 let operation = CounterOperation::Add(self.random.random_range(1..1000), Bounds::default());
                 Mutation::Counter { key: key!["total"], operation, expiry: None }
             }
+            // Pushed keys are unique, but these recur, so the destination may be live, expired or absent.
+            26 => {
+                let (values, archive) = (key!["value"], key!["archive"]);
+                let (prefix, into) = if self.random.random() { (values, archive) } else { (archive, values) };
+                Mutation::Pop {
+                    prefix,
+                    count: self.random.random_range(1..=2),
+                    min_count: 0,
+                    into: Some(into),
+                }
+            }
             _ => Mutation::Counter {
                 key: self.generate_key("counter"),
                 operation: self.generate_counter_operation(),

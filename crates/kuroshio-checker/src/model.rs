@@ -211,6 +211,9 @@ impl Transaction<'_> {
                     _ => self.versionstamp.to_string(),
                 };
                 let key = prefix.append_bytes(&Key::from_parts(&[KeyPart::String(last_part)]));
+                if matches!(mutation, Mutation::Push { .. }) && self.get_entry(&key).is_some() {
+                    return Err(RejectionReason::KeyExists);
+                }
                 self.write_entry(&key, value, self.compute_deadline_ms(expiry));
                 return Ok(MutationResult::Key(key));
             }
@@ -224,6 +227,9 @@ impl Transaction<'_> {
                 if let Some(into) = into {
                     for entry in &entries {
                         let key = into.append_bytes(&entry.key[prefix.len()..]);
+                        if self.get_entry(&key).is_some() {
+                            return Err(RejectionReason::KeyExists);
+                        }
                         self.write_entry(&key, &entry.value, entry.expires_at_ms);
                     }
                 }

@@ -18,6 +18,7 @@ convert_enumeration!(RejectionReason {
     TooFewEntries,
     QuotaExceeded,
     ResultTooLarge,
+    KeyExists,
 });
 
 impl From<Outcome> for v1::Outcome {

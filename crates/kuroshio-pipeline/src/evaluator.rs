@@ -10,8 +10,8 @@ use std::ops::Bound;
 use itertools::{EitherOrBoth, Itertools};
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
 use kuroshio_proto::{
-    Bundle, Check, Commit, CounterOperation, Entry, Expiry, FailedCheck, Key, KeyPart, KeyRange, Mutation,
-    MutationResult, Outcome, Rejection, RejectionReason, Value, Versionstamp,
+    Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyPart, KeyRange, Mutation, MutationResult,
+    Outcome, Rejection, RejectionReason, Value, Versionstamp,
 };
 
 use crate::format::row::{Row, RowValue};
@@ -313,7 +313,7 @@ impl<S: RowSource> Transaction<'_, S> {
                     }
                     None => (None, self.compute_deadline_ms(*expiry)),
                 };
-                let counter = update_counter(counter, *operation)?;
+                let counter = operation.compute_result(counter)?;
                 self.write_value(key, Value::Int(counter), expires_at_ms)?;
                 Ok(MutationResult::Value(Value::Int(counter)))
             }
@@ -321,6 +321,10 @@ impl<S: RowSource> Transaction<'_, S> {
             | Mutation::SetVersionstamped { prefix, value, expiry } => {
                 let index = matches!(mutation, Mutation::Push { .. }).then_some(index);
                 let key = build_stamped_key(prefix, self.versionstamp, index);
+                // KV Connect specifies a plain set, which may replace an earlier one of the same bundle.
+                if index.is_some() {
+                    self.require_absent_key(&key)?;
+                }
                 self.write_value(&key, value.clone(), self.compute_deadline_ms(*expiry))?;
                 Ok(MutationResult::Key(key))
             }
@@ -354,6 +358,7 @@ impl<S: RowSource> Transaction<'_, S> {
         Ok(entries)
     }
 
+    /// All `entries` are already removed, so one may take the former key of another.
     fn move_entries(&mut self, entries: &[Entry], prefix: &Key, into: &Key) -> Result<(), Abort> {
         let keys: Vec<Key> =
             entries.iter().map(|entry| into.append_bytes(&entry.key[prefix.len()..])).collect();
@@ -361,9 +366,16 @@ impl<S: RowSource> Transaction<'_, S> {
             return Err(RejectionReason::ResultTooLarge.into());
         }
         Abort::require_keys(keys.iter().filter(|key| self.get_stored_row(key).is_err()), false)?;
-        keys.iter()
-            .zip(entries)
-            .try_for_each(|(key, entry)| self.write_value(key, entry.value.clone(), entry.expires_at_ms))
+        for (key, entry) in keys.iter().zip(entries) {
+            self.require_absent_key(key)?;
+            self.write_value(key, entry.value.clone(), entry.expires_at_ms)?;
+        }
+        Ok(())
+    }
+
+    /// Protects a key that the bundle does not name, and therefore cannot check.
+    fn require_absent_key(&self, key: &Key) -> Result<(), Abort> {
+        self.get_live_row(key)?.map_or(Ok(()), |_| Err(RejectionReason::KeyExists.into()))
     }
 
     /// Returns the row of `key` even if it is past its deadline.
@@ -449,30 +461,6 @@ fn get_counter(row: &Row) -> Option<i64> {
         RowValue::Loaded(Value::Int(counter)) => Some(counter),
         _ => None,
     }
-}
-
-fn update_counter(counter: Option<i64>, operation: CounterOperation) -> Result<i64, RejectionReason> {
-    let combine_unsigned = |operand: u64, combine: fn(u64, u64) -> u64| {
-        counter.map_or(operand, |counter| combine(counter.cast_unsigned(), operand)).cast_signed()
-    };
-    Ok(match operation {
-        CounterOperation::Add(amount, bounds) => {
-            let sum = i128::from(counter.unwrap_or(0)) + i128::from(amount);
-            let raised = bounds.min.map_or(sum, |min| sum.max(min.into()));
-            let clamped = bounds.max.map_or(raised, |max| raised.min(max.into()));
-            let result = if bounds.clamp { clamped } else { sum };
-            let counter = i64::try_from(result).map_err(|_| RejectionReason::Overflow)?;
-            if result != clamped {
-                return Err(RejectionReason::OutOfBounds);
-            }
-            counter
-        }
-        CounterOperation::Min(operand) => counter.map_or(operand, |counter| counter.min(operand)),
-        CounterOperation::Max(operand) => counter.map_or(operand, |counter| counter.max(operand)),
-        CounterOperation::WrappingAdd(operand) => combine_unsigned(operand, u64::wrapping_add),
-        CounterOperation::UnsignedMin(operand) => combine_unsigned(operand, u64::min),
-        CounterOperation::UnsignedMax(operand) => combine_unsigned(operand, u64::max),
-    })
 }
 
 fn build_stamped_key(prefix: &Key, versionstamp: Versionstamp, mutation_index: Option<usize>) -> Key {

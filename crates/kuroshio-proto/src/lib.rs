@@ -6,6 +6,7 @@
 
 mod bundle;
 pub mod codec;
+mod counter;
 mod error;
 mod feed;
 mod identifier;

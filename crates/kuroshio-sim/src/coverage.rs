@@ -52,6 +52,7 @@ pub enum RarePath {
     CheckFailed,
     BundleCancelled,
     MutationRejected,
+    KeyExists,
     QuotaExceeded,
     RequestIdConflict,
     RequestIdExpired,
@@ -112,6 +113,7 @@ impl Coverage {
                 RejectionReason::CheckFailed => RarePath::CheckFailed,
                 RejectionReason::Cancelled => RarePath::BundleCancelled,
                 RejectionReason::QuotaExceeded => RarePath::QuotaExceeded,
+                RejectionReason::KeyExists => RarePath::KeyExists,
                 _ => RarePath::MutationRejected,
             },
             Err(RequestError::Unknown(unknown)) => match unknown.reason {

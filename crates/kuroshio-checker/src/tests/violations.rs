@@ -71,7 +71,15 @@ fn generated_histories_pass_and_reach_every_rejection_reason() {
         let reasons: Vec<_> = summary.rejection_counts.keys().collect();
         assert_eq!(
             reasons,
-            ["Cancelled", "CheckFailed", "OutOfBounds", "Overflow", "TooFewEntries", "TypeMismatch"]
+            [
+                "Cancelled",
+                "CheckFailed",
+                "KeyExists",
+                "OutOfBounds",
+                "Overflow",
+                "TooFewEntries",
+                "TypeMismatch"
+            ]
         );
         assert!(summary.committed_count > 3000 && summary.repeated_outcome_count > 500, "{summary:?}");
         assert_eq!(summary.unresolved_count == 0, resolves_requests);

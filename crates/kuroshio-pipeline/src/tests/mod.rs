@@ -7,4 +7,5 @@ pub(crate) mod host;
 mod loads;
 mod model;
 mod oracle;
+mod overwrites;
 pub(crate) mod scenarios;

@@ -644,7 +644,7 @@ fn pipeline_equals_serial_oracle_under_random_schedules() {
     }
     println!("{path_counts:#?}");
     let expected_paths = "Outcome Read Changes Database CheckFailed Cancelled TypeMismatch Overflow OutOfBounds \
-        TooFewEntries QuotaExceeded Overloaded RateLimited NotSeen DatabaseNotFound RequestIdConflict \
+        TooFewEntries KeyExists QuotaExceeded Overloaded RateLimited NotSeen DatabaseNotFound RequestIdConflict \
         RequestIdExpired FeedTrimmed parallel_batch expired_key discarded_entry";
     for path in expected_paths.split_whitespace() {
         assert!(path_counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");

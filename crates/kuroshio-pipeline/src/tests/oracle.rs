@@ -132,16 +132,12 @@ impl Draft {
         }
     }
 
-    fn set_suffixed_key(
-        &mut self,
-        prefix: &Key,
-        text: &str,
-        value: &Value,
-        expiry: Option<Expiry>,
-    ) -> MutationResult {
-        let key = prefix.append_bytes(format!("\x02{text}\0").as_bytes());
-        self.set_key(key.clone(), value.clone(), expiry);
-        MutationResult::Key(key)
+    fn create_key(&mut self, key: Key, value: Value, expiry: Option<Expiry>) -> Result<(), RejectionReason> {
+        if self.state.get_entry(&key).is_some() {
+            return Err(RejectionReason::KeyExists);
+        }
+        self.set_key(key, value, expiry);
+        Ok(())
     }
 
     fn apply_mutation(&mut self, index: u32, mutation: &Mutation) -> Result<MutationResult, RejectionReason> {
@@ -164,15 +160,14 @@ impl Draft {
                 return Ok(MutationResult::Value(value));
             }
             Mutation::Push { prefix, value, expiry } => {
-                return Ok(self.set_suffixed_key(
-                    prefix,
-                    &format!("{}{index:04x}", self.versionstamp),
-                    value,
-                    *expiry,
-                ));
+                let key = prefix.append_bytes(format!("\x02{}{index:04x}\0", self.versionstamp).as_bytes());
+                self.create_key(key.clone(), value.clone(), *expiry)?;
+                return Ok(MutationResult::Key(key));
             }
             Mutation::SetVersionstamped { prefix, value, expiry } => {
-                return Ok(self.set_suffixed_key(prefix, &self.versionstamp.to_string(), value, *expiry));
+                let key = prefix.append_bytes(format!("\x02{}\0", self.versionstamp).as_bytes());
+                self.set_key(key.clone(), value.clone(), *expiry);
+                return Ok(MutationResult::Key(key));
             }
             Mutation::Pop { prefix, count, min_count, into } => {
                 let mut entries = self.state.list_entries(&KeyRange::from_prefix(prefix));
@@ -183,7 +178,7 @@ impl Draft {
                 entries.iter().for_each(|entry| self.remove_key(&entry.key));
                 for (entry, into) in entries.iter().filter_map(|entry| Some((entry, into.as_ref()?))) {
                     let key = into.append_bytes(&entry.key[prefix.len()..]);
-                    self.set_key(key, entry.value.clone(), entry.expires_at_ms.map(Expiry::AtMs));
+                    self.create_key(key, entry.value.clone(), entry.expires_at_ms.map(Expiry::AtMs))?;
                 }
                 return Ok(MutationResult::Entries(entries));
             }

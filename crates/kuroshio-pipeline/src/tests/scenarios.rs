@@ -69,13 +69,13 @@ impl Host {
         self.send_request(database, build_commit(id, mutations))
     }
 
-    fn execute_operation(&mut self, operation: Operation) -> OperationResult {
+    pub fn execute_operation(&mut self, operation: Operation) -> OperationResult {
         let token = self.send_request(DATABASE, operation);
         self.run_until_idle();
         self.replies.remove(&token).unwrap()
     }
 
-    fn execute_mutations(
+    pub fn execute_mutations(
         &mut self,
         mutations: Vec<Mutation>,
     ) -> Result<Vec<MutationResult>, RejectionReason> {
