@@ -29,6 +29,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let builder = tonic_prost_build::configure()
         .emit_rerun_if_changed(false)
+        .skip_debug([".kuroshio.v1.IssuedToken"])
         .extern_path(".kuroshio.v1.RequestBatch", "crate::RequestBatch");
     builder.clone().build_server(false).bytes(".").compile_fds(descriptors.clone())?;
 

@@ -11,6 +11,8 @@ pub struct ClientConfig {
     pub token: String,
     /// The certificate authority of `https` gateways, in PEM form. `None` uses the system's root certificates.
     pub authority_pem: Option<String>,
+    /// Whether an `http` URL may name another machine, so that the token and the data cross the network unencrypted.
+    pub allow_plaintext: bool,
     /// The time without a reply after which a request is sent again. Earlier attempts can still complete the call.
     pub attempt_timeout: Duration,
     /// The time after which a call ends with the unknown reason `Timeout`, or with that of its last refusal.
@@ -38,6 +40,7 @@ impl ClientConfig {
             gateway_urls: gateway_urls.into_iter().map(Into::into).collect(),
             token: token.into(),
             authority_pem: None,
+            allow_plaintext: false,
             attempt_timeout: Duration::from_secs(2),
             total_timeout: Duration::from_secs(30),
             connect_timeout: Duration::from_secs(5),

@@ -22,7 +22,7 @@ use tonic::{Request, Status};
 
 use crate::dispatcher::{Dispatcher, convert_to_ms};
 use crate::retry::draw_backoff;
-use crate::{ClientConfig, ConnectError};
+use crate::{ClientConfig, ConnectError, is_remote_plaintext_url};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -64,6 +64,12 @@ pub(crate) fn build_stub(url: &str, config: &ClientConfig) -> Result<GatewayStub
         .keep_alive_timeout(KEEPALIVE_INTERVAL)
         .keep_alive_while_idle(true);
     match endpoint.uri().scheme_str() {
+        Some("http") if is_remote_plaintext_url(url) && !config.allow_plaintext => {
+            return Err(ConnectError::InvalidConfig(format!(
+                "the gateway URL {url:?} would send the token unencrypted, expected https, a loopback address or \
+                 allow_plaintext (--allow-plaintext on the command line)"
+            )));
+        }
         Some("http") => {}
         Some("https") => {
             let tls_config = match &config.authority_pem {
@@ -201,5 +207,19 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.report_failure(Unknown::new(UnknownReason::Unavailable, "the client was shut down"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A stub connects on first use, so this test sends nothing.
+    #[tokio::test]
+    async fn remote_plaintext_url_requires_allow_plaintext() {
+        let (url, config) = ("http://gateway.invalid:4500", ClientConfig::new([""], "token"));
+        let message = build_stub(url, &config).map(drop).unwrap_err().to_string();
+        assert!(message.contains(url) && message.contains("allow_plaintext"), "{message}");
+        assert!(build_stub(url, &ClientConfig { allow_plaintext: true, ..config }).is_ok());
     }
 }

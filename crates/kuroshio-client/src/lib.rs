@@ -31,6 +31,7 @@ mod connection;
 mod database;
 mod dispatcher;
 mod outcome;
+mod plaintext;
 mod retry;
 mod throttle;
 mod token;
@@ -51,5 +52,6 @@ pub use kuroshio_proto::{
     Versionstamp, key, limits,
 };
 pub use outcome::{CommitOutcome, NotCommitted};
+pub use plaintext::is_remote_plaintext_url;
 pub use token::*;
 pub use transaction::{Transaction, TransactionError, TransactionOutput};

@@ -124,7 +124,8 @@ impl CatalogCache {
         self.state.read().topology.clone()
     }
 
-    /// Returns a channel that holds one notification whenever the topology has changed since the last one.
+    /// Returns a channel that holds one notification whenever the topology has changed since the last one. The first
+    /// copy counts as a change.
     pub(crate) fn subscribe_topology_changes(&self) -> mpsc::Receiver<()> {
         let (sender, receiver) = mpsc::channel(0);
         self.topology_subscribers.lock().push(sender);
@@ -175,7 +176,7 @@ impl CatalogCache {
             has_token_change |= is_token;
             has_topology_change |= !is_token;
         }
-        state.sequence = Some(update.sequence);
+        let is_first_update = state.sequence.replace(update.sequence).is_none();
         state.suspended_tokens.retain(|_, sequence| *sequence > update.sequence);
 
         if has_token_change {
@@ -183,7 +184,7 @@ impl CatalogCache {
         }
         if has_topology_change {
             let topology = Topology::from_records(state.records.values());
-            if topology != *state.topology {
+            if is_first_update || topology != *state.topology {
                 state.topology = Arc::new(topology);
                 self.topology_subscribers
                     .lock()

@@ -1,4 +1,6 @@
-//! Conversions of database settings.
+//! The messages that administer databases and tokens.
+
+use std::fmt;
 
 use kuroshio_proto::DatabaseSettings;
 
@@ -31,5 +33,12 @@ impl From<v1::DatabaseSettings> for DatabaseSettings {
             initial_sequence: settings.initial_sequence.unwrap_or(defaults.initial_sequence),
             load_id: settings.load_id,
         }
+    }
+}
+
+/// Omits the token, so that a log line does not disclose it.
+impl fmt::Debug for v1::IssuedToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("IssuedToken").field("record", &self.record).finish_non_exhaustive()
     }
 }

@@ -43,8 +43,11 @@ impl Node {
 
     pub(crate) async fn follow_topology(&self) {
         let mut topologies = self.get_catalog().subscribe_topology();
-        while let Some(topology) = topologies.next().await {
-            self.apply_topology(&topology);
+        while topologies.next().await.is_some() {
+            // Read first, so that the topology is from the copy if there is one.
+            let has_catalog_copy = self.get_catalog().is_ready();
+            self.apply_topology(&self.get_catalog().get_topology());
+            self.update_router(|router, _| router.set_knows_removed_nodes(has_catalog_copy));
         }
     }
 

@@ -114,7 +114,8 @@ impl Node {
         set_thread_class(ThreadClass::Latency);
         let memory = MemoryShares::new(config.memory_mib);
         let router_config = RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing };
-        let router = Router::new(id, router_config, rand::random());
+        let mut router = Router::new(id, router_config, rand::random());
+        router.set_knows_removed_nodes(false);
         let background_pool = tokio::runtime::Builder::new_current_thread()
             .thread_name("background")
             .on_thread_start(|| set_thread_class(ThreadClass::Throughput))

@@ -204,6 +204,24 @@ fn silent_ingress_is_avoided_until_it_answers_a_ping() {
 }
 
 #[test]
+fn node_that_may_not_know_of_a_removal_serves_no_peer() {
+    let mut network = Network::new(RouterConfig::default());
+    network.get_router(MEMBERS[0]).set_knows_removed_nodes(false);
+    network.submit_request(GATEWAY, 1, false);
+    network.run_for_ms(1000);
+    assert_eq!(network.get_completion_ms(1), 400);
+    assert_eq!(network.get_router(MEMBERS[0]).get_metrics().relayed_count, 0);
+
+    network.get_router(MEMBERS[1]).set_knows_removed_nodes(false);
+    network.submit_request(NON_MEMBER, 2, false);
+    network.run_for_ms(2000);
+    assert_eq!(network.executed.len(), 1);
+    network.get_router(MEMBERS[1]).set_knows_removed_nodes(true);
+    network.run_for_ms(2000);
+    assert_eq!(network.executed.len(), 2);
+}
+
+#[test]
 fn new_ingress_is_used_only_after_it_has_answered_a_ping() {
     let mut network = Network::new(RouterConfig { ingress_count: 1, ..RouterConfig::default() });
     network.get_router(GATEWAY).set_region(HOME, RTT_US, &[NON_MEMBER, MEMBERS[0]]);

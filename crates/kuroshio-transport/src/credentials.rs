@@ -10,11 +10,13 @@ use std::time::{Duration, SystemTime};
 use kuroshio_proto::NodeId;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, NameConstraints,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::TransportError;
+use crate::name_constraints::build_name_constraints;
+use crate::tls::is_valid_server_certificate;
 
 /// The time by which a server certificate is backdated, for clients whose clock is slow.
 const BACKDATING_TIME: Duration = Duration::from_secs(24 * 3600);
@@ -57,9 +59,26 @@ pub struct ClusterAuthority {
 impl ClusterAuthority {
     /// Creates an authority with a new ECDSA P-256 key.
     pub fn generate() -> Result<Self, TransportError> {
+        Self::generate_with_constraints(None)
+    }
+
+    /// Creates an authority whose certificates are valid only for `hosts`: DNS names with their subdomains, networks,
+    /// and IP addresses. A private address stands for its whole private network.
+    pub fn generate_for_hosts(hosts: &[String]) -> Result<Self, TransportError> {
+        Self::generate_with_constraints(Some(build_name_constraints(hosts)?))
+    }
+
+    fn generate_with_constraints(name_constraints: Option<NameConstraints>) -> Result<Self, TransportError> {
         let key = KeyPair::generate()?;
-        let certificate_pem = build_authority_parameters(&key).self_signed(&key)?.pem();
-        Ok(Self { certificate_pem, key })
+        let mut parameters = build_authority_parameters(&key);
+        parameters.name_constraints = name_constraints;
+        Ok(Self { certificate_pem: parameters.self_signed(&key)?.pem(), key })
+    }
+
+    /// Returns whether a client accepts this authority's certificate for `host`.
+    pub fn permits_host(&self, host: &str) -> Result<bool, TransportError> {
+        let issued = self.issue_server_certificate(vec![host.into()], 2 * BACKDATING_TIME)?;
+        is_valid_server_certificate(&self.certificate_pem, &issued.certificate_pem, host)
     }
 
     /// Parses the output of [`Self::to_pem`].

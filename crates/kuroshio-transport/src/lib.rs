@@ -17,6 +17,7 @@ mod context;
 mod credentials;
 mod error;
 mod framing;
+mod name_constraints;
 mod peer;
 mod queue;
 mod tcp;

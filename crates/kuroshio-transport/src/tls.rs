@@ -9,6 +9,7 @@ use std::sync::Arc;
 use kuroshio_proto::NodeId;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::cipher_suite;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -33,27 +34,12 @@ pub(crate) struct TlsConfigs {
 impl TlsConfigs {
     /// Fails unless the certificate matches the key, was issued by the authority and names `node`.
     pub fn new(node: NodeId, credentials: &NodeCredentials) -> Result<Self, TransportError> {
-        #[allow(
-            deprecated,
-            reason = "ring has no post-quantum key exchange; the other algorithms are current"
-        )]
-        let mut provider = rustls::crypto::ring::default_provider();
-        provider.cipher_suites =
-            vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
-        let provider = Arc::new(provider);
-
-        let mut roots = RootCertStore::empty();
-        for authority in parse_certificates("authority_pem", &credentials.authority_pem)? {
-            roots.add(authority).map_err(TransportError::map_credentials_error("authority_pem"))?;
-        }
-        let roots = Arc::new(roots);
+        let (provider, roots) = (create_provider(), parse_roots(&credentials.authority_pem)?);
         let chain = parse_certificates("certificate_pem", &credentials.certificate_pem)?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_bytes())
             .map_err(TransportError::map_credentials_error("key_pem"))?;
 
-        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .build()
-            .map_err(TransportError::map_credentials_error("authority_pem"))?;
+        let server_verifier = build_server_verifier(roots.clone())?;
         let client_verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(TransportError::map_credentials_error("authority_pem"))?;
@@ -80,6 +66,39 @@ impl TlsConfigs {
         server.send_tls13_tickets = 0;
         Ok(Self { client: Arc::new(client), server: Arc::new(server) })
     }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; the other algorithms are current")]
+fn create_provider() -> Arc<CryptoProvider> {
+    let cipher_suites =
+        vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..rustls::crypto::ring::default_provider() })
+}
+
+fn parse_roots(authority_pem: &str) -> Result<Arc<RootCertStore>, TransportError> {
+    let mut roots = RootCertStore::empty();
+    for authority in parse_certificates("authority_pem", authority_pem)? {
+        roots.add(authority).map_err(TransportError::map_credentials_error("authority_pem"))?;
+    }
+    Ok(Arc::new(roots))
+}
+
+fn build_server_verifier(roots: Arc<RootCertStore>) -> Result<Arc<WebPkiServerVerifier>, TransportError> {
+    WebPkiServerVerifier::builder_with_provider(roots, create_provider())
+        .build()
+        .map_err(TransportError::map_credentials_error("authority_pem"))
+}
+
+/// Returns whether a client that trusts `authority_pem` accepts `certificate_pem` from `host`.
+pub(crate) fn is_valid_server_certificate(
+    authority_pem: &str,
+    certificate_pem: &str,
+    host: &str,
+) -> Result<bool, TransportError> {
+    let name = ServerName::try_from(host).map_err(TransportError::map_credentials_error("host"))?;
+    let chain = parse_certificates("certificate_pem", certificate_pem)?;
+    let verifier = build_server_verifier(parse_roots(authority_pem)?)?;
+    Ok(verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()).is_ok())
 }
 
 /// Returns at least one certificate.

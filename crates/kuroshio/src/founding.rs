@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_client::{ClusterFile, ClusterNode};
+use kuroshio_client::{ClusterFile, ClusterNode, is_remote_plaintext_url};
 use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, TokenHash, Topology};
 use kuroshio_node::files::{read_text_file, read_versioned_file, write_private_file, write_versioned_file};
 use kuroshio_node::{DataDirectory, DiskOwner, NodeConfig, compute_credentials_digest};
@@ -52,7 +52,13 @@ pub struct Founding {
 #[serde(rename_all = "snake_case")]
 pub enum ClientCertificates {
     /// The cluster has an authority for them. Each names its node's host and all of `shared_hosts`.
-    Generated { authority: RotatingSecret, shared_hosts: Vec<String> },
+    Generated {
+        authority: RotatingSecret,
+        shared_hosts: Vec<String>,
+        /// The hosts beyond the current ones for which a new authority is valid.
+        #[serde(default)]
+        permitted_hosts: Vec<String>,
+    },
     /// The operator provides them, or clients use plain text.
     External { authority_pem: Option<String> },
 }
@@ -111,6 +117,23 @@ pub fn generate_admin_token() -> Result<String> {
 
 pub fn generate_authority() -> Result<String> {
     Ok(ClusterAuthority::generate()?.to_pem())
+}
+
+fn parse_client_host(node: &NodeSpec) -> Result<String> {
+    let url = reqwest::Url::parse(&node.client_url)?;
+    Ok(url.host_str().unwrap_or_default().trim_matches(['[', ']']).into())
+}
+
+/// Returns an authority that is valid only for `nodes` and for `other_hosts`.
+pub fn generate_client_authority<'a>(
+    nodes: impl IntoIterator<Item = &'a NodeSpec>,
+    other_hosts: [&[String]; 2],
+) -> Result<String> {
+    let mut hosts = other_hosts.concat();
+    for node in nodes {
+        hosts.push(parse_client_host(node)?);
+    }
+    Ok(ClusterAuthority::generate_for_hosts(&hosts)?.to_pem())
 }
 
 /// Returns the certificates of the valid authorities, without their keys.
@@ -207,10 +230,8 @@ impl Founding {
         write_file(AUTHORITY_FILE, &build_trust_bundle(&self.peer_authority)?)?;
         write_file(NODE_CERTIFICATE_FILE, &credentials.certificate_pem)?;
         write_file(NODE_KEY_FILE, &credentials.key_pem)?;
-        if let ClientCertificates::Generated { authority, shared_hosts } = &self.client_certificates {
-            let url = reqwest::Url::parse(&node.client_url)?;
-            let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-            let hosts = [&[host.to_owned()], &shared_hosts[..]].concat();
+        if let ClientCertificates::Generated { authority, shared_hosts, .. } = &self.client_certificates {
+            let hosts = [&[parse_client_host(node)?], &shared_hosts[..]].concat();
             let authority = ClusterAuthority::from_pem(&authority.active)?;
             let issued = authority.issue_server_certificate(hosts, GATEWAY_CERTIFICATE_LIFETIME)?;
             write_file(GATEWAY_CERTIFICATE_FILE, &issued.certificate_pem)?;
@@ -222,6 +243,21 @@ impl Founding {
             ..self.spec.clone()
         };
         write_versioned_file(&node_directory.join("spec.json"), &spec)
+    }
+
+    /// Fails if clients would refuse the generated certificate of a new node on `host`.
+    pub fn validate_new_host(&self, host: &str) -> Result<()> {
+        let ClientCertificates::Generated { authority, .. } = &self.client_certificates else {
+            return Ok(());
+        };
+        for pem in [authority.active.as_str()].into_iter().chain(authority.get_next_secret()) {
+            ensure!(
+                ClusterAuthority::from_pem(pem)?.permits_host(host)?,
+                "--host is {host:?}, expected a host for which the clients' certificate authority is valid; run \
+                 `kuroshio cluster rotate authority prepare --permit-host {host}` and its `switch` step first"
+            );
+        }
+        Ok(())
     }
 
     fn build_client_trust_bundle(&self) -> Result<Option<String>> {
@@ -283,6 +319,8 @@ impl Founding {
         Ok(ClusterFile {
             admin_token: self.admin_token.active.clone(),
             authority_pem: self.build_client_trust_bundle()?,
+            // A node has such a URL only if its operator set `allow_plaintext_clients`.
+            allow_plaintext: nodes.values().any(|node| is_remote_plaintext_url(&node.spec.client_url)),
             regions: regions.values().map(|region| region.name.clone()).collect(),
             rtt_ms: regions.values().map(|region| region.rtt_ms.clone()).collect(),
             nodes: nodes.values().map(|node| describe_node(&node.spec)).collect(),

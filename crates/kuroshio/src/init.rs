@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use crate::founding::{
     CLUSTER_FILE, CONFIG_FILE, ClientCertificates, Founding, NodeSettings, build_client_tls_section,
-    format_address, generate_authority, get_node_directory, validate_host,
+    format_address, generate_client_authority, get_node_directory, validate_host,
 };
 use crate::region_matrix::RegionMatrix;
 use crate::rotating_secret::RotatingSecret;
@@ -34,6 +34,9 @@ struct Plan {
     /// Further names and addresses for every generated certificate, such as those of a load balancer.
     #[serde(default)]
     shared_hosts: Vec<String>,
+    /// The domains and networks of later nodes, for which the generated authority is also valid.
+    #[serde(default)]
+    permitted_hosts: Vec<String>,
     /// The private authority of the certificates that `config.client_tls` names.
     client_authority_file: Option<PathBuf>,
     /// Fields for every `node.toml`.
@@ -71,8 +74,8 @@ fn choose_client_certificates(plan: &mut Plan, plan_path: &Path) -> Result<Clien
     );
     if has_certificates || plan.config.get("allow_plaintext_clients") == Some(&true.into()) {
         ensure!(
-            plan.shared_hosts.is_empty(),
-            "shared_hosts is set, expected only if `init` generates the certificates"
+            plan.shared_hosts.is_empty() && plan.permitted_hosts.is_empty(),
+            "shared_hosts or permitted_hosts is set, expected only if `init` generates the certificates"
         );
         let authority_path =
             plan.client_authority_file.as_ref().map(|file| plan_path.with_file_name("").join(file));
@@ -83,8 +86,13 @@ fn choose_client_certificates(plan: &mut Plan, plan_path: &Path) -> Result<Clien
     }
     plan.shared_hosts.iter().try_for_each(|host| validate_host("an element of shared_hosts", host))?;
     plan.config.extend(build_client_tls_section());
-    let authority = RotatingSecret::new(generate_authority()?);
-    Ok(ClientCertificates::Generated { authority, shared_hosts: plan.shared_hosts.clone() })
+    let (shared_hosts, permitted_hosts) = (plan.shared_hosts.clone(), plan.permitted_hosts.clone());
+    let authority = generate_client_authority(&build_node_specs(plan)?, [&shared_hosts, &permitted_hosts])?;
+    Ok(ClientCertificates::Generated {
+        authority: RotatingSecret::new(authority),
+        shared_hosts,
+        permitted_hosts,
+    })
 }
 
 fn build_node_specs(plan: &Plan) -> Result<Vec<NodeSpec>> {

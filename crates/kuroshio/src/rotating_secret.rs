@@ -38,6 +38,11 @@ impl RotatingSecret {
         self.standby.as_ref().map(|(Standby::Next(secret) | Standby::Previous(secret))| secret.as_str())
     }
 
+    /// Returns the secret that `switch` makes the active one.
+    pub fn get_next_secret(&self) -> Option<&str> {
+        self.get_standby_secret().filter(|_| matches!(self.standby, Some(Standby::Next(_))))
+    }
+
     pub fn iter_valid_secrets(&self) -> impl Iterator<Item = &str> {
         [self.active.as_str()].into_iter().chain(self.get_standby_secret())
     }
@@ -46,7 +51,7 @@ impl RotatingSecret {
     pub fn apply_step(
         &mut self,
         step: RotationStep,
-        generate_secret: fn() -> Result<String>,
+        generate_secret: impl FnOnce() -> Result<String>,
     ) -> Result<bool> {
         use RotationStep::{Finish, Prepare, Switch};
         self.standby = match (step, &self.standby) {

@@ -87,7 +87,12 @@ fn decode_value(content: Vec<u8>, encoding: i64) -> Result<Value> {
 impl ImportSource {
     /// Opens a KV Connect URL, which requires `token`, or a SQLite file. Refuses a source whose import
     /// could lose more than `accepted_loss`.
-    pub fn open(text: &str, token: Option<String>, accepted_loss: AcceptedLoss) -> Result<Self> {
+    pub fn open(
+        text: &str,
+        token: Option<String>,
+        allow_plaintext: bool,
+        accepted_loss: AcceptedLoss,
+    ) -> Result<Self> {
         let AcceptedLoss { discards_expiry, discards_queue } = accepted_loss;
         if text.starts_with("http://") || text.starts_with("https://") {
             ensure!(
@@ -97,7 +102,7 @@ impl ImportSource {
                  --discard-expiry and --discard-queue"
             );
             let token = token.context("a KV Connect URL requires --source-token or DENO_KV_ACCESS_TOKEN")?;
-            let reader = Reader::Remote(RemoteSource::new(text, token)?);
+            let reader = Reader::Remote(RemoteSource::new(text, token, allow_plaintext)?);
             return Ok(Self { reader, load_id: xxh3_64(text.as_bytes()) });
         }
         let path = std::fs::canonicalize(text).with_context(|| format!("cannot open {text}"))?;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use denokv_proto::datapath::{KvEntry, ReadRange, SnapshotRead, SnapshotReadOutput, SnapshotReadStatus};
 use denokv_proto::{DatabaseMetadata, MetadataExchangeRequest};
+use kuroshio_client::is_remote_plaintext_url;
 use kuroshio_proto::{Entry, Key, KeyRange, Versionstamp};
 use prost::Message;
 use reqwest::{RequestBuilder, StatusCode, Url};
@@ -23,6 +24,7 @@ pub(super) struct RemoteSource {
     http: reqwest::Client,
     url: Url,
     token: String,
+    allow_plaintext: bool,
     /// Discarded after a failure, because its token may have expired.
     metadata: Option<DatabaseMetadata>,
 }
@@ -49,15 +51,21 @@ fn convert_entry(entry: KvEntry) -> Result<Entry> {
 }
 
 impl RemoteSource {
-    pub fn new(url: &str, token: String) -> Result<Self> {
+    pub fn new(url: &str, token: String, allow_plaintext: bool) -> Result<Self> {
         crate::install_crypto_provider();
-        let http = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build()?;
-        Ok(Self {
-            http,
-            url: url.parse().with_context(|| format!("{url} is not a URL"))?,
-            token,
-            metadata: None,
-        })
+        let url: Url = url.parse().with_context(|| format!("{url} is not a URL"))?;
+        let builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT);
+        // A proxy from the environment could read the token of a request without TLS.
+        let builder = if url.scheme() == "http" { builder.no_proxy() } else { builder };
+        Ok(Self { http: builder.build()?, url, token, allow_plaintext, metadata: None })
+    }
+
+    fn build_request(&self, url: &str, token: &str) -> Result<RequestBuilder> {
+        ensure!(
+            self.allow_plaintext || !is_remote_plaintext_url(url),
+            "{url} would receive the token unencrypted, expected https, a loopback address or --allow-plaintext"
+        );
+        Ok(self.http.post(url).bearer_auth(token))
     }
 
     /// Returns the first entries of `range`, and none only if it is empty.
@@ -75,8 +83,7 @@ impl RemoteSource {
 
     async fn exchange_metadata(&self) -> Result<DatabaseMetadata> {
         let body = MetadataExchangeRequest { supported_versions: SUPPORTED_VERSIONS.into() };
-        let reply =
-            send_request(self.http.post(self.url.clone()).bearer_auth(&self.token).json(&body)).await?;
+        let reply = send_request(self.build_request(self.url.as_str(), &self.token)?.json(&body)).await?;
         let metadata: DatabaseMetadata = serde_json::from_slice(&reply)
             .with_context(|| format!("{} is not a KV Connect URL", self.url))?;
         let version = metadata.version;
@@ -97,10 +104,9 @@ impl RemoteSource {
         let (start, end) = (range.start.to_vec(), range.end.to_vec());
         let read =
             SnapshotRead { ranges: vec![ReadRange { start, end, limit: PAGE_LENGTH, reverse: false }] };
+        let url = format!("{}/snapshot_read", endpoint_url.as_str().trim_end_matches('/'));
         let request = self
-            .http
-            .post(format!("{}/snapshot_read", endpoint_url.as_str().trim_end_matches('/')))
-            .bearer_auth(&metadata.token)
+            .build_request(&url, &metadata.token)?
             .header("content-type", "application/x-protobuf")
             .header("x-denokv-database-id", metadata.database_id.to_string())
             .header("x-denokv-version", metadata.version)

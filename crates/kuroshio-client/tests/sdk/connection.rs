@@ -80,3 +80,21 @@ fn cluster_file_loads_with_a_byte_order_mark_and_without_local_fields() {
     std::fs::write(&path, "{}").unwrap();
     assert!(ClusterFile::load(&path).unwrap_err().to_string().contains("admin_token"));
 }
+
+#[test]
+fn cluster_file_neither_prints_its_token_nor_allows_plaintext_by_default() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let load_with_fields = |fields: &str| {
+        let text = format!(
+            r#"{{{fields} "admin_token": "secret", "regions": ["a"], "rtt_ms": [[0]],
+                "nodes": [{{"name": "a-1", "region": "a", "url": "http://a-1.invalid:4500"}}]}}"#
+        );
+        std::fs::write(&file, text).unwrap();
+        ClusterFile::load(&file)
+    };
+    assert!(matches!(load_with_fields(""), Err(ClusterFileError::PlaintextUrl(..))));
+    let cluster = load_with_fields(r#""allow_plaintext": true,"#).unwrap();
+    assert!(cluster.build_client_config("a").allow_plaintext);
+    let text = format!("{cluster:?}");
+    assert!(text.contains("a-1") && !text.contains("secret"), "{text}");
+}

@@ -144,6 +144,8 @@ struct Pending<C> {
 pub struct Router<C> {
     node: NodeId,
     config: RouterConfig,
+    /// See [`Self::set_knows_removed_nodes`].
+    knows_removed_nodes: bool,
     /// Tokens increase in arrival order.
     next_token: u64,
     pending: TokenMap<Pending<C>>,
@@ -183,6 +185,7 @@ impl<C> Router<C> {
         Self {
             node,
             config,
+            knows_removed_nodes: true,
             next_token: seed >> 1,
             pending: TokenMap::default(),
             pending_bytes: 0,
@@ -218,6 +221,13 @@ impl<C> Router<C> {
         self.ingresses.get_peer(peer).allowance_bytes = allowance_bytes;
     }
 
+    /// Sets whether the host refuses the connections of all removed nodes, which it learns from the catalog. Until it
+    /// does, any peer may be one. The router then relays nothing and answers no ping, so gateways use another ingress. Of
+    /// its replicas, only that of the catalog gets peers' requests, because a new cluster starts from there.
+    pub fn set_knows_removed_nodes(&mut self, knows_removed_nodes: bool) {
+        self.knows_removed_nodes = knows_removed_nodes;
+    }
+
     /// Handles a message from the router of `sender`.
     pub fn handle_message(&mut self, now: Now, sender: NodeId, message: Bytes) {
         let now_us = now.monotonic_us;
@@ -229,6 +239,9 @@ impl<C> Router<C> {
         (peer.last_message_us, peer.is_suspect) = (now_us, false);
         match header {
             Header::Replica(shard) => self.outputs.push(RouterOutput::ReplicaMessage(sender, shard, payload)),
+            Header::Request { relay, route, .. }
+                if !self.knows_removed_nodes && (relay.is_some() || route.shard != ShardId::CATALOG) => {}
+            Header::Ping if !self.knows_removed_nodes => {}
             Header::Request { token, relay, route, allows_follower, wait_ms } => {
                 let request = ShardRequest { route, allows_follower, wait_ms, operation: payload };
                 self.handle_request(now_us, ReplyAddress { node: sender, token }, relay, request);

@@ -84,6 +84,7 @@ pub async fn add_node(session: &mut Session, arguments: &JoinArguments) -> Resul
     let JoinArguments { name, host, client_port, peer_port, core_count, memory_mib, .. } = arguments;
     validate_node_name(name)?;
     validate_host("--host", host)?;
+    session.founding.validate_new_host(host)?;
     let node_directory = get_node_directory(&session.directory, name);
     let config_path = node_directory.join(CONFIG_FILE);
     ensure!(!config_path.exists(), "{} exists, expected an unused node name", config_path.display());

@@ -9,7 +9,8 @@ use kuroshio_control::Topology;
 use super::session::Session;
 use crate::admin_client::AdminClient;
 use crate::founding::{
-    ClientCertificates, Founding, generate_admin_token, generate_authority, read_credentials_digest,
+    ClientCertificates, Founding, generate_admin_token, generate_authority, generate_client_authority,
+    read_credentials_digest,
 };
 use crate::rotating_secret::RotationStep;
 
@@ -22,25 +23,42 @@ pub struct RotationArguments {
     subject: Subject,
 }
 
-#[derive(Clone, Copy, clap::Subcommand)]
+#[derive(clap::Subcommand)]
 enum Subject {
     /// Issue new keys and certificates to every node, from the same authorities.
     Certificates,
     /// Replace the authorities for nodes and for clients, in three steps.
-    Authority { step: RotationStep },
+    Authority {
+        step: RotationStep,
+        /// With `prepare`: a further domain, address or network for which the clients' new authority is valid.
+        #[arg(long = "permit-host", value_name = "HOST")]
+        new_hosts: Vec<String>,
+    },
     /// Replace the admin token, in three steps.
     AdminToken { step: RotationStep },
 }
 
 impl Subject {
     /// Changes the secrets, and returns whether the result is safe only after every node has loaded the last files.
-    fn change_secrets(self, founding: &mut Founding) -> Result<bool> {
-        let (step, has_changed) = match self {
+    fn change_secrets(&self, founding: &mut Founding) -> Result<bool> {
+        let (step, has_changed) = match *self {
             Self::Certificates => return Ok(false),
-            Self::Authority { step } => {
-                if let ClientCertificates::Generated { authority, .. } = &mut founding.client_certificates {
-                    authority.apply_step(step, generate_authority)?;
+            Self::Authority { step, ref new_hosts } => {
+                let mut new_hosts = new_hosts.clone();
+                if let ClientCertificates::Generated { authority, shared_hosts, permitted_hosts } =
+                    &mut founding.client_certificates
+                {
+                    authority.apply_step(step, || {
+                        permitted_hosts.append(&mut new_hosts);
+                        let topology = Topology::from_spec(&founding.spec);
+                        let nodes = topology.nodes.values().map(|node| &node.spec);
+                        generate_client_authority(nodes, [shared_hosts, permitted_hosts])
+                    })?;
                 }
+                ensure!(
+                    new_hosts.is_empty(),
+                    "--permit-host is set, expected only in the first `prepare` of a generated authority"
+                );
                 (step, founding.peer_authority.apply_step(step, generate_authority)?)
             }
             Self::AdminToken { step } => (step, founding.admin_token.apply_step(step, generate_admin_token)?),
@@ -48,18 +66,18 @@ impl Subject {
         Ok(has_changed && step != RotationStep::Prepare)
     }
 
-    fn describe_next_step(self) -> &'static str {
+    fn describe_next_step(&self) -> &'static str {
         use RotationStep::{Finish, Prepare, Switch};
         match self {
-            Self::Authority { step: Prepare } => {
+            Self::Authority { step: Prepare, .. } => {
                 "Give clients the new cluster.json or client-authority.crt, then run `rotate authority switch`."
             }
-            Self::Authority { step: Switch } => "Then run `rotate authority finish`.",
+            Self::Authority { step: Switch, .. } => "Then run `rotate authority finish`.",
             Self::AdminToken { step: Prepare } => "Then run `rotate admin-token switch`.",
             Self::AdminToken { step: Switch } => {
                 "cluster.json has the new token. Give it to its users, then run `rotate admin-token finish`."
             }
-            Self::Certificates | Self::Authority { step: Finish } | Self::AdminToken { step: Finish } => {
+            Self::Certificates | Self::Authority { step: Finish, .. } | Self::AdminToken { step: Finish } => {
                 "That completes the rotation."
             }
         }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::BoolishValueParser;
 use kuroshio_client::{Client, ClientConfig, ClusterFile};
 
 const DEFAULT_CLUSTER_PATH: &str = ".kuroshio/cluster.json";
@@ -30,6 +31,9 @@ pub struct CommonArguments {
     /// The PEM file of the authority that signed the nodes' TLS certificates.
     #[arg(long, global = true, value_name = "FILE", env = "KUROSHIO_AUTHORITY")]
     authority: Option<PathBuf>,
+    /// Send tokens unencrypted to http:// URLs of other machines.
+    #[arg(long, global = true, env = "KUROSHIO_ALLOW_PLAINTEXT", value_parser = BoolishValueParser::new())]
+    pub allow_plaintext: bool,
     /// The time for which one request is retried [default: 30; 120 for import, backup and restore]
     #[arg(long, global = true, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
     timeout_s: Option<u32>,
@@ -86,6 +90,7 @@ impl CommonArguments {
             let config = ClientConfig {
                 token: self.token.clone().unwrap_or(config.token),
                 authority_pem: authority_pem.clone().or(config.authority_pem),
+                allow_plaintext: self.allow_plaintext || config.allow_plaintext,
                 total_timeout: total_timeout.unwrap_or(config.total_timeout),
                 ..config
             };

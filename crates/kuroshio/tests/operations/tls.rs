@@ -183,3 +183,29 @@ async fn own_certificate_is_served_and_its_expiry_and_a_failed_reload_are_report
     deployment.signal_node(0, Signal::HUP);
     deployment.wait_until_healthy().await;
 }
+
+#[test]
+fn client_authority_is_valid_only_for_permitted_hosts() {
+    let deployment = Deployment::found_cluster(&["east"], "permitted_hosts = ['nodes.test']");
+    let list_permissions = |pointer: &str| {
+        let founding: Json =
+            read_json_file(deployment.resolve_path("cluster/founding.json").as_ref()).unwrap();
+        let authority = founding["client_certificates"]["generated"]["authority"].pointer(pointer).unwrap();
+        let authority = ClusterAuthority::from_pem(authority.as_str().unwrap()).unwrap();
+        ["127.0.0.1", "a.nodes.test", "a.other.test", "bank.test"]
+            .map(|host| authority.permits_host(host).unwrap())
+    };
+    assert_eq!(list_permissions("/active"), [true, true, false, false]);
+    let directory = deployment.resolve_path("cluster");
+    let flags = ["--region=east", "--zone=z1", "--host=a.other.test", "--core-count=1", "--memory-mib=512"];
+    let output =
+        run_program(&[&["cluster", "--directory", &directory, "add-node", "n1"], &flags[..]].concat());
+    assert_failure(&output, "--permit-host a.other.test");
+
+    assert_success(&deployment.run_rotation(&["authority", "prepare", "--permit-host=other.test"]));
+    assert_eq!(list_permissions("/standby/next"), [true, true, true, false]);
+    assert_failure(
+        &deployment.run_rotation(&["authority", "prepare", "--permit-host=bank.test"]),
+        "first `prepare`",
+    );
+}
