@@ -163,7 +163,15 @@ impl Lifecycle {
         changes: Vec<(usize, PlannedChange)>,
     ) -> Result<Vec<(usize, DatabaseRecord)>, RequestError> {
         let mut unallocated: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+        let topology = self.cache.get_topology();
         for (index, change) in &changes {
+            match change {
+                PlannedChange::Insert { survive, .. } => topology.require_enough_regions(*survive)?,
+                PlannedChange::Replace(record) if record.state == DatabaseState::Creating => {
+                    topology.require_enough_regions(record.survive)?
+                }
+                _ => {}
+            }
             if let PlannedChange::Insert { home_region, survive, .. } = change
                 && progress[*index].allocated_route.is_none()
             {

@@ -15,9 +15,10 @@ use crate::plan::REPLICA_COUNT;
 use crate::record::{Record, Table};
 use crate::retirement::plan_retirement;
 use crate::spec::{validate_nodes, validate_regions};
+use crate::topology::{group_by_zone, validate_zone_name};
 use crate::{
-    Catalog, NodeRecord, NodeSpec, RegionSpec, ShardPurpose, ShardRecord, SpecError, Survive, Topology,
-    get_control_shard,
+    Catalog, MIN_DOMAIN_COUNT, NodeRecord, NodeSpec, RegionSpec, ShardPurpose, ShardRecord, SpecError,
+    Survive, Topology, get_control_shard,
 };
 
 /// A node that joins a running cluster. See [`NodeSpec`] for the fields.
@@ -124,6 +125,7 @@ fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Rec
     }
     let specs = topology.nodes.values().map(|node| &node.spec).chain([&spec]);
     validate_nodes(topology.regions.len(), specs).map_err(convert_spec_error)?;
+    validate_zone_name(&spec, topology.nodes.values().map(|node| &node.spec)).map_err(convert_spec_error)?;
 
     let mut records = vec![Record::Node(Box::new(NodeRecord::new(spec)))];
     let control_shard = get_control_shard(region);
@@ -158,7 +160,31 @@ fn plan_draining(
             topology.get_region_name(id.get_region())
         )));
     }
+    if is_draining && must_move_replicas {
+        require_remaining_zones(topology, &node.spec)?;
+    }
     Ok(vec![Record::Node(Box::new(NodeRecord { is_draining, ..node.clone() }))])
+}
+
+/// Fails if the region has enough zones only with `node`: among its active nodes, or after its dead ones return.
+fn require_remaining_zones(topology: &Topology, node: &NodeSpec) -> Result<(), RequestError> {
+    let region = node.id.get_region();
+    for is_counted in [NodeRecord::is_active, |other: &NodeRecord| !other.is_draining] {
+        let iter_nodes =
+            || topology.iter_region_nodes(region).filter(|other| is_counted(other)).map(|other| &other.spec);
+        let remaining_zones = group_by_zone(iter_nodes().filter(|other| other.id != node.id));
+        if remaining_zones.len() < MIN_DOMAIN_COUNT && group_by_zone(iter_nodes()).len() >= MIN_DOMAIN_COUNT {
+            let zone_names: Vec<_> = remaining_zones.iter().map(|nodes| &nodes[0].zone).collect();
+            return Err(build_conflict(format!(
+                "region {:?} has the zones {zone_names:?} without node {:?}, expected at least \
+                 {MIN_DOMAIN_COUNT} zones; first add a node in zone {:?} or in a new zone",
+                topology.get_region_name(region),
+                node.name,
+                node.zone
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn plan_removal(topology: &Topology, node: &NodeRecord) -> Result<Vec<Record>, RequestError> {
@@ -296,6 +322,32 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn drain_must_leave_three_zones() {
+        // Of 4 nodes, only the first and the last share a zone.
+        for (dead_index, drained_index, expected_zones) in [
+            (None, 0, None),
+            (None, 1, Some(r#"["zone-0", "zone-2"]"#)),
+            (Some(1), 1, Some(r#"["zone-0", "zone-2"]"#)),
+            (Some(3), 0, Some(r#"["zone-1", "zone-2"]"#)),
+            (Some(3), 3, None),
+        ] {
+            let mut topology = build_topology(&[4]);
+            let spare_node = NodeDefinition { zone: "zone-2".into(), ..define_node("new", "region-0") };
+            apply_change(&mut topology, &AddNode(spare_node));
+            if let Some(index) = dead_index {
+                topology.nodes.get_mut(&NodeId(index)).unwrap().is_dead = true;
+            }
+            let change = DrainNode(format!("node-0.{drained_index}"));
+            let Some(zones) = expected_zones else {
+                apply_change(&mut topology, &change);
+                continue;
+            };
+            let error = change.plan_records(&topology).unwrap_err().to_string();
+            assert!(error.contains(&format!(r#"region "region-0" has the zones {zones}"#)), "{error}");
+        }
+    }
+
+    #[test]
     fn retirement_of_a_large_region_takes_several_writes_and_is_final() {
         let mut topology = build_topology(&[3, 300]);
         topology.shards.get_mut(&kuroshio_proto::ShardId::CATALOG).unwrap().members = vec![NodeId(0)];
@@ -321,7 +373,11 @@ pub(crate) mod tests {
         apply_change(&mut topology, &DrainNode("node-0.0".into()));
         let taken_address =
             NodeDefinition { peer_address: "node-0.1:1".into(), ..define_node("new", "region-0") };
+        let add_in_zone =
+            |zone: &str| AddNode(NodeDefinition { zone: zone.into(), ..define_node("new", "region-0") });
         for (change, expected) in [
+            (add_in_zone(" "), "expected at least 1 letter or digit"),
+            (add_in_zone("Zone_1"), r#"is "Zone_1", expected "zone-1""#),
             (DrainNode("node-0.1".into()), "has 2 active nodes besides"),
             (DrainNode("absent".into()), r#"name is "absent""#),
             (RemoveNode("node-0.1".into()), "is not draining"),

@@ -11,7 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use kuroshio_proto::{NodeId, RegionId, ShardId};
 
 use crate::spec::{require, validate_founding_nodes, validate_regions};
-use crate::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, SpecError, Survive, TokenHash, get_control_shard};
+use crate::topology::{group_by_zone, validate_zone_name};
+use crate::{
+    ClusterSpec, MIN_DOMAIN_COUNT, NodeSpec, RegionSpec, ShardSpec, SpecError, Survive, TokenHash,
+    get_control_shard,
+};
 
 pub(crate) const REPLICA_COUNT: usize = 3;
 /// Every repair in a region needs its control shard, so in a large region that shard tolerates two failures.
@@ -31,6 +35,9 @@ impl ClusterSpec {
     ) -> Result<Self, SpecError> {
         validate_regions(&regions)?;
         validate_founding_nodes(&regions, &nodes)?;
+        for (index, node) in nodes.iter().enumerate() {
+            validate_zone_name(node, &nodes[..index])?;
+        }
         require!(shards_per_node > 0, "shards_per_node is 0, expected at least 1");
         require!(!admin_token.is_empty(), "admin_token is empty, expected at least 1 character");
 
@@ -86,10 +93,16 @@ impl ClusterSpec {
     }
 }
 
-/// Returns the number of replicas that `shard` should have if its home region has `node_count` nodes.
-pub(crate) fn get_replica_count(shard: ShardId, node_count: usize) -> usize {
-    let is_control_shard = shard == get_control_shard(shard.get_region());
-    if is_control_shard && node_count >= LARGE_REGION_NODE_COUNT {
+/// Returns the number of replicas of the control shard of a region with `node_count` nodes, of which `live_nodes` can
+/// hold one. It has no further replicas if they would give one zone the majority that it lacks without them.
+pub(crate) fn count_control_replicas<'a>(
+    node_count: usize,
+    live_nodes: impl IntoIterator<Item = &'a NodeSpec>,
+) -> usize {
+    let zones = group_by_zone(live_nodes);
+    let capacity: usize = zones.iter().map(|nodes| nodes.len().min(CONTROL_REPLICA_COUNT / 2)).sum();
+    let preserves_survival = capacity >= CONTROL_REPLICA_COUNT || zones.len() < MIN_DOMAIN_COUNT;
+    if node_count >= LARGE_REGION_NODE_COUNT && preserves_survival {
         CONTROL_REPLICA_COUNT
     } else {
         REPLICA_COUNT
@@ -144,7 +157,7 @@ impl<'a> Planner<'a> {
             }
             let (id, region_nodes) =
                 (*id, self.nodes.iter().filter(|node| node.id.get_region() == id.get_region()));
-            let replica_count = get_replica_count(id, region_nodes.clone().count());
+            let replica_count = count_control_replicas(region_nodes.clone().count(), region_nodes.clone());
             let mut founders: Vec<_> = region_nodes.filter(|node| founders.contains(&node.id)).collect();
             while founders.len() < replica_count
                 && let Some(node) = self.choose_node(&founders, &[id.get_region()])

@@ -1,12 +1,15 @@
 //! The current regions, nodes and shards. The catalog holds one record for each, and they change rarely:
 //! health and load stay in the regions.
 
+mod domains;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, ShardId};
 use kuroshio_routing::{GatewayAffinity, Router};
 use serde::{Deserialize, Serialize};
 
+pub use self::domains::*;
 use crate::record::Record;
 use crate::{ClusterSpec, NodeSpec, RegionSpec, Survive};
 
@@ -247,11 +250,10 @@ impl Topology {
     ) -> Result<Vec<ShardId>, InvalidRequest> {
         let shards = self.list_open_shards(home_region, survive);
         if shards.is_empty() {
+            self.require_enough_regions(survive)?;
             return Err(InvalidRequest::new(format!(
-                "home_region {:?} has no shard with survive \"{survive}\" (\"region\" requires 3 regions, and the \
-                 cluster has {})",
-                self.get_region_name(home_region),
-                self.regions.len()
+                "home_region {:?} has no shard with survive \"{survive}\" yet; it gets one once its nodes run",
+                self.get_region_name(home_region)
             )));
         }
         Ok(shards)

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use kuroshio_proto::ShardId;
 
-use super::{Planner, iter_shared_shards};
+use super::{Planner, has_avoidable_deficit, iter_shared_shards};
 use crate::placement::hysteresis::Condition;
 use crate::placement::report::{DatabaseReport, ShardReport};
 use crate::{DatabaseRecord, PlacementConfig, ShardPurpose, ShardRecord, ShardState};
@@ -41,10 +41,12 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Returns whether `shard` may send or receive a database: it is at rest, and takes part in no other move.
+    /// Returns whether `shard` may send or receive a database: it is at rest in its failure domains, and takes part
+    /// in no other move.
     pub(super) fn is_ready_for_move(&self, shard: ShardId) -> bool {
         self.changeable_shards.contains(&shard)
             && !self.observation.databases.moving_shards.contains(&shard)
+            && !has_avoidable_deficit(self.topology, &self.topology.shards[&shard])
             && Self::is_fully_healthy(&self.topology.shards[&shard], &self.observation.statuses[&shard])
     }
 

@@ -84,6 +84,7 @@ pub(super) fn requires_remote_reports(
         let regions: BTreeSet<_> = shard.members.iter().map(|node| node.get_region()).collect();
         shard.members.len() >= REPLICA_COUNT.min(topology.nodes.len())
             && shard.members.iter().all(is_serving)
+            && !has_avoidable_deficit(topology, shard)
             && regions.len() >= nearest_regions.len()
             && regions.into_iter().all(|other| get_rtt_ms(other) <= max_rtt_ms)
     };
@@ -99,6 +100,11 @@ pub(super) fn requires_remote_reports(
         || has_region_shard_shortage(topology, region, config, observation)
         || iter_shared_shards(topology, region, Survive::Region).any(may_isolate_database)
         || wide_shards.any(|shard| statuses.get(&shard.id).is_some_and(|status| !is_ideal(shard, status)))
+}
+
+/// Returns whether the members of `shard` lack a failure domain that the active nodes have.
+fn has_avoidable_deficit(topology: &Topology, shard: &ShardRecord) -> bool {
+    topology.find_domain_deficit(shard, &shard.members).is_some_and(|deficit| deficit.is_avoidable())
 }
 
 /// Iterates over the shared shards of `region` with `survive`, including those that are being founded.

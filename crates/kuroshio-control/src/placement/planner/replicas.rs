@@ -4,9 +4,11 @@
 
 use kuroshio_proto::{NodeId, ShardId, ShardStatus};
 
-use super::{Planner, has_region_shard_shortage, iter_shared_shards, lacks_region_shard};
+use super::{
+    Planner, has_avoidable_deficit, has_region_shard_shortage, iter_shared_shards, lacks_region_shard,
+};
 use crate::placement::hysteresis::Condition;
-use crate::plan::{REPLICA_COUNT, get_replica_count};
+use crate::plan::{REPLICA_COUNT, count_control_replicas};
 use crate::{ShardPurpose, ShardRecord, ShardState, Survive, get_control_shard};
 
 /// How poorly a node complements the other members of a shard. Lower is better.
@@ -32,11 +34,13 @@ impl Planner<'_> {
         other_members: &[NodeId],
     ) -> DomainCost {
         let home = shard.id.get_region();
-        let get_zone = |node: NodeId| &self.topology.nodes[&node].spec.zone;
+        let get_spec = |node: NodeId| &self.topology.nodes[&node].spec;
         let same_region = || other_members.iter().filter(|other| other.get_region() == node.get_region());
         DomainCost {
             same_region_count: same_region().count(),
-            same_zone_count: same_region().filter(|&&other| get_zone(other) == get_zone(node)).count(),
+            same_zone_count: same_region()
+                .filter(|&&other| get_spec(other).shares_domain(get_spec(node), Survive::Zone))
+                .count(),
             is_remote: node.get_region() != home,
             home_rtt_us: (self.topology.get_rtt_ms(home, node.get_region()) * 1000.0) as u64,
         }
@@ -121,25 +125,47 @@ impl Planner<'_> {
                 status.healthy_nodes.len(),
             )
         });
-        let node_count =
-            self.topology.iter_region_nodes(self.region).filter(|node| !node.is_draining).count();
+        let iter_nodes = || self.topology.iter_region_nodes(self.region).filter(|node| !node.is_draining);
+        let live_nodes = iter_nodes().filter(|node| !self.dead_nodes.contains(&node.spec.id));
+        let control_replica_count =
+            count_control_replicas(iter_nodes().count(), live_nodes.map(|node| &node.spec));
         for (shard, status) in shards {
             let failed_members = shard.members.iter().filter(|&&node| self.has_failed(status, node));
             let draining_members = shard.members.iter().filter(|node| self.topology.nodes[node].is_draining);
             let old_members: Vec<_> = failed_members.chain(draining_members).copied().map(Some).collect();
-            let replica_count = get_replica_count(shard.id, node_count);
-            if let Some(&old_member) = old_members.first().filter(|_| shard.members.len() > replica_count) {
-                self.replace_member(shard, status, old_member, None);
+            let is_control_shard = shard.id == get_control_shard(self.region);
+            let replica_count = if is_control_shard { control_replica_count } else { REPLICA_COUNT };
+            if shard.members.len() > replica_count {
+                self.remove_surplus_member(shard, status);
                 continue;
             }
             let addition = (shard.members.len() < replica_count).then_some(None);
             let replacement = old_members.into_iter().chain(addition).find_map(|old_member| {
-                Some((old_member, self.find_candidates(shard, &list_other_members(shard, old_member))?))
+                let mut members = list_other_members(shard, old_member);
+                let candidates = self.find_candidates(shard, &members)?;
+                members.push(candidates.nodes[0]);
+                // A draining member still votes, so it stays until a replacement preserves the failure domains.
+                let must_wait = old_member.is_some_and(|node| !self.has_failed(status, node))
+                    && self.topology.find_domain_deficit(shard, &shard.members).is_none()
+                    && self.topology.find_domain_deficit(shard, &members).is_some();
+                (!must_wait).then_some((old_member, candidates))
             });
             if let Some((old_member, candidates)) = replacement {
                 self.start_transfer(shard, status, old_member, &candidates.nodes);
                 self.changeable_shards.remove(&shard.id);
             }
+        }
+    }
+
+    /// Removes a failed member, or else, if all are healthy, one from the zone that has the most.
+    fn remove_surplus_member(&mut self, shard: &ShardRecord, status: &ShardStatus) {
+        // Among equals this is the last member, so that the leader stays.
+        let member = shard.members.iter().copied().max_by_key(|&node| {
+            let cost = self.compute_domain_cost(shard, node, &list_other_members(shard, Some(node)));
+            (self.has_failed(status, node), cost, self.topology.nodes[&node].is_draining)
+        });
+        if member.is_some_and(|node| self.has_failed(status, node)) || Self::is_fully_healthy(shard, status) {
+            self.replace_member(shard, status, member, None);
         }
     }
 
@@ -195,6 +221,7 @@ impl Planner<'_> {
     }
 
     /// Records a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
+    /// It waits for a zone whose nodes are silent but not yet dead, or have no free disk space.
     pub(super) fn found_shard(&mut self, survive: Survive, purpose: ShardPurpose) {
         let Some(index) = self.last_shard_index.checked_add(1) else { return };
         let mut shard =
@@ -214,7 +241,7 @@ impl Planner<'_> {
             self.topology.iter_region_nodes(self.region).filter(|node| node.is_active()).count();
         let required_count =
             if survive == Survive::Zone { active_count.clamp(1, REPLICA_COUNT) } else { REPLICA_COUNT };
-        if shard.members.len() >= required_count {
+        if shard.members.len() >= required_count && !has_avoidable_deficit(self.topology, &shard) {
             self.last_shard_index = index;
             self.write_shard(shard);
         }

@@ -266,6 +266,17 @@ impl Model {
         self.statuses.values().filter(|status| status.leader == node).count()
     }
 
+    /// Returns the shards whose members have a domain deficit.
+    fn list_deficient_shards(&self) -> Vec<&ShardRecord> {
+        let shards = self.topology.shards.values();
+        shards.filter(|shard| self.topology.find_domain_deficit(shard, &shard.members).is_some()).collect()
+    }
+
+    #[track_caller]
+    fn assert_no_deficit(&self) {
+        assert_eq!(self.list_deficient_shards(), Vec::<&ShardRecord>::new());
+    }
+
     fn count_min_zones(&self) -> usize {
         let get_zone = |node| &self.topology.nodes[node].spec.zone;
         let zone_counts = self
@@ -322,8 +333,10 @@ fn lost_zone_is_replaced_and_used_again_when_it_returns() {
     assert!(model.stopped_nodes.iter().all(|&node| model.count_replicas(node) == 0));
     assert!(model.statuses.values().all(|status| status.healthy_nodes == status.voters));
     assert_eq!(model.count_min_zones(), 2);
+    assert_eq!(model.list_deficient_shards().len(), model.topology.shards.len());
     model.stopped_nodes.clear();
     model.run_until_quiet();
+    model.assert_no_deficit();
     assert_eq!(model.count_min_zones(), 3);
     assert!(
         model
@@ -513,6 +526,88 @@ fn control_shard_of_a_large_region_tolerates_two_failures_and_shrinks_with_the_r
     }
     model.run_until_quiet();
     assert_eq!((get_members(&model).len(), model.count_replicas(NodeId(0))), (3, 0));
+}
+
+#[test]
+fn control_shard_survives_a_zone_after_any_drain_from_12_nodes() {
+    for index in 0..12 {
+        let mut model = Model::new(&[12]);
+        model.change_membership(&MembershipChange::DrainNode(format!("node-0.{index}")));
+        model.run_until_quiet();
+        assert_eq!(model.count_replicas(NodeId(index)), 0);
+        model.assert_no_deficit();
+    }
+}
+
+#[test]
+fn control_shard_has_five_members_only_while_no_zone_would_have_three() {
+    let mut model = Model::new(&[3]);
+    let count_members = |model: &mut Model| {
+        model.run_until_quiet();
+        model.assert_no_deficit();
+        model.topology.shards[&get_control_shard(HOME)].members.len()
+    };
+    (0..9).for_each(|_| _ = model.add_node("zone-0", 1));
+    assert_eq!(count_members(&mut model), 3);
+    let node = model.add_node("zone-1", 1);
+    assert_eq!(count_members(&mut model), 5);
+    model.stopped_nodes.insert(node);
+    assert_eq!(count_members(&mut model), 3);
+}
+
+#[test]
+fn draining_node_keeps_its_replicas_until_its_zone_has_space() {
+    let mut model = Model::new(&[6]);
+    let replica_count = model.count_replicas(NodeId(0));
+    model.full_nodes.insert(NodeId(3));
+    model.change_membership(&MembershipChange::DrainNode("node-0.0".into()));
+    model.run_until_quiet();
+    model.assert_no_deficit();
+    assert_eq!(model.count_replicas(NodeId(0)), replica_count);
+    model.full_nodes.clear();
+    model.run_until_quiet();
+    model.assert_no_deficit();
+    assert_eq!(model.count_replicas(NodeId(0)), 0);
+}
+
+#[test]
+fn shared_and_dedicated_shards_are_founded_only_once_three_zones_have_space() {
+    let mut model = Model::new(&[3]);
+    model.full_nodes.insert(NodeId(2));
+    model.add_node("zone-0", 1);
+    [5 << 30, 0].into_iter().for_each(|size_bytes| model.add_database(1, 0.0, size_bytes));
+    model.run_until_quiet();
+    model.assert_no_deficit();
+    assert_eq!((model.topology.shards.len(), model.move_count), (4, 0));
+    model.full_nodes.clear();
+    model.run_until_quiet();
+    model.assert_no_deficit();
+    assert_eq!((model.topology.shards.len(), model.move_count), (6, 1));
+}
+
+#[test]
+fn shard_with_an_avoidable_deficit_receives_no_databases() {
+    let mut model = Model::new(&[6]);
+    model.stopped_nodes.insert(NodeId(5));
+    model.full_nodes.insert(NodeId(2));
+    model.run_until_quiet();
+    let deficient_shards: Vec<_> = model.list_deficient_shards().iter().map(|shard| shard.id).collect();
+    assert!(!deficient_shards.is_empty());
+    (0..60).for_each(|_| model.add_database(3, 1_000.0, 0));
+    model.run_until_quiet();
+    assert!((0..60).all(|index| !deficient_shards.contains(&model.get_shard(index).id)));
+}
+
+#[test]
+fn catalog_of_two_regions_returns_to_a_remote_zone() {
+    let mut model = Model::new(&[1, 4]);
+    model.stopped_nodes.extend([1, 2].map(|index| NodeId::new(RegionId(1), index)));
+    model.run_until_quiet();
+    let has_deficit = |model: &Model| model.list_deficient_shards()[0].id == ShardId::CATALOG;
+    assert!(has_deficit(&model));
+    model.stopped_nodes.clear();
+    model.run_until_quiet();
+    assert!(!has_deficit(&model));
 }
 
 #[test]
