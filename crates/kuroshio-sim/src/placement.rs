@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use kuroshio_checker::Summary;
 use kuroshio_control::{
-    Catalog, ClusterSpec, DatabaseDefinition, MembershipChange, NodeDefinition, PlacementConfig, RegionSpec,
-    ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
+    Catalog, ClusterSpec, DatabaseDefinition, DomainDeficit, MembershipChange, NodeDefinition,
+    PlacementConfig, RegionSpec, ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
 };
-use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError, Route};
+use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError, Route, ShardId};
 use rand::Rng;
 
 use crate::node::Node;
@@ -264,12 +264,25 @@ impl Simulation {
         self.fetch_topology()
     }
 
+    /// Returns the domain deficits of the voters that the shards have committed.
+    fn list_domain_deficits(&self, topology: &Topology) -> Vec<(ShardId, DomainDeficit)> {
+        let deficits = self.environment.auditor.iter_shards().filter_map(|(shard, audit)| {
+            Some((shard, topology.find_domain_deficit(topology.shards.get(&shard)?, &audit.voters)?))
+        });
+        deficits.collect()
+    }
+
     /// Fails unless every region has its shards, and each has its voters on live nodes that are not draining, in
     /// as many failure domains as there are, with its preferred leader.
     fn check_placement(&self, topology: &Topology) -> Result<(), String> {
         let is_live = |node: &NodeId| !self.environment.destroyed_nodes.contains(node);
         if let Some((id, _)) = topology.nodes.iter().find(|(id, node)| node.is_dead == is_live(id)) {
             return Err(format!("is_dead of node {id} is outdated"));
+        }
+        let mut deficits = self.list_domain_deficits(topology);
+        deficits.retain(|(_, deficit)| deficit.is_avoidable());
+        if !deficits.is_empty() {
+            return Err(format!("failure domains: {deficits:?}"));
         }
         let get_zone = |node: &NodeId| &topology.nodes[node].spec.zone;
         let active_region_count = (topology.regions.keys())
@@ -382,6 +395,9 @@ pub(crate) fn simulate_managed_cluster(simulation: &mut Simulation, random: &mut
         simulation.end_faults();
     }
     let topology = simulation.wait_until_placed();
+    // No node is destroyed yet, and no change that the catalog accepts removes a necessary domain.
+    let deficits = simulation.list_domain_deficits(&topology);
+    assert!(deficits.iter().all(|(_, deficit)| deficit.is_avoidable()), "failure domains: {deficits:?}");
     for node in topology.nodes.values().filter(|node| node.is_draining) {
         simulation.remove_node(node.spec.id);
     }

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// With fewer domains, one of them has at least half of any set of voters.
-pub const MIN_DOMAIN_COUNT: usize = 3;
+pub(crate) const MIN_DOMAIN_COUNT: usize = 3;
 /// The shards that one message lists.
 const MAX_LISTED_SHARD_COUNT: usize = 8;
 
@@ -231,9 +231,10 @@ impl ClusterSpec {
     }
 }
 
-/// Returns the limitation of a cluster whose nodes are in the distinct regions `names`, if those are exactly 2. A
+/// Returns the limitation of a cluster whose nodes are in `node_regions`, if those are exactly 2 regions. A
 /// second region suggests a tolerance that no placement of the catalog can provide.
-pub fn describe_region_limit(names: &[&str]) -> Option<String> {
+pub fn describe_region_limit<'a>(node_regions: impl IntoIterator<Item = &'a String>) -> Option<String> {
+    let names = Vec::from_iter(BTreeSet::from_iter(node_regions));
     (names.len() == 2).then(|| {
         format!(
             "catalog: one of the regions {names:?} has at least half of the voters of shard {}, so the loss of that \
