@@ -200,7 +200,13 @@ impl Transaction<'_> {
             Mutation::Counter { key, operation, expiry } => {
                 let entry = self.get_entry(key);
                 let value = Value::Int(compute_counter(extract_counter(entry)?, *operation)?);
-                let deadline_ms = entry.map_or(self.compute_deadline_ms(expiry), |entry| entry.expires_at_ms);
+                let deadline_ms = match (entry, operation) {
+                    (
+                        Some(entry),
+                        CounterOperation::Add(..) | CounterOperation::Min(_) | CounterOperation::Max(_),
+                    ) => entry.expires_at_ms,
+                    _ => self.compute_deadline_ms(expiry),
+                };
                 self.write_entry(key, &value, deadline_ms);
                 return Ok(MutationResult::Value(value));
             }

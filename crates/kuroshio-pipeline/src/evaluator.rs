@@ -307,11 +307,12 @@ impl<S: RowSource> Transaction<'_, S> {
                 Ok(MutationResult::Empty)
             }
             Mutation::Counter { key, operation, expiry } => {
-                let (counter, expires_at_ms) = match self.get_live_row(key)? {
-                    Some(row) => {
-                        (Some(get_counter(row).ok_or(RejectionReason::TypeMismatch)?), row.expires_at_ms)
-                    }
-                    None => (None, self.compute_deadline_ms(*expiry)),
+                let row = self.get_live_row(key)?;
+                let counter =
+                    row.map(|row| get_counter(row).ok_or(RejectionReason::TypeMismatch)).transpose()?;
+                let expires_at_ms = match row {
+                    Some(row) if operation.keeps_expiry() => row.expires_at_ms,
+                    _ => self.compute_deadline_ms(*expiry),
                 };
                 let counter = operation.compute_result(counter)?;
                 self.write_value(key, Value::Int(counter), expires_at_ms)?;

@@ -108,6 +108,13 @@ pub enum CounterOperation {
     UnsignedMax(u64),
 }
 
+impl CounterOperation {
+    /// Returns whether an existing counter keeps its expiry. The operations of KV Connect replace it, as in Deno KV.
+    pub fn keeps_expiry(self) -> bool {
+        matches!(self, Self::Add(..) | Self::Min(_) | Self::Max(_))
+    }
+}
+
 /// A write.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mutation {
@@ -136,7 +143,7 @@ pub enum Mutation {
         key: Key,
         /// The update.
         operation: CounterOperation,
-        /// Applies only if the mutation creates the key; an existing key keeps its expiry.
+        /// The new expiry, unless the key exists and [`CounterOperation::keeps_expiry`].
         expiry: Option<Expiry>,
     },
     /// Sets and returns the key made of `prefix` and one string part: the versionstamp as 20 hex digits,

@@ -91,6 +91,21 @@ fn pop_sees_earlier_mutations_and_moves_entries() {
 }
 
 #[test]
+fn only_unsigned_counter_operations_remove_the_deadline() {
+    let signed_cases = [Add(1, Bounds::default()), Min(1), Max(1)].map(|operation| (operation, true));
+    let unsigned_cases = [WrappingAdd(1), UnsignedMin(1), UnsignedMax(1)].map(|operation| (operation, false));
+    for (operation, should_expire) in signed_cases.into_iter().chain(unsigned_cases) {
+        let mut server = SerialServer::new();
+        let build_update = |expiry| vec![Mutation::Counter { key: key!["n"], operation, expiry }];
+        server.commit_bundle("1", vec![], build_update(Some(Expiry::AfterMs(2))));
+        server.commit_bundle("2", vec![], build_update(None));
+        let absence = Check::Versionstamp { key: key!["n"], expected: None };
+        let is_absent = extract_results(server.commit_bundle("3", vec![absence], vec![])).is_ok();
+        assert_eq!(is_absent, should_expire, "{operation:?}");
+    }
+}
+
+#[test]
 fn counter_keeps_its_deadline_and_is_absent_exactly_at_it() {
     let mut server = SerialServer::new();
     let add = Mutation::Counter {

@@ -1,5 +1,7 @@
 //! Converts an atomic write to a bundle.
 
+use std::collections::BTreeSet;
+
 use denokv_proto::datapath::{self, AtomicWrite, KvValue, MutationType, ValueEncoding};
 use kuroshio_proto::{
     Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, KeyPart, Mutation, RequestId, Value,
@@ -45,12 +47,26 @@ impl TryFrom<AtomicWrite> for KvWrite {
             sums.extend(sum.map(|sum| (index, sum)));
         }
         bundle.validate_limits()?;
+        remove_replaced_expiries(&mut bundle.mutations);
         let request_id = find_request_id(&bundle.checks)?;
         if request_id.is_some() && !sums.is_empty() {
             let message = format!("a write with a {REQUEST_ID_KEY_PART} check can sum only KvU64 values");
             return Err(InvalidRequest::new(message));
         }
         Ok(Self { request_id, v8_sums: V8Sums::new(&bundle, sums)?, bundle })
+    }
+}
+
+/// Removes the expiry of each mutation whose key a later one writes. Only the last expiry of a key has an effect, and an
+/// earlier one that passed before the commit would hide the value from a following sum.
+fn remove_replaced_expiries(mutations: &mut [Mutation]) {
+    let mut later_keys = BTreeSet::new();
+    for mutation in mutations.iter_mut().rev() {
+        if let Mutation::Set { key, expiry, .. } | Mutation::Counter { key, expiry, .. } = mutation
+            && !later_keys.insert(&*key)
+        {
+            *expiry = None;
+        }
     }
 }
 

@@ -23,9 +23,6 @@ pub struct V8Sum {
     clamp: bool,
 }
 
-/// The value and expiry of a key at some point within a bundle, or `None` if it is absent.
-type KeyState = Option<(Value, Option<Expiry>)>;
-
 impl V8Sum {
     /// Decodes a sum. An empty `min` or `max` is no bound.
     pub fn new(
@@ -52,17 +49,17 @@ impl V8Sum {
         })
     }
 
-    /// Returns the mutation that has the effect of this sum on `state`.
+    /// Returns the mutation that has the effect of this sum on the `stored` value. As in Deno, it replaces the expiry.
     fn evaluate_sum(
         &self,
-        state: KeyState,
-        creation_expiry: Option<Expiry>,
+        stored: Option<Value>,
+        expiry: Option<Expiry>,
     ) -> Result<Mutation, InvalidRequest> {
         let key = self.key.clone();
         let describe_mismatch = || InvalidRequest::new("value does not have the type of the stored value");
-        let (total, expiry) = match state {
-            None => (self.operand.clone(), creation_expiry),
-            Some((Value::Int(_), _)) => {
+        let total = match stored {
+            None => self.operand.clone(),
+            Some(Value::Int(_)) => {
                 let (Numeric::BigInt(operand), None, None, false) =
                     (&self.operand, &self.min, &self.max, self.clamp)
                 else {
@@ -72,18 +69,18 @@ impl V8Sum {
                 return Ok(Mutation::Counter {
                     key,
                     operation: CounterOperation::WrappingAdd(operand),
-                    expiry: None,
+                    expiry,
                 });
             }
-            Some((value, expiry)) => {
+            Some(value) => {
                 let (encoding, serialized) = encode_value(value);
                 let stored = Numeric::decode_value(&serialized).filter(|_| encoding == ValueEncoding::VeV8);
                 match (stored, &self.operand) {
                     (Some(Numeric::Number(stored)), Numeric::Number(operand)) => {
-                        (Numeric::Number(stored + operand), expiry)
+                        Numeric::Number(stored + operand)
                     }
                     (Some(Numeric::BigInt(stored)), Numeric::BigInt(operand)) => {
-                        (Numeric::BigInt(stored + operand), expiry)
+                        Numeric::BigInt(stored + operand)
                     }
                     _ => return Err(describe_mismatch()),
                 }
@@ -142,8 +139,7 @@ impl V8Sums {
         bundle: &Bundle,
         entries: &[Option<Entry>],
     ) -> Result<Vec<Mutation>, InvalidRequest> {
-        let get_state = |entry: &Entry| (entry.value.clone(), entry.expires_at_ms.map(Expiry::AtMs));
-        let mut states: Vec<KeyState> = entries.iter().map(|entry| entry.as_ref().map(get_state)).collect();
+        let mut values: Vec<_> = entries.iter().map(|entry| Some(entry.as_ref()?.value.clone())).collect();
         let mut mutations = bundle.mutations.clone();
         for (index, mutation) in mutations.iter_mut().enumerate() {
             let (Mutation::Set { key, .. } | Mutation::Delete { key } | Mutation::Counter { key, .. }) =
@@ -152,15 +148,15 @@ impl V8Sums {
                 continue;
             };
             let Ok(key_index) = self.keys.binary_search(key) else { continue };
-            let state = &mut states[key_index];
+            let stored = &mut values[key_index];
             if let (Some(sum), Mutation::Set { expiry, .. }) = (self.sums.get(&index), &*mutation) {
-                let result = sum.evaluate_sum(state.take(), *expiry);
+                let result = sum.evaluate_sum(stored.take(), *expiry);
                 *mutation = result.map_err(|error| error.prepend_path(format_args!("mutations[{index}]")))?;
             }
-            *state = match mutation {
-                Mutation::Set { value, expiry, .. } => Some((value.clone(), *expiry)),
+            *stored = match mutation {
+                Mutation::Set { value, .. } => Some(value.clone()),
                 // The shard evaluates counters, and rejects the bundle if the key holds another type.
-                Mutation::Counter { .. } => Some((Value::Int(0), None)),
+                Mutation::Counter { .. } => Some(Value::Int(0)),
                 _ => None,
             };
         }
@@ -183,7 +179,7 @@ mod tests {
     }
 
     #[test]
-    fn sums_see_earlier_mutations_and_keep_the_expiry() {
+    fn sums_see_earlier_mutations_and_remove_the_expiry() {
         let (placeholder, delete) = (build_set(0.0, None), Mutation::Delete { key: key!["a"] });
         let mutations = vec![placeholder.clone(), placeholder.clone(), delete.clone(), placeholder];
         let bundle = Bundle { checks: vec![], mutations };
@@ -196,8 +192,7 @@ mod tests {
             versionstamp,
             expires_at_ms: Some(9),
         })];
-        let expiry = Some(Expiry::AtMs(9));
-        let expected = vec![build_set(11.5, expiry), build_set(13.0, expiry), delete, build_set(1.5, None)];
+        let expected = vec![build_set(11.5, None), build_set(13.0, None), delete, build_set(1.5, None)];
         assert_eq!(sums.build_mutations(&bundle, &entries), Ok(expected));
         let guard = Check::Versionstamp { key: key!["a"], expected: Some(versionstamp) };
         assert_eq!(sums.build_checks(&bundle, &entries), [guard]);

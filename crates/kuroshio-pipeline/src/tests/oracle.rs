@@ -148,8 +148,11 @@ impl Draft {
                 self.state.list_entries(range).iter().for_each(|entry| self.remove_key(&entry.key));
             }
             Mutation::Counter { key, operation, expiry } => {
+                use CounterOperation::{UnsignedMax, UnsignedMin, WrappingAdd};
+                let is_unsigned = matches!(operation, WrappingAdd(_) | UnsignedMin(_) | UnsignedMax(_));
                 let (old, expiry) = match self.state.get_entry(key) {
                     None => (None, *expiry),
+                    Some(Entry { value: Value::Int(old), .. }) if is_unsigned => (Some(old), *expiry),
                     Some(Entry { value: Value::Int(old), expires_at_ms, .. }) => {
                         (Some(old), expires_at_ms.map(Expiry::AtMs))
                     }
