@@ -1,9 +1,11 @@
 /**
  * Cache invalidation from the feed: 0 round trips for a hit and 1 for a miss. A cached value lags by the feed's delay,
- * which is half a round trip, or the length of an outage. It holds one item per name that was asked for.
+ * which is half a round trip when idle, and more under load or in an outage. It holds one item per requested name.
  */
 
 import { RequestError, type Database, type Value } from "@kuroshio/client";
+
+const RESTART_DELAY_MS = 100;
 
 export class SettingsCache {
   readonly #values = new Map<string, Value | null>();
@@ -18,12 +20,13 @@ export class SettingsCache {
 
   async getSetting(name: string): Promise<Value | null> {
     const cachedValue = this.#values.get(name);
-    if (cachedValue !== undefined) return cachedValue;
+    // Each caller gets its own copy, which it may change.
+    if (cachedValue !== undefined) return structuredClone(cachedValue);
     const { entries, sequence } = await this.game.read({ keys: [["settings", name]] });
     const value = entries[0]?.value ?? null;
     // If the feed has overtaken this read, the event that invalidates the value may already have passed.
     if (this.#sequence !== undefined && sequence >= this.#sequence) this.#values.set(name, value);
-    return value;
+    return structuredClone(value);
   }
 
   /** Runs until `signal` aborts. The iterator resumes by itself, so only a trimmed feed needs a new start. */
@@ -41,6 +44,8 @@ export class SettingsCache {
         this.#sequence = undefined;
         this.#values.clear();
       }
+      // An overloaded client refuses at once, so a loop without a timer would block the event loop.
+      await new Promise((resolve) => setTimeout(resolve, RESTART_DELAY_MS));
     }
   }
 }

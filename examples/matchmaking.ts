@@ -30,7 +30,10 @@ export async function cancelTicket(game: Database, { player, queueKey }: Ticket)
   return true;
 }
 
-/** Returns the players who waited longest, or `null` if too few wait. `matchId` is from `generateRequestId`. */
+/**
+ * Returns the players who waited longest, or `null` if too few wait. Take a new `matchId` from `generateRequestId` for
+ * each attempt: a call with the same id repeats the first result, even `null`.
+ */
 export async function formMatch(game: Database, matchId: string, playerCount: number): Promise<string[] | null> {
   const bundle = new BundleBuilder().popEntries(["queue"], playerCount, { into: ["match", matchId] });
   const outcome = await game.commit(bundle, matchId);
@@ -38,9 +41,12 @@ export async function formMatch(game: Database, matchId: string, playerCount: nu
   return requireCommitted(outcome).results[0].entries.map((entry) => entry.value as string);
 }
 
-/** Lets the players queue again. A second call changes nothing. */
+/** Lets the players queue again. `players` is the result of `formMatch`. A second call changes nothing. */
 export async function endMatch(game: Database, matchId: string, players: string[]): Promise<void> {
-  const bundle = new BundleBuilder().popEntries(["match", matchId], players.length);
+  // Without the check, an incomplete list would remove other players from the match and leave them busy forever.
+  const bundle = new BundleBuilder()
+    .checkCountAtMost({ prefix: ["match", matchId] }, players.length)
+    .popEntries(["match", matchId], players.length);
   for (const player of players) bundle.deleteKey(["busy", player]);
   const outcome = await game.commit(bundle);
   if (outcome.status !== "not_committed" || outcome.reason !== "too_few_entries") requireCommitted(outcome);

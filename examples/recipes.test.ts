@@ -41,6 +41,16 @@ test("purchase", async () => {
   assert.equal((await collectItems(game.listEntries({ prefix: ["item", "ann"] }))).length, 11);
 });
 
+test("purchase under an order id that is older than the request retention", async (context) => {
+  const { game } = await createGame();
+  await game.commit(new BundleBuilder().setValue(["gold", "ann"], 1100n));
+  const orderTimeMs = Date.now() - 2 * HOUR_MS;
+  context.mock.method(Date, "now", () => orderTimeMs, { times: 1 });
+  const orderId = generateRequestId();
+  assert.deepEqual(await buyItem(game, orderId, "ann", "sword", 100n), { status: "bought", balance: 1000n });
+  assert.deepEqual(await buyItem(game, orderId, "ann", "sword", 100n), { status: "bought", balance: 1000n });
+});
+
 test("trade", async () => {
   const { game, expectTrips, connectLossy } = await createGame();
   const setup = new BundleBuilder().setValue(["item", "ann", "sword"], "sword").setValue(["item", "bob", "bow"], "bow");
@@ -87,6 +97,7 @@ test("matchmaking with cancel", async () => {
   const matchId = generateRequestId();
   assert.deepEqual(await expectTrips(1, () => formMatch(game, matchId, 2)), ["ann", "bob"]);
   assert.equal(await cancelTicket(game, annTicket), false);
+  await assert.rejects(endMatch(game, matchId, ["bob"]), /check_failed/);
   await expectTrips(1, () => endMatch(game, matchId, ["ann", "bob"]));
   await joinAs("ann");
   await endMatch(game, matchId, ["ann", "bob"]);
@@ -198,4 +209,28 @@ test("cache invalidation from the feed", async (context) => {
 
   await Promise.all(createRange(20).map(() => raisePrice().then(() => cache.getSetting("price"))));
   assert.equal(await cache.getSetting("price"), 23n);
+});
+
+test("the settings cache returns copies, and no value of a deleted database", async (context) => {
+  const { game, network } = await createGame();
+  await game.commit(new BundleBuilder().setValue(["settings", "maps"], { json: ["harbor"] }));
+  const [cache, controller] = [new SettingsCache(game), new AbortController()];
+  const following = cache.followFeed(controller.signal);
+  context.after(() => (controller.abort(), following));
+  await waitUntil("the cache follows the feed", () => cache.getSequence() !== undefined);
+  for (let readCount = 0; readCount < 3; readCount++) {
+    const maps = (await cache.getSetting("maps")) as { json: string[] };
+    assert.equal(maps.json.pop(), "harbor");
+  }
+
+  // The database is replaced between two polls.
+  let newSequence: bigint | undefined;
+  network.afterNextReply("/changes", async () => {
+    await cluster.connectClient().deleteDatabase(game.name);
+    const newGame = await cluster.connectClient().createDatabase({ name: game.name, homeRegion: cluster.homeRegion });
+    newSequence = requireCommitted(await newGame.commit(new BundleBuilder())).sequence;
+  });
+  await game.commit(new BundleBuilder());
+  await waitUntil("the cache follows the new database", () => (cache.getSequence() ?? 0n) >= (newSequence ?? Infinity));
+  assert.equal(await cache.getSetting("maps"), null);
 });

@@ -7,7 +7,7 @@ export interface Offer {
   item: string;
 }
 
-/** Returns false if a player lacks the offered item, or already has the other one. */
+/** Returns false if a player lacks the offered item, or already has the other one. A moved item has no TTL. */
 export async function tradeItems(game: Database, left: Offer, right: Offer): Promise<boolean> {
   const sourceKeys = [
     ["item", left.player, left.item],
@@ -30,7 +30,9 @@ export async function tradeItems(game: Database, left: Offer, right: Offer): Pro
   } catch (error) {
     // After an outage, a cancellation tells whether the trade happened, and prevents it from happening later.
     if (error instanceof CommitError && error.outcome.status === "unknown") {
-      if ((await game.cancel(error.outcome.requestId)).status === "committed") return true;
+      const outcome = await game.cancel(error.outcome.requestId);
+      if (outcome.status === "committed") return true;
+      throw new CommitError(outcome);
     }
     throw error;
   }

@@ -1,16 +1,24 @@
 /** Databases and tokens as the administration calls describe them, and their JSON forms. */
 
-import { rejectUnknownOptions } from "./bundle.js";
-import { encodeOptionalInteger, type Integer, type WireInteger } from "./value.js";
+import {
+  allowUndefined,
+  createArrayParser,
+  createEnumParser,
+  parseFields,
+  parsePathSegment,
+  parseString,
+  parseUnsigned,
+} from "./validation.js";
+import { decodeInteger, type Integer, type WireInteger } from "./value.js";
 
 export interface DatabaseSettings {
   /** `region` spreads the replicas over regions, for one more round trip per commit. */
   survive: "zone" | "region";
-  maxSizeBytes: number;
+  maxSizeBytes: Integer;
   maxCommitsPerS: number | null;
-  requestRetentionMs: number;
-  feedRetentionMs: number;
-  maxFeedBytes: number;
+  requestRetentionMs: Integer;
+  feedRetentionMs: Integer;
+  maxFeedBytes: Integer;
 }
 
 /** An omitted setting takes its default, or stays as it is in an existing database. */
@@ -31,13 +39,13 @@ export interface DatabaseDescription extends DatabaseRecord {
   /** The target region of a move in progress. */
   movingTo: string | null;
   /** The moves that have begun under this name, also automatic ones. */
-  moveCount: number;
+  moveCount: Integer;
   /** Increases with every creation, deletion and change of the settings under this name. */
-  revision: number;
+  revision: Integer;
   leader: string | null;
   replicas: string[];
   sequence: bigint | null;
-  sizeBytes: number | null;
+  sizeBytes: Integer | null;
 }
 
 export interface TokenDefinition {
@@ -80,21 +88,51 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
 
 export type WireToken = Omit<TokenRecord, "issuedAtMs"> & { issued_at_ms: number };
 
-export function encodeDefinition(definition: DatabaseDefinition): object {
-  const { name, homeRegion, survive, maxSizeBytes, maxCommitsPerS, ...otherFields } = definition;
-  const { requestRetentionMs, feedRetentionMs, maxFeedBytes, initialSequence, ...unknownFields } = otherFields;
-  rejectUnknownOptions(unknownFields);
+export const parseSurvive = allowUndefined(createEnumParser("zone", "region"));
+
+const encodeSetting = allowUndefined((parameter, value) => parseUnsigned(parameter, value).toString());
+
+const SETTING_FIELDS = {
+  survive: parseSurvive,
+  maxSizeBytes: encodeSetting,
+  maxCommitsPerS: (parameter: string, value: unknown) => (value === null ? null : encodeSetting(parameter, value)),
+  requestRetentionMs: encodeSetting,
+  feedRetentionMs: encodeSetting,
+  maxFeedBytes: encodeSetting,
+  initialSequence: encodeSetting,
+};
+
+export function encodeDefinition(parameter: string, definition: unknown) {
+  const fields = parseFields(
+    parameter,
+    definition,
+    { name: parsePathSegment, homeRegion: parseString },
+    SETTING_FIELDS,
+  );
   return {
-    name,
-    home_region: homeRegion,
-    survive,
-    max_size_bytes: encodeOptionalInteger("maxSizeBytes", maxSizeBytes),
-    max_commits_per_s: maxCommitsPerS === null ? null : encodeOptionalInteger("maxCommitsPerS", maxCommitsPerS),
-    request_retention_ms: encodeOptionalInteger("requestRetentionMs", requestRetentionMs),
-    feed_retention_ms: encodeOptionalInteger("feedRetentionMs", feedRetentionMs),
-    max_feed_bytes: encodeOptionalInteger("maxFeedBytes", maxFeedBytes),
-    initial_sequence: encodeOptionalInteger("initialSequence", initialSequence),
+    name: fields.name,
+    home_region: fields.homeRegion,
+    survive: fields.survive,
+    max_size_bytes: fields.maxSizeBytes,
+    max_commits_per_s: fields.maxCommitsPerS,
+    request_retention_ms: fields.requestRetentionMs,
+    feed_retention_ms: fields.feedRetentionMs,
+    max_feed_bytes: fields.maxFeedBytes,
+    initial_sequence: fields.initialSequence,
   };
+}
+
+export type WireDefinition = ReturnType<typeof encodeDefinition>;
+
+const TOKEN_FIELDS = {
+  databases: createArrayParser(parseString),
+  access: createEnumParser("monitor", "read", "write", "admin"),
+};
+
+export function formatTokenDefinition(definition: TokenDefinition): string {
+  return JSON.stringify(
+    parseFields("definition", definition, TOKEN_FIELDS, { description: allowUndefined(parseString) }),
+  );
 }
 
 export function decodeDatabaseRecord(reply: WireDatabaseRecord): DatabaseRecord {
@@ -102,11 +140,11 @@ export function decodeDatabaseRecord(reply: WireDatabaseRecord): DatabaseRecord 
     name: reply.name,
     homeRegion: reply.home_region,
     survive: reply.survive,
-    maxSizeBytes: Number(reply.max_size_bytes),
+    maxSizeBytes: decodeInteger(reply.max_size_bytes),
     maxCommitsPerS: reply.max_commits_per_s,
-    requestRetentionMs: Number(reply.request_retention_ms),
-    feedRetentionMs: Number(reply.feed_retention_ms),
-    maxFeedBytes: Number(reply.max_feed_bytes),
+    requestRetentionMs: decodeInteger(reply.request_retention_ms),
+    feedRetentionMs: decodeInteger(reply.feed_retention_ms),
+    maxFeedBytes: decodeInteger(reply.max_feed_bytes),
   };
 }
 
@@ -114,12 +152,12 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
   return {
     ...decodeDatabaseRecord(reply),
     movingTo: reply.moving_to,
-    moveCount: Number(reply.move_count),
-    revision: Number(reply.revision),
+    moveCount: decodeInteger(reply.move_count),
+    revision: decodeInteger(reply.revision),
     leader: reply.leader,
     replicas: [...reply.replicas],
     sequence: reply.sequence === null ? null : BigInt(reply.sequence),
-    sizeBytes: reply.size_bytes === null ? null : Number(reply.size_bytes),
+    sizeBytes: reply.size_bytes === null ? null : decodeInteger(reply.size_bytes),
   };
 }
 

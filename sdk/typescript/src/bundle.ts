@@ -1,9 +1,19 @@
 /** The bundle builder. It serializes each element at once, so later changes to an argument have no effect. */
 
-import { formatJson } from "./json.js";
 import { encodeKey, encodeRange, type Key, type KeyRange } from "./key.js";
 import type { MutationResult } from "./outcome.js";
-import { encodeInteger, encodeOptionalInteger, encodeValue, type Entry, type Integer, type Value } from "./value.js";
+import {
+  checkArgumentCount,
+  createIntegerParser,
+  describeMismatch,
+  parseBoolean,
+  parseOptions,
+  parsePositive,
+  parseSigned,
+  parseString,
+  parseUnsigned,
+} from "./validation.js";
+import { formatValue, type Entry, type Integer, type Value } from "./value.js";
 
 export interface TtlOptions {
   /** The time after the commit at which the key becomes absent. On a counter it applies only on creation. */
@@ -20,138 +30,176 @@ export interface AddOptions extends TtlOptions {
 export interface PopOptions {
   /** Fewer entries reject the bundle with `too_few_entries`. The default is `count`. */
   minCount?: number;
-  /** Moves the entries under this prefix. */
+  /** Moves the entries under this prefix. A target key that exists rejects the bundle with `key_exists`. */
   into?: Key;
 }
 
 type NoResult = Record<string, never>;
 
-/** Refuses a misspelt option, which would otherwise drop a bound or a TTL without an error. */
-export function rejectUnknownOptions(otherOptions: object): void {
-  const [name] = Object.keys(otherOptions);
-  if (name !== undefined) throw new TypeError(`options has the unknown field ${name}`);
+export interface CounterBounds {
+  min?: bigint;
+  max?: bigint;
+  clamp?: boolean;
 }
 
-function encodeTtl({ ttlMs, ...otherOptions }: TtlOptions = {}) {
-  rejectUnknownOptions(otherOptions);
-  return encodeOptionalInteger("ttlMs", ttlMs);
+const TTL_FIELDS = { ttlMs: parsePositive };
+const ADD_FIELDS = { min: parseSigned, max: parseSigned, clamp: parseBoolean, ...TTL_FIELDS };
+
+function encodeTtl(options: TtlOptions | undefined): string | undefined {
+  return parseOptions(options, TTL_FIELDS).ttlMs?.toString();
+}
+
+export function parseAddOptions(options: AddOptions | undefined): CounterBounds & { ttlMs?: bigint } {
+  const fields = parseOptions(options, ADD_FIELDS);
+  const { min, max, clamp } = fields;
+  if (min !== undefined && max !== undefined && min > max) {
+    throw new RangeError(`options.min is ${min}, expected at most options.max ${max}`);
+  }
+  if (clamp && min === undefined && max === undefined) {
+    throw new TypeError("options.clamp is true without a bound, expected options.min or options.max");
+  }
+  return fields;
+}
+
+/** Returns the JSON text of `fields`, which is not empty, with `value` in the field `valueName`. */
+function formatWithValue(fields: object, valueName: string, value: Value): string {
+  return `${JSON.stringify(fields).slice(0, -1)},"${valueName}":${formatValue(value)}}`;
 }
 
 /**
  * Checks and mutations that apply together or not at all. Each method changes the builder and returns it, and
- * throws a `TypeError` for an argument of the wrong type. `Results` is the tuple of the results of a chain of
- * calls; to add mutations in separate statements, start with `new BundleBuilder<MutationResult[]>()`.
+ * throws a `TypeError` or `RangeError` for an invalid argument. `Results` is the tuple of the results of a chain
+ * of calls; to add mutations in separate statements, start with `new BundleBuilder<MutationResult[]>()`.
  */
 export class BundleBuilder<Results extends MutationResult[] = []> {
   readonly #checks: string[] = [];
   readonly #mutations: string[] = [];
 
+  constructor() {
+    checkArgumentCount("BundleBuilder", arguments.length, 0);
+  }
+
   /** Requires that `key` has `versionstamp`, or is absent if that is `null`. */
   checkVersionstamp(key: Key, versionstamp: string | null): this {
-    return this.#appendCheck({ key: encodeKey(key), versionstamp });
+    checkArgumentCount("checkVersionstamp", arguments.length, 2);
+    if (versionstamp !== null && !(typeof versionstamp === "string" && /^[\da-f]{20}$/i.test(versionstamp))) {
+      throw describeMismatch("versionstamp", versionstamp, "20 hex digits, or null for an absent key");
+    }
+    return this.#appendCheck({ key: encodeKey("key", key), versionstamp });
   }
 
   checkAbsent(key: Key): this {
+    checkArgumentCount("checkAbsent", arguments.length, 1);
     return this.checkVersionstamp(key, null);
   }
 
   /** Requires that `key` has the type and content of `value`. */
   checkEquals(key: Key, value: Value): this {
-    return this.#appendCheck({ key: encodeKey(key), equals: encodeValue(value) });
+    checkArgumentCount("checkEquals", arguments.length, 2);
+    this.#checks.push(formatWithValue({ key: encodeKey("key", key) }, "equals", value));
+    return this;
   }
 
   /** Requires a counter of at least `bound`. An absent key is 0. */
   checkAtLeast(key: Key, bound: Integer): this {
-    return this.#appendCheck({ key: encodeKey(key), at_least: encodeInteger("bound", bound) });
+    checkArgumentCount("checkAtLeast", arguments.length, 2);
+    return this.#appendCheck({ key: encodeKey("key", key), at_least: parseSigned("bound", bound).toString() });
   }
 
   /** Requires a counter of at most `bound`. An absent key is 0. */
   checkAtMost(key: Key, bound: Integer): this {
-    return this.#appendCheck({ key: encodeKey(key), at_most: encodeInteger("bound", bound) });
+    checkArgumentCount("checkAtMost", arguments.length, 2);
+    return this.#appendCheck({ key: encodeKey("key", key), at_most: parseSigned("bound", bound).toString() });
   }
 
   /** Requires that the keys and versionstamps that a read covered are unchanged. */
   checkRangeUnchanged(rangeToken: string): this {
-    return this.#appendCheck({ range_token: rangeToken });
+    checkArgumentCount("checkRangeUnchanged", arguments.length, 1);
+    return this.#appendCheck({ range_token: parseString("rangeToken", rangeToken) });
   }
 
   /** Requires that `range` holds at most `count` keys. */
   checkCountAtMost(range: KeyRange, count: number): this {
-    return this.#appendCheck({ range: encodeRange(range), count_at_most: encodeInteger("count", count) });
+    checkArgumentCount("checkCountAtMost", arguments.length, 2);
+    return this.#appendCheck({
+      range: encodeRange("range", range),
+      count_at_most: parseUnsigned("count", count).toString(),
+    });
   }
 
   /** Replaces the value and the TTL of `key`. */
   setValue(key: Key, value: Value, options?: TtlOptions): BundleBuilder<[...Results, NoResult]> {
-    return this.#appendMutation({
-      op: "set",
-      key: encodeKey(key),
-      value: encodeValue(value),
-      ttl_ms: encodeTtl(options),
-    });
+    checkArgumentCount("setValue", arguments.length, 3);
+    const fields = { op: "set", key: encodeKey("key", key), ttl_ms: encodeTtl(options) };
+    return this.#appendMutation(formatWithValue(fields, "value", value));
   }
 
   deleteKey(key: Key): BundleBuilder<[...Results, NoResult]> {
-    return this.#appendMutation({ op: "delete", key: encodeKey(key) });
+    checkArgumentCount("deleteKey", arguments.length, 1);
+    return this.#appendMutation(JSON.stringify({ op: "delete", key: encodeKey("key", key) }));
   }
 
   deleteRange(range: KeyRange): BundleBuilder<[...Results, NoResult]> {
-    return this.#appendMutation({ op: "delete_range", range: encodeRange(range) });
+    checkArgumentCount("deleteRange", arguments.length, 1);
+    return this.#appendMutation(JSON.stringify({ op: "delete_range", range: encodeRange("range", range) }));
   }
 
   /** Adds `amount` to a counter, which is 0 if absent. The result is its new value. */
-  addToCounter(key: Key, amount: Integer, options: AddOptions = {}): BundleBuilder<[...Results, { value: bigint }]> {
-    const { min, max, clamp, ...ttlOptions } = options;
-    const bounds = { min: encodeOptionalInteger("min", min), max: encodeOptionalInteger("max", max), clamp };
-    return this.#appendCounter("add", key, amount, ttlOptions, bounds);
+  addToCounter(key: Key, amount: Integer, options?: AddOptions): BundleBuilder<[...Results, { value: bigint }]> {
+    checkArgumentCount("addToCounter", arguments.length, 3);
+    const { min, max, clamp, ttlMs } = parseAddOptions(options);
+    const fields = { min: min?.toString(), max: max?.toString(), clamp, ttl_ms: ttlMs?.toString() };
+    return this.#appendCounter("add", key, amount, fields);
   }
 
   /** Keeps the smaller of the counter and `amount`. An absent key takes `amount`. */
   keepMinimum(key: Key, amount: Integer, options?: TtlOptions): BundleBuilder<[...Results, { value: bigint }]> {
-    return this.#appendCounter("min", key, amount, options);
+    checkArgumentCount("keepMinimum", arguments.length, 3);
+    return this.#appendCounter("min", key, amount, { ttl_ms: encodeTtl(options) });
   }
 
   /** Keeps the larger of the counter and `amount`. An absent key takes `amount`. */
   keepMaximum(key: Key, amount: Integer, options?: TtlOptions): BundleBuilder<[...Results, { value: bigint }]> {
-    return this.#appendCounter("max", key, amount, options);
+    checkArgumentCount("keepMaximum", arguments.length, 3);
+    return this.#appendCounter("max", key, amount, { ttl_ms: encodeTtl(options) });
   }
 
   /** Sets a new key under `prefix` that sorts in commit order. The result is that key. */
   pushValue(prefix: Key, value: Value, options?: TtlOptions): BundleBuilder<[...Results, { key: Key }]> {
-    const ttl_ms = encodeTtl(options);
-    return this.#appendMutation({ op: "push", prefix: encodeKey(prefix), value: encodeValue(value), ttl_ms });
+    checkArgumentCount("pushValue", arguments.length, 3);
+    const fields = { op: "push", prefix: encodeKey("prefix", prefix), ttl_ms: encodeTtl(options) };
+    return this.#appendMutation(formatWithValue(fields, "value", value));
   }
 
   /** Removes the first `count` entries under `prefix`. The result is those entries. */
-  popEntries(prefix: Key, count: number, options: PopOptions = {}): BundleBuilder<[...Results, { entries: Entry[] }]> {
-    const { minCount, into, ...otherOptions } = options;
-    rejectUnknownOptions(otherOptions);
-    return this.#appendMutation({
-      op: "pop",
-      prefix: encodeKey(prefix),
-      count: encodeInteger("count", count),
-      min_count: encodeOptionalInteger("minCount", minCount),
-      into: into && encodeKey(into),
-    });
+  popEntries(prefix: Key, count: number, options?: PopOptions): BundleBuilder<[...Results, { entries: Entry[] }]> {
+    checkArgumentCount("popEntries", arguments.length, 3);
+    const maxCount = parsePositive("count", count);
+    const { minCount, into } = parseOptions(options, { minCount: createIntegerParser(0n, maxCount), into: encodeKey });
+    const counts = { count: maxCount.toString(), min_count: minCount?.toString() };
+    return this.#appendMutation(JSON.stringify({ op: "pop", prefix: encodeKey("prefix", prefix), ...counts, into }));
   }
 
   /** Returns the JSON body of a commit of this bundle. */
   formatRequest(requestId: string): string {
+    checkArgumentCount("formatRequest", arguments.length, 1);
     const [checks, mutations] = [this.#checks.join(), this.#mutations.join()];
-    return `{"request_id":${JSON.stringify(requestId)},"checks":[${checks}],"mutations":[${mutations}]}`;
+    const idText = JSON.stringify(parseString("requestId", requestId));
+    return `{"request_id":${idText},"checks":[${checks}],"mutations":[${mutations}]}`;
   }
 
   #appendCheck(check: object): this {
-    this.#checks.push(formatJson(check));
+    this.#checks.push(JSON.stringify(check));
     return this;
   }
 
-  #appendCounter(op: string, key: Key, amount: Integer, options?: TtlOptions, bounds?: object) {
-    const fields = { op, key: encodeKey(key), amount: encodeInteger("amount", amount), ttl_ms: encodeTtl(options) };
-    return this.#appendMutation<{ value: bigint }>({ ...fields, ...bounds });
+  #appendCounter(op: string, key: Key, amount: Integer, optionFields: object) {
+    const fields = { op, key: encodeKey("key", key), amount: parseSigned("amount", amount).toString() };
+    return this.#appendMutation<{ value: bigint }>(JSON.stringify({ ...fields, ...optionFields }));
   }
 
-  #appendMutation<Result extends MutationResult>(mutation: object): BundleBuilder<[...Results, Result]> {
-    this.#mutations.push(formatJson(mutation));
+  #appendMutation<Result extends MutationResult>(mutationText: string): BundleBuilder<[...Results, Result]> {
+    this.#mutations.push(mutationText);
     return this as BundleBuilder<MutationResult[]> as BundleBuilder<[...Results, Result]>;
   }
 }

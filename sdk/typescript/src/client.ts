@@ -6,6 +6,8 @@ import {
   decodeIssuedToken,
   decodeTokenRecord,
   encodeDefinition,
+  formatTokenDefinition,
+  parseSurvive,
   requireField,
   type DatabaseDefinition,
   type DatabaseDescription,
@@ -14,6 +16,7 @@ import {
   type TokenDefinition,
   type TokenRecord,
   type WireDatabaseRecord,
+  type WireDefinition,
   type WireToken,
 } from "./admin.js";
 import { resolveConfig, type ClientConfig } from "./config.js";
@@ -24,10 +27,24 @@ import { FeedPoller } from "./feed.js";
 import type { HttpRequest } from "./http.js";
 import type { DecodeReply } from "./response.js";
 import { ValueCache } from "./transaction/cache.js";
+import {
+  allowUndefined,
+  checkArgumentCount,
+  createArrayParser,
+  parseOptions,
+  parsePathSegment,
+  parsePositive,
+  parseString,
+} from "./validation.js";
 
 /** An administration call takes several round trips to the catalog, which spans regions. */
 const ADMIN_WAIT_MS = 5000;
 const CREATION_BATCH_SIZE = 1000;
+const LIST_FIELDS = { after: allowUndefined(parseString), pageSize: allowUndefined(parsePositive) };
+
+function formatTokenPath(id: string): string {
+  return `/v1/tokens/${encodeURIComponent(parsePathSegment("id", id))}`;
+}
 
 /**
  * A client of one cluster. Share one in a process. It opens connections on first use and needs no closing. The
@@ -39,6 +56,7 @@ export class Client {
   readonly #feedPoller = new FeedPoller();
 
   constructor(config: ClientConfig) {
+    checkArgumentCount("Client", arguments.length, 1);
     const resolvedConfig = resolveConfig(config);
     this.#dispatcher = new Dispatcher(resolvedConfig);
     this.#cache = new ValueCache(resolvedConfig.transactionCacheBytes);
@@ -46,22 +64,30 @@ export class Client {
 
   /** Returns a handle without a request. */
   getDatabase(name: string): Database {
+    checkArgumentCount("getDatabase", arguments.length, 1);
     return new Database(name, this.#dispatcher, this.#cache, this.#feedPoller);
   }
 
   getMetrics(): ClientMetrics {
+    checkArgumentCount("getMetrics", arguments.length, 0);
     return { ...this.#dispatcher.metrics };
   }
 
   /** Creates a database, or updates the given settings of an existing one, and returns its handle. */
   async createDatabase(definition: DatabaseDefinition): Promise<Database> {
-    await this.createDatabases([definition]);
-    return this.getDatabase(definition.name);
+    checkArgumentCount("createDatabase", arguments.length, 1);
+    const wireDefinition = encodeDefinition("definition", definition);
+    await this.#putDatabases([wireDefinition]);
+    return this.getDatabase(wireDefinition.name);
   }
 
   /** Returns whether each database is new; after a retry that can be false. It is not atomic, and safe to repeat. */
   async createDatabases(definitions: readonly DatabaseDefinition[]): Promise<boolean[]> {
-    const databases = definitions.map(encodeDefinition);
+    checkArgumentCount("createDatabases", arguments.length, 1);
+    return await this.#putDatabases(createArrayParser(encodeDefinition)("definitions", definitions));
+  }
+
+  async #putDatabases(databases: WireDefinition[]): Promise<boolean[]> {
     const decodeReply = (reply: { created: boolean[] }) => [...reply.created];
     const createdFlags = [];
     for (let offset = 0; offset < databases.length; offset += CREATION_BATCH_SIZE) {
@@ -71,19 +97,22 @@ export class Client {
     return createdFlags;
   }
 
-  describeDatabase(name: string): Promise<DatabaseDescription> {
-    return this.#sendRequest({ method: "GET", path: formatDatabasePath(name) }, decodeDescription);
+  async describeDatabase(name: string): Promise<DatabaseDescription> {
+    checkArgumentCount("describeDatabase", arguments.length, 1);
+    return await this.#sendRequest({ method: "GET", path: formatDatabasePath(name) }, decodeDescription);
   }
 
   /** Iterates in name order over the databases that the token reaches. */
-  async *listDatabases(options: { after?: string; pageSize?: number } = {}): AsyncGenerator<DatabaseRecord, void> {
+  async *listDatabases(options?: { after?: string; pageSize?: number }): AsyncGenerator<DatabaseRecord, void> {
+    checkArgumentCount("listDatabases", arguments.length, 1);
     const decodePage = (reply: { databases: WireDatabaseRecord[]; next_after: string | null }) => ({
       records: reply.databases.map(decodeDatabaseRecord),
       nextAfter: reply.next_after ?? undefined,
     });
-    let { after } = options;
+    const fields = parseOptions(options, LIST_FIELDS);
+    let { after } = fields;
     do {
-      const path = appendQuery("/v1/databases", { after, limit: options.pageSize });
+      const path = appendQuery("/v1/databases", { after, limit: fields.pageSize });
       const page = await this.#sendRequest({ method: "GET", path }, decodePage);
       yield* page.records;
       after = page.nextAfter;
@@ -91,10 +120,14 @@ export class Client {
   }
 
   /** Starts an online move. It is done when `describeDatabase` shows the new `homeRegion` and no `movingTo`. */
-  moveDatabase(name: string, homeRegion: string, survive?: DatabaseRecord["survive"]): Promise<void> {
-    const body = JSON.stringify({ home_region: homeRegion, survive });
+  async moveDatabase(name: string, homeRegion: string, survive?: DatabaseRecord["survive"]): Promise<void> {
+    checkArgumentCount("moveDatabase", arguments.length, 3);
+    const body = JSON.stringify({
+      home_region: parseString("homeRegion", homeRegion),
+      survive: parseSurvive("survive", survive),
+    });
     const path = `${formatDatabasePath(name)}/move`;
-    return this.#sendRequest({ method: "POST", path, body }, requireField("moving_to"));
+    return await this.#sendRequest({ method: "POST", path, body }, requireField("moving_to"));
   }
 
   /**
@@ -102,6 +135,7 @@ export class Client {
    * can delete a later one, and a concurrent change is a `conflict`.
    */
   async deleteDatabase(name: string): Promise<boolean> {
+    checkArgumentCount("deleteDatabase", arguments.length, 1);
     const { revision } = await this.describeDatabase(name).catch((error: unknown) => {
       // No database has revision 0. The request still finishes an interrupted deletion.
       if (error instanceof RequestError && error.reason === "database_not_found") return { revision: 0 };
@@ -111,25 +145,29 @@ export class Client {
   }
 
   /** Issues a token. The request is never retried, because each copy would issue another token. */
-  createToken(definition: TokenDefinition): Promise<IssuedToken> {
-    const request = { method: "POST", path: "/v1/tokens", body: JSON.stringify(definition) } as const;
-    return this.#sendRequest(request, decodeIssuedToken, true);
+  async createToken(definition: TokenDefinition): Promise<IssuedToken> {
+    checkArgumentCount("createToken", arguments.length, 1);
+    const request = { method: "POST", path: "/v1/tokens", body: formatTokenDefinition(definition) } as const;
+    return await this.#sendRequest(request, decodeIssuedToken, true);
   }
 
-  listTokens(): Promise<TokenRecord[]> {
+  async listTokens(): Promise<TokenRecord[]> {
+    checkArgumentCount("listTokens", arguments.length, 0);
     const decodeReply = (reply: { tokens: WireToken[] }) => reply.tokens.map(decodeTokenRecord);
-    return this.#sendRequest({ method: "GET", path: "/v1/tokens" }, decodeReply);
+    return await this.#sendRequest({ method: "GET", path: "/v1/tokens" }, decodeReply);
   }
 
   /** Replaces a token with a new one that has the same id and permissions. The request is never retried. */
-  rotateToken(id: string): Promise<IssuedToken> {
-    const path = `/v1/tokens/${encodeURIComponent(id)}/rotate`;
-    return this.#sendRequest({ method: "POST", path }, decodeIssuedToken, true);
+  async rotateToken(id: string): Promise<IssuedToken> {
+    checkArgumentCount("rotateToken", arguments.length, 1);
+    const path = `${formatTokenPath(id)}/rotate`;
+    return await this.#sendRequest({ method: "POST", path }, decodeIssuedToken, true);
   }
 
   /** Returns false if no token had the id, which a retry also finds after a lost reply. */
-  revokeToken(id: string): Promise<boolean> {
-    return this.#deleteResource(`/v1/tokens/${encodeURIComponent(id)}`, "revoked", "token_not_found");
+  async revokeToken(id: string): Promise<boolean> {
+    checkArgumentCount("revokeToken", arguments.length, 1);
+    return await this.#deleteResource(formatTokenPath(id), "revoked", "token_not_found");
   }
 
   async #deleteResource(path: string, replyField: string, absenceReason: string): Promise<boolean> {

@@ -1,10 +1,24 @@
 /** The settings of a client. */
 
+import {
+  allowUndefined,
+  createArrayParser,
+  createIntegerParser,
+  describeMismatch,
+  parseBoolean,
+  parseFields,
+  parseFunction,
+  parseString,
+  type Parser,
+} from "./validation.js";
+
 export interface ClientConfig {
-  /** The `http` or `https` URLs of nodes, normally those of the client's own region. */
+  /** The `https` or loopback `http` URLs of nodes, normally those of the client's own region. */
   gatewayUrls: readonly string[];
   /** The bearer token. */
   token: string;
+  /** Permits `http` URLs of other machines, to which the token and the data go unencrypted. The default is false. */
+  allowPlaintext?: boolean;
   /** The time without a reply after which a request also goes to another gateway. The default is 2,000. */
   attemptTimeoutMs?: number;
   /** The time after which a call ends with `timeout`, or with its last refusal. The default is 30,000. */
@@ -21,40 +35,79 @@ export interface ClientConfig {
   fetch?: (url: string, init: RequestInit) => Promise<Response>;
 }
 
-const DEFAULT_LIMITS = {
-  attemptTimeoutMs: 2000,
-  totalTimeoutMs: 30_000,
-  minRetriesPerS: 100,
-  maxPendingCallCount: 20_000,
-  transactionCacheBytes: 16 << 20,
-  maxTransactionRunCount: 20,
-};
 /** `setTimeout` fires at once for a delay of 2^31 ms or more. */
 const MAX_LIMIT = 2 ** 30;
+/** Matches a `hostname` as `URL` normalizes it. The last form is 127.0.0.0/8 mapped to IPv6. */
+const LOOPBACK_HOST = /^(?:localhost|127(?:\.\d+){3}|\[::1\]|\[::ffff:7f[\da-f]{2}:[\da-f]+\])$/;
+/** A host with a scheme or a port. Any other text could contain a credential, so no message quotes it. */
+const QUOTABLE_URL = /^(?:\w+:\/\/[\w.-]+(?::\d+)?|[\w.-]+:\d+)\/?$/;
 
-export type ResolvedConfig = ClientConfig & typeof DEFAULT_LIMITS;
+function parseToken(parameter: string, value: unknown): string {
+  const token = typeof value === "string" ? value.trim() : "";
+  if (/^[!-~]+$/.test(token)) return token;
+  throw new TypeError(`${parameter} is empty or not printable ASCII, expected a bearer token`);
+}
+
+function parseGatewayUrl(parameter: string, value: unknown): URL {
+  const text = value instanceof URL ? value.href : parseString(parameter, value);
+  const url = URL.canParse(text) ? new URL(text) : undefined;
+  if (url?.protocol !== "http:" && url?.protocol !== "https:") {
+    throw new TypeError(`${parameter} is ${QUOTABLE_URL.test(text) ? text : "invalid"}, expected an http or https URL`);
+  }
+  if (url.username || url.password || url.search || url.hash) {
+    throw new TypeError(`${parameter} has credentials, a query or a fragment, expected only a host, port and path`);
+  }
+  return url;
+}
+
+/** For a time or a rate, which may have a fraction. */
+function parseQuantity(parameter: string, value: unknown): number {
+  if (typeof value !== "number") throw describeMismatch(parameter, value, "a number");
+  if (value >= 1 && value <= MAX_LIMIT) return value;
+  throw new RangeError(`${parameter} is ${value}, expected 1 to ${MAX_LIMIT}`);
+}
+
+function createCountParser(minimum: bigint): Parser<number> {
+  const parseInteger = createIntegerParser(minimum, BigInt(MAX_LIMIT));
+  return (parameter, value) => Number(parseInteger(parameter, value));
+}
+
+const REQUIRED_FIELDS = { gatewayUrls: createArrayParser(parseGatewayUrl), token: parseToken };
+const OPTIONAL_FIELDS = {
+  allowPlaintext: allowUndefined(parseBoolean),
+  attemptTimeoutMs: allowUndefined(parseQuantity),
+  totalTimeoutMs: allowUndefined(parseQuantity),
+  minRetriesPerS: allowUndefined(parseQuantity),
+  maxPendingCallCount: allowUndefined(createCountParser(1n)),
+  transactionCacheBytes: allowUndefined(createCountParser(0n)),
+  maxTransactionRunCount: allowUndefined(createCountParser(1n)),
+  fetch: allowUndefined(parseFunction<ClientConfig["fetch"]>),
+};
+
+export type ResolvedConfig = ReturnType<typeof resolveConfig>;
 
 /** Validates `config`, and fills in the defaults. */
-export function resolveConfig(config: ClientConfig): ResolvedConfig {
-  const limits = { ...DEFAULT_LIMITS };
-  for (const name of Object.keys(limits) as (keyof typeof limits)[]) {
-    const [limit, minimum] = [config[name] ?? limits[name], name === "transactionCacheBytes" ? 0 : 1];
-    if (!(limit >= minimum && limit <= MAX_LIMIT)) {
-      throw new RangeError(`${name} is ${limit}, expected ${minimum} to ${MAX_LIMIT}`);
-    }
-    limits[name] = limit;
-  }
-  const token = typeof config.token === "string" ? config.token.trim() : "";
-  if (!/^[!-~]+$/.test(token)) throw new TypeError("token is empty or not printable ASCII, expected a bearer token");
-  if (!Array.isArray(config.gatewayUrls) || config.gatewayUrls.length === 0) {
-    throw new TypeError("gatewayUrls is empty or not an array, expected at least one URL");
-  }
-  const gatewayUrls = config.gatewayUrls.map((text: string, index) => {
-    const url = URL.canParse(text) ? new URL(text) : undefined;
-    if (url?.protocol !== "http:" && url?.protocol !== "https:") {
-      throw new TypeError(`gatewayUrls[${index}] is ${text}, expected an http or https URL`);
+export function resolveConfig(config: ClientConfig) {
+  const fields = parseFields("config", config, REQUIRED_FIELDS, OPTIONAL_FIELDS);
+  if (fields.gatewayUrls.length === 0) throw new TypeError("config.gatewayUrls is empty, expected at least one URL");
+  const gatewayUrls = fields.gatewayUrls.map((url, index) => {
+    if (url.protocol === "http:" && !LOOPBACK_HOST.test(url.hostname) && !fields.allowPlaintext) {
+      throw new TypeError(
+        `config.gatewayUrls[${index}] is ${url.origin}, which would send the token unencrypted, ` +
+          "expected https, a loopback address or allowPlaintext: true",
+      );
     }
     return url.origin + url.pathname.replace(/\/$/, "");
   });
-  return { ...limits, gatewayUrls, token, fetch: config.fetch };
+  return {
+    gatewayUrls,
+    token: fields.token,
+    attemptTimeoutMs: fields.attemptTimeoutMs ?? 2000,
+    totalTimeoutMs: fields.totalTimeoutMs ?? 30_000,
+    minRetriesPerS: fields.minRetriesPerS ?? 100,
+    maxPendingCallCount: fields.maxPendingCallCount ?? 20_000,
+    transactionCacheBytes: fields.transactionCacheBytes ?? 16 << 20,
+    maxTransactionRunCount: fields.maxTransactionRunCount ?? 20,
+    fetch: fields.fetch,
+  };
 }

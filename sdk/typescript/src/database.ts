@@ -1,11 +1,11 @@
 /** The operations on one database. */
 
-import type { BundleBuilder } from "./bundle.js";
+import { BundleBuilder } from "./bundle.js";
 import { appendQuery, type Dispatcher } from "./dispatcher.js";
 import { RequestError } from "./errors.js";
-import type { FeedPoller, WatchOptions } from "./feed.js";
+import { parseFeedPosition, parseSignal, type FeedPoller, type WatchOptions } from "./feed.js";
 import type { HttpRequest } from "./http.js";
-import { encodeKey, type Key, type KeyRange } from "./key.js";
+import { copyRange, encodeKey, type Key, type KeyRange } from "./key.js";
 import {
   convertToUnknown,
   decodeOutcome,
@@ -17,6 +17,7 @@ import {
   decodeFeedPage,
   decodeReadResult,
   formatReadRequest,
+  parseConsistency,
   type Consistency,
   type FeedEvent,
   type FeedPage,
@@ -26,9 +27,24 @@ import {
 import { generateRequestId } from "./request-id.js";
 import type { ValueCache } from "./transaction/cache.js";
 import { runTransaction, type TransactionFunction, type TransactionOutput } from "./transaction/run.js";
+import {
+  allowUndefined,
+  checkArgumentCount,
+  createIntegerParser,
+  describeMismatch,
+  parseBoolean,
+  parseFields,
+  parseFunction,
+  parseOptions,
+  parsePathSegment,
+  parsePositive,
+  parseString,
+  parseTotalLimit,
+} from "./validation.js";
 import type { Entry } from "./value.js";
 
 const LIST_PAGE_ENTRY_COUNT = 1000;
+const MAX_WAIT_MS = 60_000n;
 
 export interface ListOptions {
   /** The most entries in total. The default is all. */
@@ -44,8 +60,16 @@ export interface ChangesOptions extends WatchOptions {
   waitMs?: number;
 }
 
+const LIST_FIELDS = { limit: parseTotalLimit, reverse: allowUndefined(parseBoolean), consistency: parseConsistency };
+const CHANGES_FIELDS = {
+  prefix: encodeKey,
+  limit: allowUndefined(parsePositive),
+  waitMs: allowUndefined(createIntegerParser(0n, MAX_WAIT_MS)),
+  signal: parseSignal,
+};
+
 export function formatDatabasePath(name: string): string {
-  return `/v1/databases/${encodeURIComponent(name)}`;
+  return `/v1/databases/${encodeURIComponent(parsePathSegment("name", name))}`;
 }
 
 /** A handle to one database, from `Client.getDatabase`. Reads throw a `RequestError` if they fail. */
@@ -70,20 +94,24 @@ export class Database {
     bundle: BundleBuilder<Results>,
     requestId: string = generateRequestId(),
   ): Promise<CommitOutcome<Results>> {
+    checkArgumentCount("commit", arguments.length, 2);
+    if (!(bundle instanceof BundleBuilder)) throw describeMismatch("bundle", bundle, "a BundleBuilder");
     const request = { method: "POST", path: `${this.#path}/commit`, body: bundle.formatRequest(requestId) } as const;
     return (await this.#requestOutcome(requestId, request, true)) as CommitOutcome<Results>;
   }
 
   /** Returns the recorded outcome of `requestId`. If there is none, no copy of that request can commit from now on. */
-  cancel(requestId: string): Promise<CommitOutcome> {
-    const body = JSON.stringify({ request_id: requestId });
-    return this.#requestOutcome(requestId, { method: "POST", path: `${this.#path}/cancel`, body }, false);
+  async cancel(requestId: string): Promise<CommitOutcome> {
+    checkArgumentCount("cancel", arguments.length, 1);
+    const body = JSON.stringify({ request_id: parseString("requestId", requestId) });
+    return await this.#requestOutcome(requestId, { method: "POST", path: `${this.#path}/cancel`, body }, false);
   }
 
   /** Returns the recorded outcome of `requestId`, or `unknown` with the reason `not_seen`. Changes nothing. */
-  lookup(requestId: string): Promise<CommitOutcome> {
-    const path = `${this.#path}/requests/${encodeURIComponent(requestId)}`;
-    return this.#requestOutcome(requestId, { method: "GET", path }, false);
+  async lookup(requestId: string): Promise<CommitOutcome> {
+    checkArgumentCount("lookup", arguments.length, 1);
+    const path = `${this.#path}/requests/${encodeURIComponent(parsePathSegment("requestId", requestId))}`;
+    return await this.#requestOutcome(requestId, { method: "GET", path }, false);
   }
 
   async #requestOutcome(requestId: string, request: HttpRequest, isCommit: boolean): Promise<CommitOutcome> {
@@ -99,22 +127,25 @@ export class Database {
 
   /** Reads keys and one page of each range, from one snapshot. */
   async read(request: ReadRequest): Promise<ReadResult> {
+    checkArgumentCount("read", arguments.length, 1);
     const body = formatReadRequest(request);
     return await this.#dispatcher.sendRequest({ method: "POST", path: `${this.#path}/read`, body }, decodeReadResult);
   }
 
   /** Reads one key, and returns `null` if it is absent. */
   async getEntry(key: Key, consistency?: Consistency): Promise<Entry | null> {
+    checkArgumentCount("getEntry", arguments.length, 2);
     return (await this.read({ keys: [key], consistency })).entries[0] ?? null;
   }
 
   /** Iterates over `range`. Each page of 1,000 entries is one round trip and its own snapshot. */
   async *listEntries(range: KeyRange, options: ListOptions = {}): AsyncGenerator<Entry, void> {
-    const { limit = Infinity, reverse, consistency } = options;
-    if (!(limit >= 0)) throw new RangeError(`limit is ${limit}, expected at least 0`);
+    checkArgumentCount("listEntries", arguments.length, 2);
+    const bounds = copyRange("range", range);
+    const { limit = Infinity, reverse, consistency } = parseOptions(options, LIST_FIELDS);
     let cursor: string | null | undefined;
     for (let remainingCount = limit; remainingCount > 0 && cursor !== null;) {
-      const read = { ...range, limit: Math.min(remainingCount, LIST_PAGE_ENTRY_COUNT), reverse, cursor };
+      const read = { ...bounds, limit: Math.min(remainingCount, LIST_PAGE_ENTRY_COUNT), reverse, cursor };
       const page = (await this.read({ ranges: [read], consistency })).ranges[0]!;
       for (const entry of page.entries) yield entry;
       remainingCount -= page.count;
@@ -123,8 +154,12 @@ export class Database {
   }
 
   /** Reads one page of the change feed. */
-  async getChanges({ after, prefix, limit, waitMs, signal }: ChangesOptions): Promise<FeedPage> {
-    const parameters = { after, limit, wait_ms: waitMs, prefix: prefix && JSON.stringify(encodeKey(prefix)) };
+  async getChanges(options: ChangesOptions): Promise<FeedPage> {
+    checkArgumentCount("getChanges", arguments.length, 1);
+    const fields = parseFields("options", options, { after: parseFeedPosition }, CHANGES_FIELDS);
+    const { after, prefix, limit, signal } = fields;
+    const waitMs = Number(fields.waitMs ?? 0);
+    const parameters = { after, limit, wait_ms: waitMs, prefix: prefix && JSON.stringify(prefix) };
     const path = appendQuery(`${this.#path}/changes`, parameters);
     return await this.#dispatcher.sendRequest({ method: "GET", path }, decodeFeedPage, { waitMs, signal });
   }
@@ -133,8 +168,9 @@ export class Database {
    * Iterates over every event after `after`, once each and in order, and resumes through any outage. It ends when
    * `signal` aborts, and throws an error that is not retryable, such as `feed_trimmed`.
    */
-  watchChanges(options: WatchOptions): AsyncGenerator<FeedEvent, void> {
-    return this.#feedPoller.watchChanges(this, options);
+  async *watchChanges(options: WatchOptions): AsyncGenerator<FeedEvent, void> {
+    checkArgumentCount("watchChanges", arguments.length, 1);
+    yield* this.#feedPoller.watchChanges(this, options);
   }
 
   /**
@@ -147,7 +183,10 @@ export class Database {
    * Throws what the function threw from current reads, a `RequestError` if a read failed, a `CommitError`, or a
    * `TooManyConflictsError`.
    */
-  transact<T>(transactionFunction: TransactionFunction<T>): Promise<TransactionOutput<T>> {
-    return runTransaction(this, this.#cache, this.#dispatcher.config.maxTransactionRunCount, transactionFunction);
+  async transact<T>(transactionFunction: TransactionFunction<T>): Promise<TransactionOutput<T>> {
+    const remedy = "it takes no request id or options; use commit(bundle, requestId), or read and set a marker key";
+    checkArgumentCount("transact", arguments.length, 1, remedy);
+    parseFunction("transactionFunction", transactionFunction);
+    return await runTransaction(this, this.#cache, this.#dispatcher.config.maxTransactionRunCount, transactionFunction);
   }
 }

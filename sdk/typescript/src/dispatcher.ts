@@ -8,7 +8,7 @@
  */
 
 import type { ResolvedConfig } from "./config.js";
-import { RequestError } from "./errors.js";
+import { redactToken, RequestError } from "./errors.js";
 import { createSender, type Exchange, type HttpRequest, type StartExchange } from "./http.js";
 import { interpretResponse, type DecodeReply } from "./response.js";
 import { drawBackoffMs, RetryBudget } from "./retry.js";
@@ -39,9 +39,10 @@ export interface ClientMetrics {
   pendingCallCount: number;
 }
 
-function describeNetworkError(gateway: Gateway, error: unknown): RequestError {
+function describeNetworkError(gateway: Gateway, error: unknown, token: string): RequestError {
   const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
-  return new RequestError("unavailable", `the request to ${gateway.url} failed: ${String(cause)}`, { retryable: true });
+  const message = `the request to ${gateway.url} failed: ${redactToken(String(cause), token)}`;
+  return new RequestError("unavailable", message, { retryable: true });
 }
 
 export class Dispatcher {
@@ -143,12 +144,12 @@ export class Dispatcher {
         (response) => {
           openExchanges.delete(exchange);
           if (isFinished) return;
-          const result = interpretResponse(gateway.url, response, decodeReply);
+          const result = interpretResponse(gateway.url, this.config.token, response, decodeReply);
           handleResult(gateway, result, !(result instanceof RequestError) || result.reason !== "unexpected_response");
         },
         (error) => {
           openExchanges.delete(exchange);
-          if (!isFinished) handleResult(gateway, describeNetworkError(gateway, error), false);
+          if (!isFinished) handleResult(gateway, describeNetworkError(gateway, error, this.config.token), false);
         },
       );
     };

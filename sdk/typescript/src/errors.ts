@@ -22,6 +22,11 @@ export type ErrorReason =
   | "timeout"
   | "unexpected_response";
 
+/** Removes `token` from text that is not the SDK's own. A proxy's error page, for example, can echo the headers. */
+export function redactToken(text: string, token: string): string {
+  return text.replaceAll(token, "[redacted]");
+}
+
 export class RequestError extends Error {
   override readonly name = "RequestError";
   readonly reason: ErrorReason;

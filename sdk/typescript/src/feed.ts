@@ -9,9 +9,10 @@
 
 import type { Database } from "./database.js";
 import { RequestError } from "./errors.js";
-import { compareKeys, containsKey, type Key } from "./key.js";
+import { compareValidKeys, containsKey, copyKey, type Key } from "./key.js";
 import type { FeedEvent, FeedPage } from "./read.js";
 import { drawBackoffMs, sleepFor } from "./retry.js";
+import { allowUndefined, describeMismatch, parseFields, parseUnsigned } from "./validation.js";
 
 const PAGE_EVENT_COUNT = 10_000;
 /** Short, because a poll of a paused gateway is replaced only after this time and the attempt timeout. */
@@ -25,6 +26,17 @@ export interface WatchOptions {
   signal?: AbortSignal;
 }
 
+export function parseFeedPosition(parameter: string, position: unknown): bigint | "now" {
+  if (position === "now") return position;
+  if (typeof position === "bigint" || typeof position === "number") return parseUnsigned(parameter, position);
+  throw describeMismatch(parameter, position, 'a bigint, a safe integer or "now"');
+}
+
+export const parseSignal = allowUndefined((parameter, signal) => {
+  if (!(signal instanceof AbortSignal)) throw describeMismatch(parameter, signal, "an AbortSignal");
+  return signal;
+});
+
 interface Poll {
   prefix: Key;
   page: Promise<FeedPage>;
@@ -34,7 +46,9 @@ interface Poll {
 }
 
 function findCommonPrefix(left: Key, right: Key): Key {
-  const length = left.findIndex((part, index) => index >= right.length || compareKeys([part], [right[index]!]) !== 0);
+  const length = left.findIndex(
+    (part, index) => index >= right.length || compareValidKeys([part], [right[index]!]) !== 0,
+  );
   return length < 0 ? left : left.slice(0, length);
 }
 
@@ -56,10 +70,15 @@ export class FeedPoller {
   /** The newest open poll of each database and position. */
   readonly #polls = new Map<string, Poll>();
 
-  async *watchChanges(
-    database: Database,
-    { after, prefix = [], signal }: WatchOptions,
-  ): AsyncGenerator<FeedEvent, void> {
+  async *watchChanges(database: Database, options: WatchOptions): AsyncGenerator<FeedEvent, void> {
+    const fields = parseFields(
+      "options",
+      options,
+      { after: parseFeedPosition },
+      { prefix: copyKey, signal: parseSignal },
+    );
+    const { prefix = [], signal } = fields;
+    let { after } = fields;
     let leavePoll: (() => void) | undefined;
     const handleAbort = () => leavePoll?.();
     signal?.addEventListener("abort", handleAbort);

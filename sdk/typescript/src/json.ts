@@ -1,7 +1,7 @@
-/**
- * JSON text with exact integers. `JSON.parse` rounds integers beyond 2^53 - 1 and `JSON.stringify` refuses a
- * bigint, so both pass through marked strings. Text without such an integer takes the runtime's fast path.
- */
+/** JSON text with exact integers. `JSON.parse` rounds those beyond 2^53 - 1, and `JSON.stringify` refuses a bigint. */
+
+import { compareText } from "./bytes.js";
+import { isOrdinaryObject } from "./validation.js";
 
 /** A JSON document. An integer beyond 2^53 - 1 is a bigint. */
 export type JsonValue =
@@ -13,44 +13,107 @@ export type JsonValue =
   | readonly JsonValue[]
   | { readonly [field: string]: JsonValue | undefined };
 
-const POSSIBLE_LARGE_INTEGER = /[:,[]\s*-?\d{16}/;
+const POSSIBLE_LARGE_INTEGER = /[:,[]\s*-?(?:\d{16}|[\d.]+[eE])/;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const NUMBER_PARTS = /^(-?\d+)(?:\.(\d+))?(?:[eE]([+-]?\d+))?$/;
+/** The server writes an integer with more trailing zeros in exponential notation. */
+const MAX_PLAIN_ZERO_COUNT = 20;
+/** Bounds the memory that a short token such as `1e+2000000000` can take. */
+const MAX_EXPANDED_ZERO_COUNT = 1000;
+/** JSON has one number type. Beyond every fixed-width integer, a number that is spelt like a float is read as one. */
+const MIN_FLOAT_MAGNITUDE = 2 ** 512;
 
-/** Parses an object or array. */
+/** Returns the value of the JSON number `token`, or `undefined` if it is to be read as a float. */
+function parseLargeInteger(token: string): bigint | undefined {
+  const number = Number(token);
+  if (Math.abs(number) <= Number.MAX_SAFE_INTEGER) return undefined;
+  if (Math.abs(number) > MIN_FLOAT_MAGNITUDE && String(number) === token) return undefined;
+  const [, integerDigits, fractionDigits = "", exponent = "0"] = NUMBER_PARTS.exec(token)!;
+  const zeroCount = Number(exponent) - fractionDigits.length;
+  if (zeroCount < 0 || zeroCount > MAX_EXPANDED_ZERO_COUNT) return undefined;
+  return BigInt(integerDigits + fractionDigits) * 10n ** BigInt(zeroCount);
+}
+
+/** Returns the spelling in which the server stores `integer`. */
+function formatLargeInteger(integer: bigint): string {
+  const [sign, digits] = integer < 0n ? ["-", String(-integer)] : ["", String(integer)];
+  let significantCount = digits.length;
+  while (digits[significantCount - 1] === "0") significantCount--;
+  if (digits.length - significantCount <= MAX_PLAIN_ZERO_COUNT) return sign + digits;
+  const fraction = significantCount > 1 ? `.${digits.slice(1, significantCount)}` : "";
+  return `${sign}${digits[0]}${fraction}e+${digits.length - 1}`;
+}
+
+/** Parses an object or array. Large integers pass through marked strings; other text takes the runtime's fast path. */
 export function parseJson(text: string): unknown {
   if (!POSSIBLE_LARGE_INTEGER.test(text)) return JSON.parse(text);
   // The marker is random, so that no stored string begins with it.
   const marker = crypto.randomUUID();
-  const markedText = text.replace(STRING_OR_NUMBER, (token) =>
-    /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${marker}${token}"` : token,
-  );
+  const integers: bigint[] = [];
+  const markedText = text.replace(STRING_OR_NUMBER, (token) => {
+    const integer = token.startsWith('"') ? undefined : parseLargeInteger(token);
+    return integer === undefined ? token : `"${marker}${integers.push(integer) - 1}"`;
+  });
   return JSON.parse(markedText, (_, value: unknown) =>
-    typeof value === "string" && value.startsWith(marker) ? BigInt(value.slice(marker.length)) : value,
+    typeof value === "string" && value.startsWith(marker) ? integers[Number(value.slice(marker.length))] : value,
   );
 }
 
-/** Throws for a part of `document` that `JSON.stringify` would lose, such as NaN or a `Map`. */
-export function validateDocument(document: unknown): void {
-  if (typeof document === "number" && !Number.isFinite(document)) {
-    throw new TypeError(`json contains ${document}, expected finite numbers`);
-  }
-  if (typeof document !== "object" || document === null || "toJSON" in document) return;
-  const tag = Object.prototype.toString.call(document);
-  if (tag !== "[object Object]" && tag !== "[object Array]") {
-    throw new TypeError(`json contains ${tag}, expected plain objects and arrays`);
-  }
-  Object.values(document).forEach(validateDocument);
-}
+/**
+ * Returns the JSON text of `document` with sorted fields, as the server stores it. Like `JSON.stringify`, it calls the
+ * `toJSON` of an object and omits an `undefined` field. It throws for every other part that would not be read back.
+ */
+export function formatDocument(parameter: string, document: unknown): string {
+  const ancestors: object[] = [];
+  const path: (string | number)[] = [];
+  const describeInvalidPart = (description: string, expected: string) =>
+    `${parameter} contains ${description} at the path ${JSON.stringify(path)}, expected ${expected}`;
 
-/** Like `JSON.stringify`, but writes a bigint as a number with all its digits. */
-export function formatJson(document: unknown): string {
-  try {
-    return JSON.stringify(document);
-  } catch {
-    const marker = crypto.randomUUID();
-    const markedText = JSON.stringify(document, (_, value: unknown) =>
-      typeof value === "bigint" ? `${marker}${value}` : value,
-    );
-    return markedText.replace(new RegExp(`"${marker}(-?\\d+)"`, "g"), "$1");
-  }
+  const formatString = (text: string): string => {
+    if (!text.isWellFormed()) throw new TypeError(describeInvalidPart("a lone surrogate", "well-formed strings"));
+    return JSON.stringify(text);
+  };
+  const formatChild = (name: string | number, child: unknown): string => {
+    path.push(name);
+    const text = formatPart(child);
+    path.pop();
+    return text;
+  };
+  const formatContainer = (container: object): string => {
+    if (Array.isArray(container)) {
+      return `[${[...(container as unknown[])].map((element, index) => formatChild(index, element)).join()}]`;
+    }
+    if (!isOrdinaryObject(container)) {
+      throw new TypeError(describeInvalidPart(Object.prototype.toString.call(container), "plain objects and arrays"));
+    }
+    const fields = Object.entries(container).filter(([, value]) => value !== undefined);
+    fields.sort(([left], [right]) => compareText(left, right));
+    return `{${fields.map(([name, value]) => `${formatString(name)}:${formatChild(name, value)}`).join()}}`;
+  };
+  const formatPrimitive = (part: unknown): string => {
+    if (typeof part === "string") return formatString(part);
+    if (part === null || typeof part === "boolean" || Number.isFinite(part)) return JSON.stringify(part);
+    if (typeof part !== "bigint") {
+      throw new TypeError(describeInvalidPart(typeof part === "number" ? String(part) : typeof part, "a JSON value"));
+    }
+    const token = formatLargeInteger(part);
+    if (token.includes("e") && parseLargeInteger(token) === undefined) {
+      throw new RangeError(describeInvalidPart(`the bigint ${token}`, "a string, because it would be read as a float"));
+    }
+    return token;
+  };
+  const formatPart = (part: unknown): string => {
+    if (typeof part !== "object" || part === null) return formatPrimitive(part);
+    if (ancestors.includes(part)) throw new TypeError(describeInvalidPart("a circular reference", "a tree"));
+    if (part instanceof Date && Number.isNaN(part.getTime())) {
+      throw new TypeError(describeInvalidPart("an invalid Date", "a JSON value"));
+    }
+    const { toJSON } = part as { toJSON?: unknown };
+    const content: unknown = typeof toJSON === "function" ? toJSON.call(part, String(path.at(-1) ?? "")) : part;
+    ancestors.push(part);
+    const text = typeof content === "object" && content !== null ? formatContainer(content) : formatPrimitive(content);
+    ancestors.pop();
+    return text;
+  };
+  return formatPart(document);
 }

@@ -1,10 +1,12 @@
 /** Keys and ranges: their JSON forms, and the order in which the server sorts them. */
 
 import { compareBytes, compareText, decodeBase64, encodeBase64 } from "./bytes.js";
+import { createArrayParser, describeMismatch, isOrdinaryObject, parseFields, parseString } from "./validation.js";
 
 /**
  * One element of a key. A number has a magnitude of at most 2^53 - 1, so write a 64-bit id as a bigint or a
- * string. The other floats, which Deno KV clients can write, have the form `{ number: "1e300" }`.
+ * string. The other floats, which Deno KV clients can write, have the form `{ number: "1e300" }`; also
+ * `"-0.0"`, `"Infinity"`, `"NaN"`, `"-NaN"`, and `"NaN:"` with the 16 hex digits of any other NaN.
  */
 export type KeyPart = Uint8Array | string | bigint | number | boolean | { readonly number: string };
 
@@ -22,25 +24,47 @@ function isSafeNumber(number: number): boolean {
   return Math.abs(number) <= Number.MAX_SAFE_INTEGER;
 }
 
-function encodePart(part: KeyPart, index: number): WireKey[number] {
-  if (typeof part === "string" || typeof part === "boolean") return part;
-  if (typeof part === "number" && isSafeNumber(part)) return part;
-  if (typeof part === "bigint") return { bigint: part.toString() };
-  if (part instanceof Uint8Array) return { bytes: encodeBase64(part) };
-  if (typeof part === "object" && typeof part?.number === "string") {
-    const number = Number(part.number);
-    if (Object.is(number, -0)) return { number: "-0.0" };
-    return isSafeNumber(number) ? number : { number: Number.isNaN(number) ? part.number : String(number) };
-  }
-  const expected = "a string, boolean, bigint, Uint8Array, or number with a magnitude of at most 2^53 - 1";
-  throw new TypeError(`key[${index}] is ${typeof part === "number" ? part : typeof part}, expected ${expected}`);
+const DECIMAL_FLOAT = /^[+-]?(?:Infinity|(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][+-]?\d+)?)$/;
+const NAMED_NAN_BITS = new Map([
+  ["NaN", 0x7ff8n << 48n],
+  ["-NaN", 0xfff8n << 48n],
+]);
+const INFINITY_BITS = 0x7ff0n << 48n;
+
+/** Returns the 64 bits of the NaN that `text` denotes, if any. A JavaScript number does not preserve them. */
+function parseNanBits(text: string): bigint | undefined {
+  if (!/^NaN:[\da-fA-F]{16}$/.test(text)) return NAMED_NAN_BITS.get(text);
+  const bits = BigInt(`0x${text.slice(4)}`);
+  return BigInt.asUintN(63, bits) > INFINITY_BITS ? bits : undefined;
 }
 
-/** Equal keys have equal JSON text in this form. */
-export function encodeKey(key: Key): WireKey {
-  if (!Array.isArray(key)) throw new TypeError(`key has the type ${typeof key}, expected an array of parts`);
-  return key.map(encodePart);
+function encodeFloatText(parameter: string, value: unknown): WireKey[number] {
+  const text = parseString(parameter, value);
+  const nanBits = parseNanBits(text);
+  if (nanBits !== undefined) {
+    const name = [...NAMED_NAN_BITS].find(([, bits]) => bits === nanBits)?.[0];
+    return { number: name ?? `NaN:${nanBits.toString(16)}` };
+  }
+  if (!DECIMAL_FLOAT.test(text)) throw describeMismatch(parameter, text, "a decimal float, Infinity or NaN");
+  const number = Number(text);
+  if (Object.is(number, -0)) return { number: "-0.0" };
+  return isSafeNumber(number) ? number : { number: String(number) };
 }
+
+function encodePart(parameter: string, part: unknown): WireKey[number] {
+  if (typeof part === "string") return parseString(parameter, part);
+  if (typeof part === "boolean" || (typeof part === "number" && isSafeNumber(part))) return part;
+  if (typeof part === "bigint") return { bigint: part.toString() };
+  if (part instanceof Uint8Array) return { bytes: encodeBase64(part) };
+  if (isOrdinaryObject(part) && "number" in part)
+    return parseFields(parameter, part, { number: encodeFloatText }, {}).number;
+  const expected = "a string, boolean, bigint, Uint8Array, or number with a magnitude of at most 2^53 - 1";
+  throw describeMismatch(parameter, part, expected);
+}
+
+/** Validates a key. Equal keys have equal JSON text in the returned form. */
+export const encodeKey = createArrayParser(encodePart);
+export const encodeKeys = createArrayParser(encodeKey);
 
 export function decodeKey(key: WireKey): Key {
   return key.map((part) => {
@@ -49,8 +73,29 @@ export function decodeKey(key: WireKey): Key {
   });
 }
 
-export function encodeRange({ prefix, start, end }: KeyRange): Partial<Record<keyof KeyRange, WireKey>> {
-  return { prefix: prefix && encodeKey(prefix), start: start && encodeKey(start), end: end && encodeKey(end) };
+/** Validates `key`, and returns a copy that the caller cannot change. */
+export function copyKey(parameter: string, key: unknown): Key {
+  return decodeKey(encodeKey(parameter, key));
+}
+
+export const RANGE_FIELDS = { prefix: encodeKey, start: encodeKey, end: encodeKey };
+
+export function checkRangeBounds<Range extends Partial<Record<keyof KeyRange, unknown>>>(
+  parameter: string,
+  range: Range,
+): Range {
+  if (range.prefix || (range.start && range.end)) return range;
+  throw new TypeError(`${parameter} lacks ${range.start ? "end" : "start"}, expected prefix, or both start and end`);
+}
+
+export function encodeRange(parameter: string, range: unknown): Partial<Record<keyof KeyRange, WireKey>> {
+  return checkRangeBounds(parameter, parseFields(parameter, range, {}, RANGE_FIELDS));
+}
+
+/** Validates `range`, and returns a copy that the caller cannot change. */
+export function copyRange(parameter: string, range: unknown): KeyRange {
+  const bounds = Object.entries(encodeRange(parameter, range));
+  return Object.fromEntries(bounds.map(([name, key]) => [name, decodeKey(key)])) as KeyRange;
 }
 
 function getTypeRank(part: KeyPart): number {
@@ -62,8 +107,11 @@ function getTypeRank(part: KeyPart): number {
 function convertToOrdinal(part: KeyPart): bigint {
   if (typeof part === "bigint" || typeof part === "boolean") return BigInt(part);
   const view = new DataView(new ArrayBuffer(8));
-  // Adding zero turns -0 into 0, as its JSON form does.
-  view.setFloat64(0, typeof part === "number" ? part + 0 : Number((part as { number: string }).number));
+  // The conversion to text turns -0 into 0, as its JSON form does.
+  const text = typeof part === "number" ? String(part) : (part as { number: string }).number;
+  const nanBits = parseNanBits(text);
+  if (nanBits === undefined) view.setFloat64(0, Number(text));
+  else view.setBigUint64(0, nanBits);
   const bits = view.getBigInt64(0);
   return bits < 0n ? bits ^ (2n ** 63n - 1n) : bits;
 }
@@ -79,6 +127,10 @@ function compareParts(left: KeyPart, right: KeyPart): number {
 
 /** Returns a negative number, zero or a positive number if `left` sorts before, with or after `right`. */
 export function compareKeys(left: Key, right: Key): number {
+  return compareValidKeys(copyKey("left", left), copyKey("right", right));
+}
+
+export function compareValidKeys(left: Key, right: Key): number {
   for (let index = 0; index < left.length && index < right.length; index++) {
     const order = compareParts(left[index]!, right[index]!);
     if (order !== 0) return order;
@@ -88,8 +140,8 @@ export function compareKeys(left: Key, right: Key): number {
 
 export function containsKey({ prefix, start, end }: KeyRange, key: Key): boolean {
   return (
-    (!prefix || (key.length > prefix.length && compareKeys(key.slice(0, prefix.length), prefix) === 0)) &&
-    (!start || compareKeys(start, key) <= 0) &&
-    (!end || compareKeys(key, end) < 0)
+    (!prefix || (key.length > prefix.length && compareValidKeys(key.slice(0, prefix.length), prefix) === 0)) &&
+    (!start || compareValidKeys(start, key) <= 0) &&
+    (!end || compareValidKeys(key, end) < 0)
   );
 }

@@ -2,6 +2,7 @@
 
 import type { ErrorReason, RequestError } from "./errors.js";
 import { decodeKey, type Key, type WireKey } from "./key.js";
+import { createEnumParser } from "./validation.js";
 import { decodeEntry, decodeValue, type Entry, type WireEntry, type WireInteger, type WireValue } from "./value.js";
 
 /** What one mutation returned: `value` for a counter, `key` for a push, and `entries` for a pop. */
@@ -33,6 +34,7 @@ export interface Rejected {
     | "overflow"
     | "out_of_bounds"
     | "too_few_entries"
+    | "key_exists"
     | "quota_exceeded"
     | "result_too_large";
   sequence: bigint;
@@ -104,8 +106,11 @@ export function convertToUnknown(requestId: string, { reason, retryable, message
   return { status: "unknown", requestId, reason, retryable, message };
 }
 
+const parseStatus = createEnumParser("committed", "not_committed", "unknown");
+
 /** Returns `outcome` if it is a commit, and otherwise throws a {@link CommitError}. */
 export function requireCommitted<Results>(outcome: CommitOutcome<Results>): Committed<Results> {
+  parseStatus("outcome.status", outcome?.status);
   if (outcome.status !== "committed") throw new CommitError(outcome);
   return outcome;
 }

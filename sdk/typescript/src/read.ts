@@ -1,12 +1,21 @@
 /** Reads and feed pages, and their JSON forms. */
 
-import { formatJson } from "./json.js";
-import { decodeKey, encodeKey, encodeRange, type Key, type KeyRange, type WireKey } from "./key.js";
+import { checkRangeBounds, decodeKey, encodeKeys, RANGE_FIELDS, type Key, type KeyRange, type WireKey } from "./key.js";
+import {
+  allowUndefined,
+  createArrayParser,
+  createEnumParser,
+  parseBoolean,
+  parseFields,
+  parsePositive,
+  parseString,
+} from "./validation.js";
 import {
   decodeEntry,
+  decodeInteger,
   decodeValue,
-  encodeOptionalInteger,
   type Entry,
+  type Integer,
   type Value,
   type WireEntry,
   type WireInteger,
@@ -55,7 +64,7 @@ export interface Change {
   key: Key;
   /** The resulting value; `null` for a removal or an expiry. */
   value: Value | null;
-  expiresAtMs?: number;
+  expiresAtMs?: Integer;
 }
 
 /** The changes of one sequence number. A rejected bundle has none. */
@@ -84,17 +93,34 @@ interface WireFeedPage {
     sequence: WireInteger;
     versionstamp: string;
     time_ms: number;
-    changes: { key: WireKey; value: WireValue | null; expires_at_ms?: number }[];
+    changes: { key: WireKey; value: WireValue | null; expires_at_ms?: WireInteger }[];
   }[];
   next_after: WireInteger;
 }
 
-export function formatReadRequest({ keys, ranges, consistency }: ReadRequest): string {
-  const encodeRead = (read: RangeRead) => {
-    const { reverse, cursor, count } = read;
-    return { ...encodeRange(read), limit: encodeOptionalInteger("limit", read.limit), reverse, cursor, count };
-  };
-  return formatJson({ keys: keys?.map(encodeKey), ranges: ranges?.map(encodeRead), consistency });
+export const parseConsistency = allowUndefined(createEnumParser<Consistency>("strong", "eventual"));
+
+const RANGE_READ_FIELDS = {
+  ...RANGE_FIELDS,
+  limit: allowUndefined(parsePositive),
+  reverse: allowUndefined(parseBoolean),
+  cursor: allowUndefined((parameter, cursor) => (cursor === null ? undefined : parseString(parameter, cursor))),
+  count: allowUndefined(parseBoolean),
+};
+
+function encodeRangeRead(parameter: string, read: unknown): object {
+  const fields = checkRangeBounds(parameter, parseFields(parameter, read, {}, RANGE_READ_FIELDS));
+  return { ...fields, limit: fields.limit?.toString() };
+}
+
+const READ_FIELDS = {
+  keys: allowUndefined(encodeKeys),
+  ranges: allowUndefined(createArrayParser(encodeRangeRead)),
+  consistency: parseConsistency,
+};
+
+export function formatReadRequest(request: ReadRequest): string {
+  return JSON.stringify(parseFields("request", request, {}, READ_FIELDS));
 }
 
 export function decodeReadResult(reply: WireReadResult): ReadResult {
@@ -118,7 +144,7 @@ export function decodeFeedPage(reply: WireFeedPage): FeedPage {
     timeMs: time_ms,
     changes: changes.map(({ key, value, expires_at_ms }) => {
       const change: Change = { key: decodeKey(key), value: value && decodeValue(value) };
-      if (expires_at_ms !== undefined) change.expiresAtMs = expires_at_ms;
+      if (expires_at_ms !== undefined) change.expiresAtMs = decodeInteger(expires_at_ms);
       return change;
     }),
   }));

@@ -3,7 +3,7 @@
  * after it forwarded the request. Only a body in the exact form of the API is a result or a refusal.
  */
 
-import { RequestError, type ErrorReason } from "./errors.js";
+import { redactToken, RequestError, type ErrorReason } from "./errors.js";
 import type { HttpResponse } from "./http.js";
 import { parseJson } from "./json.js";
 import type { WireInteger } from "./value.js";
@@ -21,31 +21,32 @@ export type DecodeReply<T> = (reply: never) => T;
 
 const MAX_QUOTED_LENGTH = 200;
 
-function decodeError(statusCode: number, reply: WireError): RequestError | undefined {
+function decodeError(statusCode: number, reply: WireError, token: string): RequestError | undefined {
   const { status, reason, message, retryable, oldest_sequence } = reply;
   if (typeof reason !== "string" || typeof message !== "string") return undefined;
   if (status === "not_committed" && reason === "invalid_request" && (statusCode === 400 || statusCode === 413)) {
-    return new RequestError(reason, message, { status });
+    return new RequestError(reason, redactToken(message, token), { status });
   }
   if (status !== "unknown" || typeof retryable !== "boolean") return undefined;
   const oldestSequence = oldest_sequence === undefined ? undefined : BigInt(oldest_sequence);
-  return new RequestError(reason, message, { retryable, oldestSequence });
+  return new RequestError(reason, redactToken(message, token), { retryable, oldestSequence });
 }
 
 export function interpretResponse<T>(
   gatewayUrl: string,
+  token: string,
   { statusCode, text }: HttpResponse,
   decodeReply: DecodeReply<T>,
 ): { result: T } | RequestError {
   try {
     const reply = parseJson(text);
     if (statusCode >= 200 && statusCode < 300) return { result: decodeReply(reply as never) };
-    const error = decodeError(statusCode, reply as WireError);
+    const error = decodeError(statusCode, reply as WireError, token);
     if (error) return error;
   } catch {
     // The body is not JSON, or has another form. That is reported below.
   }
-  const quotedBody = JSON.stringify(text.slice(0, MAX_QUOTED_LENGTH));
+  const quotedBody = JSON.stringify(redactToken(text, token).slice(0, MAX_QUOTED_LENGTH));
   const message = `${gatewayUrl} answered HTTP ${statusCode} with ${quotedBody}, expected a reply of the Kuroshio API`;
   const retryable = statusCode >= 500 || statusCode === 408 || statusCode === 429;
   return new RequestError("unexpected_response", message, { retryable });

@@ -1,13 +1,14 @@
 /** Values and entries, and their JSON forms. */
 
 import { decodeBase64, encodeBase64 } from "./bytes.js";
-import { type JsonValue, validateDocument } from "./json.js";
+import { formatDocument, type JsonValue } from "./json.js";
 import { decodeKey, type Key, type WireKey } from "./key.js";
+import { describeMismatch, isOrdinaryObject, parseFields, parseSigned, parseString } from "./validation.js";
 
 /** A signed 64-bit counter, text, bytes, a document, or a serialized value that a Deno KV client wrote. */
 export type Value = bigint | string | Uint8Array | { readonly json: JsonValue } | { readonly v8: Uint8Array };
 
-/** A signed 64-bit integer. A number must be a safe integer. */
+/** A 64-bit integer. A number must be a safe integer, and a returned one is a bigint only beyond 2^53 - 1. */
 export type Integer = bigint | number;
 
 /** A stored key. Versionstamps are 20 hex digits, and increase in commit order. */
@@ -16,7 +17,7 @@ export interface Entry {
   value: Value;
   versionstamp: string;
   /** The Unix time at which the key becomes absent, if it has a TTL. */
-  expiresAtMs?: number;
+  expiresAtMs?: Integer;
 }
 
 /** The server writes a magnitude above 2^53 - 1 as a decimal string. */
@@ -28,31 +29,36 @@ export interface WireEntry {
   key: WireKey;
   value: WireValue;
   versionstamp: string;
-  expires_at_ms?: number;
+  expires_at_ms?: WireInteger;
 }
 
-export function encodeInteger(parameter: string, integer: Integer): WireInteger {
-  if (typeof integer === "bigint") return integer.toString();
-  if (Number.isSafeInteger(integer)) return integer;
-  throw new TypeError(`${parameter} is ${integer}, expected a bigint or a safe integer`);
+export function decodeInteger(integer: WireInteger): Integer {
+  const exactInteger = BigInt(integer);
+  return Number.isSafeInteger(Number(exactInteger)) ? Number(exactInteger) : exactInteger;
 }
 
-export function encodeOptionalInteger(parameter: string, integer?: Integer): WireInteger | undefined {
-  return integer === undefined ? undefined : encodeInteger(parameter, integer);
+export function formatCounter(counter: bigint): string {
+  return `{"int":"${counter}"}`;
 }
 
-export function encodeValue(value: Value): WireValue {
-  if (typeof value === "bigint") return { int: value.toString() };
-  if (typeof value === "string") return { string: value };
-  if (value instanceof Uint8Array) return { bytes: encodeBase64(value) };
-  if (typeof value === "object" && value !== null && Object.keys(value).length === 1) {
-    if ("json" in value && value.json !== undefined) {
-      validateDocument(value.json);
-      return { json: value.json };
-    }
-    if ("v8" in value && value.v8 instanceof Uint8Array) return { v8: encodeBase64(value.v8) };
+function formatBytes(parameter: string, bytes: unknown): string {
+  if (!(bytes instanceof Uint8Array)) throw describeMismatch(parameter, bytes, "a Uint8Array");
+  return `"${encodeBase64(bytes)}"`;
+}
+
+/** Validates `value`, and returns the JSON text of its `WireValue`. */
+export function formatValue(value: Value): string {
+  if (typeof value === "bigint") return formatCounter(parseSigned("value", value));
+  if (typeof value === "string") return JSON.stringify({ string: parseString("value", value) });
+  if (value instanceof Uint8Array) return `{"bytes":${formatBytes("value", value)}}`;
+  if (!isOrdinaryObject(value)) {
+    const type = value === null ? "null" : typeof value;
+    throw new TypeError(`value has the type ${type}, expected a bigint, string, Uint8Array, { json } or { v8 }`);
   }
-  throw new TypeError(`value has the type ${typeof value}, expected a bigint, string, Uint8Array, { json } or { v8 }`);
+  const fields = Object.entries(parseFields("value", value, {}, { json: formatDocument, v8: formatBytes }));
+  if (fields.length !== 1) throw new TypeError(`value has ${fields.length} fields, expected either json or v8`);
+  const [name, text] = fields[0]!;
+  return `{"${name}":${text}}`;
 }
 
 export function decodeValue(value: WireValue): Value {
@@ -64,6 +70,6 @@ export function decodeValue(value: WireValue): Value {
 
 export function decodeEntry({ key, value, versionstamp, expires_at_ms }: WireEntry): Entry {
   const entry: Entry = { key: decodeKey(key), value: decodeValue(value), versionstamp };
-  if (expires_at_ms !== undefined) entry.expiresAtMs = expires_at_ms;
+  if (expires_at_ms !== undefined) entry.expiresAtMs = decodeInteger(expires_at_ms);
   return entry;
 }

@@ -32,6 +32,39 @@ test("every type of value is read as it was written, with all 64 bits", async ()
   }
 });
 
+test("a large integer in a document is exact in reads, transactions and the feed", async (context) => {
+  // Applications define this method so that `JSON.stringify` accepts a bigint.
+  Object.defineProperty(BigInt.prototype, "toJSON", { configurable: true, value: () => 0 });
+  context.after(() => Reflect.deleteProperty(BigInt.prototype, "toJSON"));
+  const { database, otherDatabase } = await cluster.createDatabase();
+  const integers = [2n ** 53n + 1n, 10n ** 20n, 10n ** 21n, 10n ** 23n, -15n * 10n ** 100n, 2n ** 600n, 10n ** 400n];
+  for (const json of [...integers, (2n ** 70n + 1n) * 10n ** 200n, 1.5e-7, Number.MAX_VALUE, ":1e+23"]) {
+    const { commit } = await database.transact((transaction) => transaction.setValue(["number"], { json }));
+    const { events } = await database.getChanges({ after: commit!.sequence - 1n, waitMs: 60_000 });
+    assert.deepEqual(events[0]!.changes[0]!.value, { json });
+    assert.deepEqual((await database.getEntry(["number"]))?.value, { json });
+    for (const reader of [database, otherDatabase]) {
+      assert.deepEqual((await reader.transact((transaction) => transaction.getValue(["number"]))).value, { json });
+    }
+  }
+});
+
+test("a setting beyond 2^53 - 1 is exact", async () => {
+  const client = cluster.connectClient();
+  const settings = { maxSizeBytes: 2n ** 60n + 1n, maxFeedBytes: 2n ** 53n + 1n };
+  await client.createDatabase({ name: "large-quota", homeRegion, ...settings });
+  const { maxSizeBytes, maxFeedBytes } = await client.describeDatabase("large-quota");
+  assert.deepEqual({ maxSizeBytes, maxFeedBytes }, settings);
+});
+
+test("a pop into an existing key is rejected", async () => {
+  const { database } = await cluster.createDatabase();
+  await database.commit(new BundleBuilder().setValue(["mail", 1], "gift").setValue(["item", 1], "sword"));
+  const outcome = await database.commit(new BundleBuilder().popEntries(["mail"], 1, { into: ["item"] }));
+  assert.ok(outcome.status === "not_committed" && outcome.reason === "key_exists");
+  assert.equal((await database.getEntry(["item", 1]))?.value, "sword");
+});
+
 test("compareKeys is the server's order, and every key is read as it was written", async () => {
   const { database } = await cluster.createDatabase();
   const parts: KeyPart[] = [new Uint8Array(), Uint8Array.of(0), Uint8Array.of(0, 0), Uint8Array.of(255)];

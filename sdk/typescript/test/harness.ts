@@ -32,7 +32,8 @@ export class ObservedNetwork {
     const response = await fetch(url, init);
     // A feed poll runs in the background, and a refusal is a transient state of the cluster.
     if (/\/(read|commit)$/.test(url) && ![429, 503].includes(response.status)) this.tripCount++;
-    const pathSuffix = url.slice(url.lastIndexOf("/"));
+    const { pathname } = new URL(url);
+    const pathSuffix = pathname.slice(pathname.lastIndexOf("/"));
     const action = this.#actions.get(pathSuffix);
     this.#actions.delete(pathSuffix);
     await action?.();

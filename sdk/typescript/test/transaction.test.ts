@@ -4,9 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { BundleBuilder, CommitError, TooManyConflictsError } from "@kuroshio/client";
-import type { Database, MutationResult, Transaction, Value } from "@kuroshio/client";
+import type { Database, Key, MutationResult, Transaction, Value } from "@kuroshio/client";
 
-import { collectItems, createRange, useCluster } from "./harness.js";
+import { collectItems, createRange, useCluster, waitUntil } from "./harness.js";
 
 const cluster = await useCluster(["--regions=1"]);
 const KEY = ["counter"];
@@ -214,4 +214,109 @@ test("a transaction cannot be used after its function has returned", async () =>
   const { database } = await cluster.createDatabase();
   const transaction = await runFunction(database, (transaction) => transaction);
   assert.throws(() => transaction.setValue(KEY, 1n), /after its function returned/);
+});
+
+test("a counter's bounds reject the whole transaction", async () => {
+  const { database } = await cluster.createDatabase();
+  await setCounter(database, 10n);
+  const overdrawCounter = (transaction: Transaction) => {
+    transaction.setValue(["item"], "sword");
+    transaction.addToCounter(KEY, -100, { min: 0 });
+    return transaction.getValue(KEY);
+  };
+  await assert.rejects(database.transact(overdrawCounter), { name: "CommitError", message: /out_of_bounds/ });
+  assert.deepEqual(await runFunction(database, (transaction) => transaction.getValues([KEY, ["item"]])), [10n, null]);
+});
+
+test("a run reads the counter that its mutations commit, in every order", async () => {
+  const { database } = await cluster.createDatabase();
+  const mutations: ((transaction: Transaction, key: Key) => void)[] = [
+    (transaction, key) => transaction.addToCounter(key, -100, { min: 3, clamp: true }),
+    (transaction, key) => transaction.addToCounter(key, 2n ** 63n - 1n, { max: 12, clamp: true }),
+    (transaction, key) => transaction.addToCounter(key, 5, { min: -50, max: 50 }),
+    (transaction, key) => transaction.keepMinimum(key, 7),
+    (transaction, key) => transaction.keepMaximum(key, -4),
+    (transaction, key) => transaction.setValue(key, -20n),
+    (transaction, key) => transaction.deleteKey(key),
+  ];
+  const sequences = mutations.flatMap((first) => mutations.map((second) => [first, second]));
+  for (const [groupIndex, lastMutation] of [...mutations, ...mutations].entries()) {
+    const keys = sequences.map((_, index) => [groupIndex, index]);
+    if (groupIndex < mutations.length) {
+      await database.transact((transaction) => keys.forEach((key) => transaction.setValue(key, 10n)));
+    }
+    const [values, listedValues] = await runFunction(database, (transaction) => {
+      for (const [index, sequence] of sequences.entries()) {
+        for (const applyMutation of [...sequence, lastMutation]) applyMutation(transaction, keys[index]!);
+      }
+      return Promise.all([
+        transaction.getValues(keys),
+        transaction.listValues({ prefix: [groupIndex] }, { limit: 100 }),
+      ]);
+    });
+    const { entries } = await database.read({ keys });
+    assert.deepEqual(
+      values,
+      entries.map((entry) => entry?.value ?? null),
+    );
+    assert.deepEqual(
+      listedValues,
+      entries.flatMap((entry) => (entry ? [{ key: entry.key, value: entry.value }] : [])),
+    );
+    assert.deepEqual(await runFunction(database, (transaction) => transaction.getValues(keys)), values);
+  }
+});
+
+test("a counter's TTL applies on creation", async () => {
+  const { database } = await cluster.createDatabase();
+  for (const method of ["addToCounter", "keepMinimum", "keepMaximum"] as const) {
+    const { commit } = await database.transact((transaction) => transaction[method]([method], 1, { ttlMs: 3_600_000 }));
+    await database.transact((transaction) => transaction[method]([method], 1, { ttlMs: 1 }));
+    assert.equal((await database.getEntry([method]))?.expiresAtMs, commit!.timeMs + 3_600_000);
+  }
+});
+
+test("a cached value outlives neither its TTL nor its database", async () => {
+  const readCounter = (transaction: Transaction) => transaction.getValue(KEY);
+  for (const [run, expectedValue] of [
+    [readCounter, null],
+    [incrementCounter, 1n],
+  ] as const) {
+    const { database, otherDatabase } = await cluster.createDatabase();
+    await database.transact((transaction) => transaction.setValue(KEY, 70n));
+    await cluster.connectClient().deleteDatabase(database.name);
+    await cluster.connectClient().createDatabase({ name: database.name, homeRegion: cluster.homeRegion });
+    await setCounter(otherDatabase, 5n);
+    assert.equal(await runFunction(database, run), 5n + (expectedValue ?? 0n));
+
+    await database.transact((transaction) => transaction.setValue(KEY, 70n, { ttlMs: 1 }));
+    await waitUntil("the key has expired", async () => (await otherDatabase.getEntry(KEY)) === null);
+    assert.equal(await runFunction(database, run), expectedValue);
+  }
+});
+
+test("the cache holds the committed value, whatever the caller does with its objects", async () => {
+  const { database } = await cluster.createDatabase();
+  let accessCount = 0;
+  const json = {
+    get serial() {
+      return ++accessCount;
+    },
+  };
+  await database.transact((transaction) => transaction.setValue(KEY, { json }));
+  const readDocument = () => runFunction(database, (transaction) => transaction.getValue(KEY));
+  ((await readDocument()) as { json: { serial: number } }).json.serial = -1;
+  assert.deepEqual(await readDocument(), (await database.getEntry(KEY))?.value);
+});
+
+test("a run that writes after more than 100 reads names that limit", async () => {
+  const { database } = await cluster.createDatabase();
+  const readAndWrite = (keyCount: number) =>
+    database.transact(async (transaction) => {
+      await transaction.getValues(createRange(keyCount).map((index) => [index]));
+      transaction.setValue(KEY, BigInt(keyCount));
+    });
+  await readAndWrite(100);
+  await assert.rejects(readAndWrite(101), /has 101 reads of keys and range pages, expected at most 100/);
+  assert.equal((await database.getEntry(KEY))?.value, 100n);
 });

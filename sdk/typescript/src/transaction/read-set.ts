@@ -11,9 +11,9 @@ import type { BundleBuilder } from "../bundle.js";
 import type { Database } from "../database.js";
 import type { MutationResult, Rejected } from "../outcome.js";
 import { formatReadRequest, type RangeRead } from "../read.js";
-import type { Entry } from "../value.js";
+import { formatValue, type Entry } from "../value.js";
 import type { KeyState, ValueCache } from "./cache.js";
-import { formatKey, formatValue, parseKey, type KeyText, type ValueText } from "./text.js";
+import { formatKey, parseKey, type KeyText, type ValueText } from "./text.js";
 
 interface Observation<T> {
   content: T;
@@ -113,6 +113,11 @@ export class ReadSet {
       bundle.checkVersionstamp(parseKey(key), content?.versionstamp ?? null);
     }
     for (const [, { content }] of listUsed(this.#pages)) bundle.checkRangeUnchanged(content.rangeToken);
+  }
+
+  /** Returns the number of keys and pages that the run depends on. */
+  countUsedReads(): number {
+    return listUsed(this.#keys).length + listUsed(this.#pages).length;
   }
 
   listUsedStates(): [KeyText, KeyState][] {

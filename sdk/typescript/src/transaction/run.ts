@@ -16,6 +16,8 @@ import { TransactionRun, type Transaction } from "./transaction.js";
 
 /** A stale cache explains the first conflict. Later ones mean contention, which a random delay reduces. */
 const UNDELAYED_RUN_COUNT = 3;
+/** The limit on the checks of a bundle. */
+const MAX_CHECKED_READ_COUNT = 100;
 
 export type TransactionFunction<T> = (transaction: Transaction) => T | Promise<T>;
 
@@ -73,6 +75,13 @@ export async function runTransaction<T>(
       // A mutation is evaluated only after all checks have held.
       const hadCurrentReads = "mutationIndex" in outcome && outcome.mutationIndex !== undefined;
       if (outcome.status === "unknown" || hadCurrentReads) throw new CommitError(outcome);
+      const readCount = reads.countUsedReads();
+      if (outcome.reason === "invalid_request" && readCount > MAX_CHECKED_READ_COUNT) {
+        // The server's message names the checks, which the caller did not write.
+        outcome.message =
+          `the transaction writes and has ${readCount} reads of keys and range pages, ` +
+          `expected at most ${MAX_CHECKED_READ_COUNT}; read adjacent keys with one listValues`;
+      }
       result = { error: new CommitError(outcome) };
     }
     if (await reads.validateReads()) {

@@ -1,13 +1,14 @@
 /** One run of a transaction function. */
 
-import { BundleBuilder, type TtlOptions } from "../bundle.js";
+import { BundleBuilder, parseAddOptions, type AddOptions, type TtlOptions } from "../bundle.js";
 import { RequestError } from "../errors.js";
-import { compareKeys, containsKey, type Key, type KeyRange } from "../key.js";
+import { compareValidKeys, containsKey, copyRange, encodeKeys, type Key, type KeyRange } from "../key.js";
 import type { Committed, MutationResult } from "../outcome.js";
-import type { Integer, Value } from "../value.js";
+import { allowUndefined, checkArgumentCount, parseBoolean, parseFields, parseTotalLimit } from "../validation.js";
+import { formatValue, type Integer, type Value } from "../value.js";
 import type { ReadSet } from "./read-set.js";
-import { copyRange, formatKey, formatStoredValue, formatValue, parseKey, parseValue, type KeyText } from "./text.js";
-import { applyWrite, isReplacement, WriteSet } from "./write-set.js";
+import { formatKey, parseKey, parseValue, type KeyText } from "./text.js";
+import { applyWrite, createAddition, isReplacement, WriteSet } from "./write-set.js";
 
 const MAX_PAGE_ENTRY_COUNT = 10_000;
 
@@ -25,8 +26,15 @@ export interface Transaction {
   setValue(key: Key, value: Value, options?: TtlOptions): void;
   deleteKey(key: Key): void;
   deleteRange(range: KeyRange): void;
-  /** Adds `amount` to a counter. This causes no conflict unless the run also reads the counter. */
-  addToCounter(key: Key, amount: Integer): void;
+  /**
+   * Adds `amount` to a counter. Like the next two methods, it causes no conflict unless the run also reads the counter.
+   * Without `clamp`, a sum outside the bounds makes `transact` throw a `CommitError` with the reason `out_of_bounds`.
+   */
+  addToCounter(key: Key, amount: Integer, options?: AddOptions): void;
+  /** Keeps the smaller of the counter and `amount`. An absent key takes `amount`. */
+  keepMinimum(key: Key, amount: Integer, options?: TtlOptions): void;
+  /** Keeps the larger of the counter and `amount`. An absent key takes `amount`. */
+  keepMaximum(key: Key, amount: Integer, options?: TtlOptions): void;
   /** Appends `value` to the queue under `prefix`. The commit generates its key, so the run cannot read it. */
   pushValue(prefix: Key, value: Value, options?: TtlOptions): void;
 }
@@ -48,11 +56,13 @@ export class TransactionRun implements Transaction {
   }
 
   async getValue(key: Key): Promise<Value | null> {
+    checkArgumentCount("getValue", arguments.length, 1);
     return (await this.getValues([key]))[0];
   }
 
   async getValues<const Keys extends readonly Key[]>(keys: Keys) {
-    const keyTexts = keys.map(formatKey);
+    checkArgumentCount("getValues", arguments.length, 1);
+    const keyTexts = encodeKeys("keys", keys).map((key) => JSON.stringify(key));
     const writes = keyTexts.map((key) => this.#writes.findWrite(key));
     await this.#trackRead(() => this.#reads.loadKeys(keyTexts.filter((_, index) => !isReplacement(writes[index]))));
     const values = keyTexts.map((key, index) => applyWrite(writes[index], this.#reads.getValue(key)));
@@ -61,13 +71,26 @@ export class TransactionRun implements Transaction {
     };
   }
 
-  listValues(range: KeyRange, { limit, reverse = false }: { limit: number; reverse?: boolean }) {
-    return this.#trackRead(() => this.#readPages(copyRange(range), limit, reverse, this.#writes.takeSnapshot()));
+  listValues(range: KeyRange, options: { limit: number; reverse?: boolean }) {
+    return this.#trackRead(async () => {
+      checkArgumentCount("listValues", arguments.length, 2);
+      const fields = parseFields(
+        "options",
+        options,
+        { limit: parseTotalLimit },
+        { reverse: allowUndefined(parseBoolean) },
+      );
+      return await this.#readPages(
+        copyRange("range", range),
+        fields.limit,
+        fields.reverse ?? false,
+        this.#writes.takeSnapshot(),
+      );
+    });
   }
 
   async #readPages(range: KeyRange, limit: number, reverse: boolean, writes: WriteSet) {
-    if (!(limit >= 0)) throw new RangeError(`limit is ${limit}, expected at least 0`);
-    const isBeyond = (key: Key, bound: Key) => compareKeys(key, bound) * (reverse ? -1 : 1) > 0;
+    const isBeyond = (key: Key, bound: Key) => compareValidKeys(key, bound) * (reverse ? -1 : 1) > 0;
     const deletedCount = writes.countDeletedKeys(range);
     const values = [];
     let cursor: string | null | undefined;
@@ -89,26 +112,47 @@ export class TransactionRun implements Transaction {
   }
 
   setValue(key: Key, value: Value, options?: TtlOptions): void {
-    this.#appendMutation((bundle) => bundle.setValue(key, value, options));
-    this.#writes.replaceValue(formatKey(key), formatStoredValue(value));
+    checkArgumentCount("setValue", arguments.length, 3);
+    // A getter or `toJSON` is evaluated once, so the cache cannot hold another value than the one that commits.
+    const valueText = formatValue(value);
+    this.#appendMutation((bundle) => bundle.setValue(key, parseValue(valueText), options));
+    this.#writes.replaceValue(formatKey(key), valueText);
   }
 
   deleteKey(key: Key): void {
+    checkArgumentCount("deleteKey", arguments.length, 1);
     this.#appendMutation((bundle) => bundle.deleteKey(key));
     this.#writes.replaceValue(formatKey(key), null);
   }
 
   deleteRange(range: KeyRange): void {
+    checkArgumentCount("deleteRange", arguments.length, 1);
     this.#appendMutation((bundle) => bundle.deleteRange(range));
-    this.#writes.deleteRange(copyRange(range));
+    this.#writes.deleteRange(copyRange("range", range));
   }
 
-  addToCounter(key: Key, amount: Integer): void {
-    this.#appendMutation((bundle) => bundle.addToCounter(key, amount), formatKey(key));
-    this.#writes.addToCounter(formatKey(key), BigInt(amount));
+  addToCounter(key: Key, amount: Integer, options?: AddOptions): void {
+    checkArgumentCount("addToCounter", arguments.length, 3);
+    this.#appendMutation((bundle) => bundle.addToCounter(key, amount, options), formatKey(key));
+    this.#writes.updateCounter(formatKey(key), createAddition(BigInt(amount), parseAddOptions(options)));
+  }
+
+  keepMinimum(key: Key, amount: Integer, options?: TtlOptions): void {
+    checkArgumentCount("keepMinimum", arguments.length, 3);
+    this.#appendMutation((bundle) => bundle.keepMinimum(key, amount, options), formatKey(key));
+    const operand = BigInt(amount);
+    this.#writes.updateCounter(formatKey(key), (counter = operand) => (counter < operand ? counter : operand));
+  }
+
+  keepMaximum(key: Key, amount: Integer, options?: TtlOptions): void {
+    checkArgumentCount("keepMaximum", arguments.length, 3);
+    this.#appendMutation((bundle) => bundle.keepMaximum(key, amount, options), formatKey(key));
+    const operand = BigInt(amount);
+    this.#writes.updateCounter(formatKey(key), (counter = operand) => (counter > operand ? counter : operand));
   }
 
   pushValue(prefix: Key, value: Value, options?: TtlOptions): void {
+    checkArgumentCount("pushValue", arguments.length, 3);
     this.#appendMutation((bundle) => bundle.pushValue(prefix, value, options));
   }
 

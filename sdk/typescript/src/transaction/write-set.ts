@@ -1,10 +1,24 @@
 /** An index of a run's mutations that lets the run read its own writes. */
 
-import { compareKeys, containsKey, type Key, type KeyRange } from "../key.js";
-import { formatValue, parseKey, parseValue, type KeyText, type ValueText } from "./text.js";
+import type { CounterBounds } from "../bundle.js";
+import { compareValidKeys, containsKey, type Key, type KeyRange } from "../key.js";
+import { formatCounter } from "../value.js";
+import { parseKey, parseValue, type KeyText, type ValueText } from "./text.js";
 
-/** The combined effect of a run's mutations on one key. An `amount` depends on the stored value. */
-export type PendingWrite = { readonly replacement: ValueText | null } | { readonly amount: bigint };
+/** Returns the result of one mutation of a counter, which is `undefined` if the key is absent. */
+export type CounterUpdate = (counter: bigint | undefined) => bigint;
+
+/** The combined effect of a run's mutations on one key. `updates` apply in order to the stored value. */
+export type PendingWrite = { readonly replacement: ValueText | null } | { readonly updates: readonly CounterUpdate[] };
+
+/** Without `clamp`, a sum outside the bounds stays as it is, because it rejects the bundle at its commit. */
+export function createAddition(amount: bigint, { min, max, clamp }: CounterBounds): CounterUpdate {
+  return (counter = 0n) => {
+    const sum = counter + amount;
+    if (clamp && min !== undefined && sum < min) return min;
+    return clamp && max !== undefined && sum > max ? max : sum;
+  };
+}
 
 /** Returns whether the run's view of a key is independent of the stored value. */
 export function isReplacement(write: PendingWrite | undefined): write is { readonly replacement: ValueText | null } {
@@ -15,8 +29,9 @@ export function isReplacement(write: PendingWrite | undefined): write is { reado
 export function applyWrite(write: PendingWrite | undefined, storedValue: ValueText | null): ValueText | null {
   if (write === undefined) return storedValue;
   if (isReplacement(write)) return write.replacement;
-  const value = storedValue === null ? 0n : parseValue(storedValue);
-  return typeof value === "bigint" ? formatValue(value + write.amount) : storedValue;
+  const value = storedValue === null ? undefined : parseValue(storedValue);
+  if (value !== undefined && typeof value !== "bigint") return storedValue;
+  return formatCounter(write.updates.reduce((counter, updateCounter) => updateCounter(counter), value)!);
 }
 
 export class WriteSet {
@@ -39,10 +54,10 @@ export class WriteSet {
     this.deletedRanges.push(range);
   }
 
-  addToCounter(key: KeyText, amount: bigint): void {
+  updateCounter(key: KeyText, update: CounterUpdate): void {
     const write = this.findWrite(key);
-    if (isReplacement(write)) this.replaceValue(key, applyWrite({ amount }, write.replacement));
-    else this.writes.set(key, { amount: (write?.amount ?? 0n) + amount });
+    if (isReplacement(write)) this.replaceValue(key, applyWrite({ updates: [update] }, write.replacement));
+    else this.writes.set(key, { updates: [...(write?.updates ?? []), update] });
   }
 
   findWrite(key: KeyText): PendingWrite | undefined {
@@ -72,13 +87,13 @@ export class WriteSet {
       const value = applyWrite(this.findWrite(key), storedValue);
       return value === null ? [] : [{ key: parseKey(key), value }];
     });
-    return view.sort((left, right) => compareKeys(left.key, right.key));
+    return view.sort((left, right) => compareValidKeys(left.key, right.key));
   }
 
   /** Returns the number of keys in `range` that the run has deleted, or infinity if a range deletion overlaps it. */
   countDeletedKeys(range: KeyRange): number {
     if (this.deletedRanges.some((deletedRange) => canOverlap(deletedRange, range))) return Infinity;
-    return this.#listKeysIn(range).filter((key) => applyWrite(this.findWrite(key), formatValue(0n)) === null).length;
+    return this.#listKeysIn(range).filter((key) => applyWrite(this.findWrite(key), formatCounter(0n)) === null).length;
   }
 }
 
@@ -90,7 +105,7 @@ function canOverlap(left: KeyRange, right: KeyRange): boolean {
   const firstCommonKey =
     lowerBounds
       .filter((key) => key !== undefined)
-      .sort(compareKeys)
+      .sort(compareValidKeys)
       .at(-1) ?? [];
   return containsKey(left, firstCommonKey) && containsKey(right, firstCommonKey);
 }
