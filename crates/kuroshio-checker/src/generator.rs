@@ -4,6 +4,8 @@
 //! and its retries, cancellations and lookups name real request ids, many of them still in flight. Pops remove
 //! more than pushes add, so the database stays small.
 
+mod application;
+
 use std::collections::VecDeque;
 
 use kuroshio_proto::limits::MAX_VALUE_BYTES;
@@ -56,6 +58,7 @@ pub struct Generator {
     recent_requests: VecDeque<(RequestId, Bundle)>,
     /// A uniform sample of all requests, for retries long after the original.
     old_requests: Vec<(RequestId, Bundle)>,
+    recent_stock_requests: VecDeque<(RequestId, Bundle)>,
     recent_entries: VecDeque<Entry>,
     recent_tokens: VecDeque<RangeToken>,
 }
@@ -71,6 +74,7 @@ impl Generator {
             request_count: 0,
             recent_requests: VecDeque::new(),
             old_requests: Vec::new(),
+            recent_stock_requests: VecDeque::new(),
             recent_entries: VecDeque::new(),
             recent_tokens: VecDeque::new(),
         }
@@ -309,7 +313,10 @@ impl Generator {
         match self.random.random_range(0..6) {
             0 => Value::Int(self.random.random_range(-5..5)),
             1 => Value::Json(format!("{{\"request\":{number}}}").into()),
-            2 => Value::V8(number.to_le_bytes().to_vec().into()),
+            // A serialized string of 4 characters, which stock clients can decode. No other string begins with `v`.
+            2 => {
+                Value::V8([b"\xff\x0f\"\x04", format!("v{:03x}", number % 0x1000).as_bytes()].concat().into())
+            }
             3 => Value::from(vec![number as u8; self.random.random_range(0..200)]),
             _ => Value::from(number.to_string()),
         }

@@ -8,6 +8,8 @@ use kuroshio_proto::{
     RequestError, RequestId, Response, UnknownReason,
 };
 
+use crate::ApplicationCall;
+
 /// One invocation and its completion. Times come from one monotonic clock that all clients share.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Call {
@@ -111,12 +113,15 @@ impl Default for HistoryOptions {
 pub struct History {
     pub(crate) options: HistoryOptions,
     pub(crate) calls: Vec<Call>,
+    pub(crate) application_calls: Vec<ApplicationCall>,
+    /// The committed writes among `application_calls`, for the timeline. Their outcomes hold only a versionstamp.
+    pub(crate) acknowledgments: Vec<Call>,
 }
 
 impl History {
     /// Starts the history of an empty database.
     pub fn new(options: HistoryOptions) -> Self {
-        Self { options, calls: Vec::new() }
+        Self { options, ..Self::default() }
     }
 
     /// Adds a call that has ended or was abandoned.

@@ -9,17 +9,21 @@
 //! 4. `replay`: a serial model executes the bundles in sequence order. Each outcome, feed event and read must
 //!    equal the model's, and the order must agree with real time.
 //!
+//! `application` adds the calls of client libraries that hide sequence numbers to the same replay.
+//!
 //! The model is written from the specification, and shares no code with the server's evaluator. It does not
 //! model size quotas, `MAX_RANGE_KEY_COUNT`, `MAX_RESULT_BYTES` or `READ_PAGE_BYTES`: a workload must stay
 //! below them, as that of [`Generator`] does. Time is O(n log n) and memory O(n) in the number of calls, so a
 //! long run uses many short-lived databases. Each event of an unresolved request also costs a pass over those
 //! requests. This crate performs no I/O and is deterministic.
 
+mod application;
 mod feed;
 mod generator;
 mod history;
 mod matching;
 mod model;
+mod observations;
 mod reads;
 mod replay;
 mod report;
@@ -29,6 +33,7 @@ mod restore;
 mod tests;
 mod timeline;
 
+pub use application::{ApplicationCall, Exchange, WriteResult};
 pub use generator::{Generator, GeneratorOptions};
 pub use history::{Call, ClockBounds, History, HistoryOptions, build_full_read};
 pub use replay::check_history;

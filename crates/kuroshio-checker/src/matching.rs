@@ -8,12 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{Bundle, FeedEvent, Mutation, Outcome};
 
+use crate::WriteResult;
+use crate::application::ApplicationWrite;
 use crate::model::Model;
 use crate::requests::Request;
 
-/// A bundle that an unresolved request may have executed. Without `bundle`, it is a cancellation or a seal.
+/// A bundle that an unresolved request may have executed. Without `bundle`, it changes nothing.
 struct Attempt<'a> {
     start_us: u64,
+    /// The time after which it can take no sequence number.
+    end_us: u64,
     request_index: usize,
     bundle: Option<&'a Bundle>,
 }
@@ -53,26 +57,53 @@ pub(crate) struct Matching<'a> {
 
 impl<'a> Matching<'a> {
     /// Starts a matching to which at most `max_event_count` events are added.
-    pub(crate) fn new(unresolved: &[Request<'a>], seal_count: usize, max_event_count: usize) -> Self {
-        let build_seal = |request_index| Attempt { start_us: 0, request_index, bundle: None };
+    pub(crate) fn new(
+        unresolved: &[Request<'a>],
+        writes: &[ApplicationWrite<'a>],
+        seal_count: usize,
+        max_event_count: usize,
+    ) -> Self {
+        let build_seal =
+            |request_index| Attempt { start_us: 0, end_us: u64::MAX, request_index, bundle: None };
         let mut attempts: Vec<_> = (unresolved.len()..).take(seal_count).map(build_seal).collect();
         for (request_index, request) in unresolved.iter().enumerate() {
             let commits = request.list_candidates().into_iter().map(|(bundle, call)| (Some(bundle), call));
             for (bundle, call) in commits.chain(request.find_first_cancellation().map(|call| (None, call))) {
-                attempts.push(Attempt { start_us: call.start_us, request_index, bundle });
+                attempts.push(Attempt { start_us: call.start_us, end_us: u64::MAX, request_index, bundle });
+            }
+        }
+        for (request_index, write) in (unresolved.len() + seal_count..).zip(writes) {
+            let build_attempt =
+                |end_us, bundle| Attempt { start_us: write.start_us, end_us, request_index, bundle };
+            match write.result {
+                WriteResult::Committed(_) => {}
+                WriteResult::CheckFailed | WriteResult::NoEffect => {
+                    attempts.push(build_attempt(write.call.end_us, None))
+                }
+                // A transaction can meet a conflict although the values that it read are current again.
+                WriteResult::Unknown => {
+                    attempts.extend([Some(write.bundle), None].map(|bundle| build_attempt(u64::MAX, bundle)))
+                }
             }
         }
         attempts.sort_by_key(|attempt| attempt.start_us);
         Self { attempts, max_event_count, candidates: Vec::new(), event_by_request: BTreeMap::new() }
     }
 
-    /// Adds `event`, which follows the state of `model` and was durable at `visible_us`. Returns whether all
-    /// events still have distinct requests.
-    pub(crate) fn add_event(&mut self, event: &FeedEvent, model: &Model, visible_us: u64) -> bool {
+    /// Adds `event`, which follows the state of `model` and became durable from `earliest_us` to `visible_us`.
+    /// Returns whether all events still have distinct requests.
+    pub(crate) fn add_event(
+        &mut self,
+        event: &FeedEvent,
+        model: &Model,
+        earliest_us: u64,
+        visible_us: u64,
+    ) -> bool {
         let started_count = self.attempts.partition_point(|attempt| attempt.start_us <= visible_us);
         let mut requests = BTreeSet::new();
-        for attempt in
-            self.attempts[..started_count].iter().filter(|attempt| attempt.can_explain(event, model))
+        for attempt in self.attempts[..started_count]
+            .iter()
+            .filter(|attempt| attempt.end_us >= earliest_us && attempt.can_explain(event, model))
         {
             requests.insert(attempt.request_index);
             if requests.len() >= self.max_event_count {

@@ -11,21 +11,25 @@ use kuroshio_proto::{
     RejectionReason, Response, Versionstamp,
 };
 
+use crate::application::{ApplicationWrite, collect_writes, index_commits};
 use crate::feed::merge_feed_pages;
 use crate::matching::Matching;
 use crate::model::{Model, Writes, convert_to_changes};
+use crate::observations::Observations;
 use crate::reads::compare_read;
 use crate::report::{build_violation, require};
 use crate::requests::{Request, RequestIndex};
 use crate::timeline::{Timeline, describe_call};
-use crate::{Call, ClockBounds, History, Summary, Violation};
+use crate::{Call, ClockBounds, History, Summary, Violation, WriteResult};
 
 /// Checks every promise, and returns the first violation. `history` must hold a final read and the feed up to
 /// its last sequence number, which [`History::plan_closing_operations`] provides.
 pub fn check_history(history: &History) -> Result<Summary, Violation> {
     let mut summary = Summary { call_count: history.calls.len() as u64, ..Summary::default() };
     let timeline = Timeline::new(history);
-    let requests = RequestIndex::build_checked(history, &timeline, &mut summary)?;
+    let mut requests = RequestIndex::build_checked(history, &timeline, &mut summary)?;
+    let writes = collect_writes(history, &mut requests)?;
+    let mut commits = index_commits(&writes, &requests)?;
     let events = merge_feed_pages(history, &mut summary)?;
     let mut reads = BTreeMap::<_, Vec<_>>::new();
     for call in &history.calls {
@@ -35,12 +39,22 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
             reads.entry(response.sequence).or_default().push((call, request, response));
         }
     }
-    let unclaimed_count = events.keys().filter(|sequence| !requests.resolved.contains_key(sequence)).count();
+    let unclaimed_count = events
+        .keys()
+        .filter(|sequence| !requests.resolved.contains_key(sequence) && !commits.contains_key(sequence))
+        .count();
     let mut replay = Replay {
         model: Model::default(),
+        observations: Observations::new(history, &writes, &timeline),
         timeline,
+        latest_start_us: 0,
         clock: history.options.clock,
-        matching: Matching::new(&requests.unresolved, history.options.max_move_count, unclaimed_count),
+        matching: Matching::new(
+            &requests.unresolved,
+            &writes,
+            history.options.max_move_count,
+            unclaimed_count,
+        ),
         has_used_expiry: false,
         term: None,
         summary,
@@ -63,10 +77,17 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         }
         match (request, event) {
             (Some(request), _) => replay.replay_request(request, event)?,
-            (None, Some(event)) => replay.replay_unclaimed_event(event)?,
+            (None, Some(event)) => match commits.remove(&sequence) {
+                Some(write) => replay.replay_application_commit(write, event)?,
+                None => replay.replay_unclaimed_event(event)?,
+            },
             (None, None) => {}
         }
+        replay.observations.assign_sequence(sequence, &replay.model);
         for (call, request, response) in reads {
+            if request.consistency == Consistency::Strong {
+                replay.observations.check_assigned_before(call.start_us)?;
+            }
             require!(
                 is_initial || response.time_ms == replay.model.time_ms,
                 WrongRead,
@@ -81,6 +102,10 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         }
     }
     require!(history.has_final_read(), IncompleteHistory, "no read of all keys follows the last commit");
+    if let Some(write) = commits.values().next() {
+        return Err(build_violation!(SequenceGap, "the feed has no event for {:?}", write.call));
+    }
+    replay.observations.check_assigned_before(u64::MAX)?;
     Ok(replay.summary)
 }
 
@@ -127,6 +152,9 @@ struct Replay<'a> {
     timeline: Timeline<'a>,
     clock: Option<ClockBounds>,
     matching: Matching<'a>,
+    observations: Observations<'a>,
+    /// The latest start of a replayed request. No later sequence number was durable before it.
+    latest_start_us: u64,
     /// Until a key has had a deadline, the server has no cause for a system bundle.
     has_used_expiry: bool,
     term: Option<u16>,
@@ -148,6 +176,37 @@ impl Replay<'_> {
             self.model.time_ms
         );
         self.model.time_ms = time_ms;
+        Ok(())
+    }
+
+    /// Orders a request that started at `start_us` after everything that was replayed.
+    fn order_request(&mut self, start_us: u64) -> Result<(), Violation> {
+        self.latest_start_us = self.latest_start_us.max(start_us);
+        self.observations.check_assigned_before(start_us)
+    }
+
+    fn replay_application_commit(
+        &mut self,
+        write: ApplicationWrite,
+        event: &FeedEvent,
+    ) -> Result<(), Violation> {
+        let ApplicationWrite { call, start_us, bundle, result } = write;
+        if let Some(observer) = self.timeline.find_earlier_observer(event.versionstamp.sequence, start_us) {
+            let observer = describe_call(observer);
+            return Err(build_violation!(RealTimeOrder, "{call:?} is ordered before the earlier {observer}"));
+        }
+        self.order_request(start_us)?;
+        let (expected, writes) = self.model.evaluate_bundle(bundle, event.versionstamp);
+        require!(result == WriteResult::from(&expected), WrongOutcome, "{call:?}, expected {expected:?}");
+        if let Some(key) = self.model.find_wrong_change(&writes, &event.changes) {
+            return Err(build_violation!(
+                WrongFeed,
+                "{event:?} is wrong for key {} of {call:?}",
+                format_key(key)
+            ));
+        }
+        self.apply_changes(&event.changes, event.versionstamp);
+        self.summary.committed_count += 1;
         Ok(())
     }
 
@@ -173,6 +232,7 @@ impl Replay<'_> {
             ))
         });
         let writes = result?;
+        self.order_request(request.find_start_us())?;
         match event {
             Some(event) => self.apply_changes(&event.changes, versionstamp),
             None => self.apply_changes(&convert_to_changes(writes), versionstamp),
@@ -264,7 +324,7 @@ impl Replay<'_> {
             self.summary.system_bundle_count += 1;
         } else {
             let visible_us = self.get_visible_us(event.versionstamp.sequence);
-            let is_matched = self.matching.add_event(event, &self.model, visible_us);
+            let is_matched = self.matching.add_event(event, &self.model, self.latest_start_us, visible_us);
             require!(
                 is_matched || !event.changes.is_empty(),
                 SequenceGap,

@@ -75,6 +75,11 @@ impl<'a> Request<'a> {
         matches!(self.outcome, Some(Outcome::NotCommitted(rejection)) if rejection.reason == RejectionReason::Cancelled)
     }
 
+    /// Returns the start of the first call.
+    pub(crate) fn find_start_us(&self) -> u64 {
+        self.calls.iter().map(|call| call.start_us).min().expect("a request has a call")
+    }
+
     /// Returns the first `Cancel` call.
     pub(crate) fn find_first_cancellation(&self) -> Option<&'a Call> {
         let cancellations = self.calls.iter().filter(|call| matches!(call.operation, Operation::Cancel(_)));

@@ -11,8 +11,12 @@ pub(crate) struct Timeline<'a> {
 
 impl<'a> Timeline<'a> {
     pub(crate) fn new(history: &'a History) -> Self {
-        let mut frontier: Vec<_> =
-            history.calls.iter().filter_map(|call| Some((call.get_observed_sequence()?, call))).collect();
+        let mut frontier: Vec<_> = history
+            .calls
+            .iter()
+            .chain(&history.acknowledgments)
+            .filter_map(|call| Some((call.get_observed_sequence()?, call)))
+            .collect();
         frontier.sort_by_key(|(_, call)| call.end_us);
         frontier.dedup_by(|(later_sequence, _), (sequence, _)| later_sequence <= sequence);
         Self { frontier }
@@ -22,6 +26,12 @@ impl<'a> Timeline<'a> {
     pub(crate) fn find_first_observer(&self, sequence: u64) -> Option<&'a Call> {
         let index = self.frontier.partition_point(|(observed_sequence, _)| *observed_sequence < sequence);
         self.frontier.get(index).map(|(_, call)| *call)
+    }
+
+    /// Returns the highest sequence number that an answer showed before `time_us`.
+    pub(crate) fn find_sequence_before(&self, time_us: u64) -> u64 {
+        let count = self.frontier.partition_point(|(_, call)| call.end_us < time_us);
+        self.frontier[..count].last().map_or(0, |(sequence, _)| *sequence)
     }
 
     /// Returns a call that ended before `start_us` and observed `sequence` or a higher number.

@@ -40,6 +40,15 @@ pub struct VerifyArguments {
     /// The seed of the workload and the faults. Timing still differs between runs [default: random]
     #[arg(long, value_name = "N")]
     pub(crate) seed: Option<u64>,
+    /// Also record calls through the KV client of this Deno program.
+    #[arg(long, value_name = "PROGRAM")]
+    pub(crate) deno: Option<PathBuf>,
+    /// Also record calls through npm's @deno/kv in this directory. It needs `node` on the PATH.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub(crate) deno_kv_package: Option<PathBuf>,
+    /// Also record calls through the built TypeScript SDK in this directory. It needs `node` on the PATH.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub(crate) typescript_sdk: Option<PathBuf>,
     /// Flags for the `kuroshio dev` that is started, such as `-- --regions 1 --loss-percent 3`.
     #[arg(last = true, value_name = "DEV_FLAGS", conflicts_with = "cluster")]
     pub(crate) dev_flags: Vec<String>,

@@ -30,7 +30,7 @@ pub(crate) fn format_read(request: &ReadRequest) -> Option<Json> {
     request.ranges.is_empty().then(|| json!({"keys": keys, "consistency": request.consistency}))
 }
 
-fn format_range(range: &KeyRange) -> Json {
+pub(crate) fn format_range(range: &KeyRange) -> Json {
     let prefix = Key(range.start.0.slice(..range.start.len().saturating_sub(1)));
     if KeyRange::from_prefix(&prefix) == *range {
         return json!({"prefix": convert_to_json(&prefix)});
@@ -38,7 +38,7 @@ fn format_range(range: &KeyRange) -> Json {
     json!({"start": convert_to_json(&range.start), "end": convert_to_json(&range.end)})
 }
 
-fn format_check(check: &Check) -> Option<Json> {
+pub(crate) fn format_check(check: &Check) -> Option<Json> {
     Some(match check {
         Check::Versionstamp { key, expected } => {
             json!({"key": convert_to_json(key), "versionstamp": convert_to_json(expected)})
@@ -56,7 +56,7 @@ fn format_check(check: &Check) -> Option<Json> {
     })
 }
 
-fn format_mutation(mutation: &Mutation) -> Option<Json> {
+pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
     let (mut object, expiry) = match mutation {
         Mutation::Set { key, value, expiry } => {
             (json!({"op": "set", "key": convert_to_json(key), "value": convert_to_json(value)}), *expiry)
@@ -103,20 +103,24 @@ fn format_mutation(mutation: &Mutation) -> Option<Json> {
     Some(object)
 }
 
-fn parse_field<T: FromJson>(object: &Json, name: &str) -> Result<T> {
+pub(crate) fn parse_field<T: FromJson>(object: &Json, name: &str) -> Result<T> {
     parse_json(&serde_json::to_vec(&object[name])?).with_context(|| format!("the field {name} is malformed"))
 }
 
-fn parse_optional_field<T: FromJson>(object: &Json, name: &str) -> Result<Option<T>> {
+pub(crate) fn parse_optional_field<T: FromJson>(object: &Json, name: &str) -> Result<Option<T>> {
     (!object[name].is_null()).then(|| parse_field(object, name)).transpose()
 }
 
-fn parse_list<T>(object: &Json, name: &str, parse_element: fn(&Json) -> Result<T>) -> Result<Vec<T>> {
+pub(crate) fn parse_list<T>(
+    object: &Json,
+    name: &str,
+    parse_element: fn(&Json) -> Result<T>,
+) -> Result<Vec<T>> {
     let elements = object[name].as_array().with_context(|| format!("the field {name} is not an array"))?;
     elements.iter().map(parse_element).collect()
 }
 
-fn parse_entry(entry: &Json) -> Result<Entry> {
+pub(crate) fn parse_entry(entry: &Json) -> Result<Entry> {
     Ok(Entry {
         key: parse_field(entry, "key")?,
         value: parse_field(entry, "value")?,
@@ -125,7 +129,7 @@ fn parse_entry(entry: &Json) -> Result<Entry> {
     })
 }
 
-fn parse_optional_entry(entry: &Json) -> Result<Option<Entry>> {
+pub(crate) fn parse_optional_entry(entry: &Json) -> Result<Option<Entry>> {
     (!entry.is_null()).then(|| parse_entry(entry)).transpose()
 }
 

@@ -3,10 +3,12 @@
 //! The `workload` runs in rounds, each on fresh databases. The `recorder` keeps the history of each database,
 //! and `kuroshio-checker` checks it while the next round runs, so memory does not grow with the duration. The
 //! `injector` runs one episode of faults at a time, and requires the cluster to recover after each. Some databases of each
-//! round also go through `moves`, `backups` or a `recreation`.
+//! round also go through `moves`, `backups` or a `recreation`. An `application` adds calls from a `client_process`.
 
+mod application;
 mod arguments;
 mod backups;
+mod client_process;
 mod dev_cluster;
 mod disk;
 mod fault_kind;

@@ -171,10 +171,14 @@ impl RecordedDatabase {
         check_history(&self.history.lock())
     }
 
-    /// Writes one line per call, in the order of completion.
+    /// Writes one line per call, in the order of completion, and then one per application call.
     pub(crate) fn write_history(&self, path: &Path) -> std::io::Result<()> {
         let mut file = BufWriter::new(File::create(path)?);
-        for call in self.history.lock().get_calls() {
+        let history = self.history.lock();
+        for call in history.get_calls() {
+            writeln!(file, "{call:?}")?;
+        }
+        for call in history.get_application_calls() {
             writeln!(file, "{call:?}")?;
         }
         file.flush()

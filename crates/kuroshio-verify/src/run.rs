@@ -18,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::VerifyArguments;
+use crate::client_process::ClientProcess;
 use crate::dev_cluster::DevCluster;
 use crate::fault_kind::FaultKind;
 use crate::http_client::HttpClient;
@@ -57,6 +58,9 @@ pub(crate) struct Run {
     /// One client per region that repeats requests before they can be answered, and has a short timeout.
     pub(crate) short_timeout_clients: Vec<Client>,
     pub(crate) http_client: HttpClient,
+    pub(crate) client_processes: Vec<ClientProcess>,
+    /// The results of each process's calls, by the name of its library and the label in the report.
+    pub(crate) application_counts: Mutex<BTreeMap<&'static str, BTreeMap<&'static str, u64>>>,
     /// Ends the load and the faults.
     pub(crate) stop: CancellationToken,
     /// The databases that receive load now, by name.
@@ -165,6 +169,8 @@ impl Run {
             clients: connect_clients(2000, 10_000).await?,
             short_timeout_clients: connect_clients(70, 400).await?,
             http_client: HttpClient::new(file)?,
+            client_processes: ClientProcess::start_processes(&arguments, file, directory).await?,
+            application_counts: Mutex::default(),
             stop: CancellationToken::new(),
             loaded_databases: Mutex::default(),
             summary: Mutex::default(),
@@ -220,6 +226,14 @@ impl Run {
 
     async fn finish_run(&self) -> Result<()> {
         ensure!(self.summary.lock().committed_count > 0, "committed_count is 0, so the run checked nothing");
+        for name in self.client_processes.iter().map(|process| process.library.get_name()) {
+            let has_commit = self
+                .application_counts
+                .lock()
+                .get(name)
+                .is_some_and(|counts| counts.contains_key("committed"));
+            ensure!(has_commit, "{name} committed 0 writes, so the run did not check it");
+        }
         self.probe_regions().await?;
         let definitions = self.list_probe_databases();
         try_join_all(definitions.iter().map(|definition| self.delete_database(&definition.name)))
@@ -310,6 +324,9 @@ impl Run {
         println!("term changes         {}", summary.term_change_count);
         for (label, count) in self.event_counts.lock().iter() {
             println!("{label:20} {count}");
+        }
+        for (name, counts) in self.application_counts.lock().iter() {
+            println!("{name:20} {counts:?}");
         }
         println!("violations           {}", self.failures.lock().len());
     }

@@ -18,7 +18,9 @@ use rand::{Rng, SeedableRng};
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
+use crate::application::Application;
 use crate::backups::{back_up_database, check_restore};
+use crate::client_process::ClientProcess;
 use crate::moves::{Move, fetch_move_count};
 use crate::recorder::RecordedDatabase;
 use crate::recreation::DeletedDatabase;
@@ -29,6 +31,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_BACKLOG_S: f64 = 5.0;
 /// The load pauses while this many rounds are unchecked, which bounds memory.
 const MAX_UNCHECKED_ROUND_COUNT: usize = 4;
+/// Each client process makes one in this many calls.
+const CALLS_PER_APPLICATION_CALL: usize = 12;
 const SHORT_RETENTION_MS: u64 = 5000;
 /// The indexes within a round of the databases that have these roles.
 const BACKED_UP_INDEX: usize = 0;
@@ -64,6 +68,8 @@ struct DatabaseLoad {
     /// The moves of earlier databases with this name.
     earlier_move_count: u64,
     has_event_stream: bool,
+    /// A write without a request id is known only from the feed, and could reach a later database of the same name.
+    has_applications: bool,
     /// The times after the start of the round at which the backup and the move begin.
     backup_delay: Option<Duration>,
     move_delay: Option<Duration>,
@@ -155,6 +161,7 @@ impl Workload {
             loads.push(Arc::new(DatabaseLoad {
                 run: run.clone(),
                 has_event_stream: !options.allows_feed_trimming && random.random_ratio(1, 4),
+                has_applications: !options.allows_feed_trimming && index != RECREATED_INDEX,
                 backup_delay: (index == BACKED_UP_INDEX)
                     .then(|| self.round_duration.mul_f64(random.random())),
                 move_delay: is_moved.then(|| self.round_duration.mul_f64(random.random())),
@@ -184,10 +191,17 @@ impl DatabaseLoad {
                     self.run_move(&round_end)
                 )
             };
+            let applications: Vec<_> =
+                self.list_processes().iter().map(|process| self.build_application(process)).collect();
+            let streams = futures::future::try_join_all(applications.iter().map(Application::follow_stream));
             tokio::select! {
+                result = streams, if !applications.is_empty() => drop(result?),
                 result = offer_load => drop(result?),
                 () = database.follow_feed(&run.clients) => {}
                 result = run.http_client.follow_event_stream(database), if self.has_event_stream => result?,
+            }
+            for process in self.list_processes() {
+                process.send_command("close", database.get_name(), serde_json::json!({}));
             }
             self.check_database().await?;
             if self.backup_delay.is_some() {
@@ -200,6 +214,14 @@ impl DatabaseLoad {
             run.record_result(Err(error));
             None
         })
+    }
+
+    fn list_processes(&self) -> &[ClientProcess] {
+        if self.has_applications { &self.run.client_processes } else { &[] }
+    }
+
+    fn build_application<'a>(&'a self, process: &'a ClientProcess) -> Application<'a> {
+        Application { run: &self.run, process, database: &self.database, generator: &self.generator }
     }
 
     async fn run_backup(&self, round_end: &CancellationToken) -> Result<()> {
@@ -233,6 +255,14 @@ impl DatabaseLoad {
             let max_count = ((self.rate + self.burst_rate) * MAX_BACKLOG_S).ceil() as usize;
             let free_count = max_count.saturating_sub(calls.len());
             for _ in 0..free_count.min(due_count.saturating_sub(scheduled_count)) {
+                let process_index = random.random_range(0..CALLS_PER_APPLICATION_CALL);
+                if process_index < self.list_processes().len() {
+                    let (load, selector) = (self.clone(), random.random());
+                    calls.spawn(async move {
+                        load.build_application(&load.list_processes()[process_index]).run_call(selector).await
+                    });
+                    continue;
+                }
                 let clients = if random.random_ratio(1, 10) {
                     &self.run.short_timeout_clients
                 } else {

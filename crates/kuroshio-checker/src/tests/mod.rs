@@ -1,5 +1,6 @@
 //! Tests of the checker: the model against literal examples, valid histories, and each kind of violation.
 
+mod application;
 mod semantics;
 mod server;
 mod violations;

@@ -1,0 +1,127 @@
+// Runs commands through the TypeScript SDK.
+import { createRequire } from "node:module";
+import { pathToFileURL } from "node:url";
+import { chooseElement, config, decodeBase64, encodeBase64, serveCommands } from "./protocol.mjs";
+
+const modulePath = createRequire(`${config.packageDirectory}/`).resolve("@kuroshio/client");
+const { BundleBuilder, Client, CommitError, RequestError, TooManyConflictsError } = await import(
+  pathToFileURL(modulePath)
+);
+
+const createClients = (options) =>
+  [...new Set(config.nodes.map(({ region }) => region))].map((region) => {
+    const gatewayUrls = config.nodes.filter((node) => node.region === region).map(({ url }) => url);
+    return new Client({
+      gatewayUrls,
+      token: config.token,
+      maxTransactionRunCount: 5,
+      ...config.sdkOptions,
+      ...options,
+    });
+  });
+const clients = createClients({ totalTimeoutMs: 10_000 });
+const shortTimeoutClients = createClients({ attemptTimeoutMs: 70, totalTimeoutMs: 400 });
+const getDatabase = (name) => chooseElement(Math.random() < 0.1 ? shortTimeoutClients : clients).getDatabase(name);
+
+function parseValue(value) {
+  if ("int" in value) return BigInt(value.int);
+  if ("v8" in value) return { v8: decodeBase64(value.v8) };
+  return "bytes" in value ? decodeBase64(value.bytes) : (value.string ?? value);
+}
+
+function formatValue(value) {
+  if (typeof value === "bigint") return { int: String(value) };
+  if (typeof value === "string") return { string: value };
+  if (value instanceof Uint8Array) return { bytes: encodeBase64(value) };
+  return value?.v8 ? { v8: encodeBase64(value.v8) } : value;
+}
+
+/** The SDK's results have the fields of the API in camel case. */
+function formatResult(result) {
+  if (typeof result === "bigint") return String(result);
+  if (typeof result !== "object" || result === null) return result;
+  if (Array.isArray(result)) return result.map(formatResult);
+  const formatField = ([name, field]) => [
+    name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`),
+    name === "value" ? formatValue(field) : formatResult(field),
+  ];
+  return Object.fromEntries(Object.entries(result).map(formatField));
+}
+
+function formatError(error) {
+  if (!(error instanceof RequestError)) throw error;
+  return formatResult({ ...error, message: error.message });
+}
+
+function appendCheck(bundle, { key, versionstamp, equals, at_least, at_most, range, count_at_most }) {
+  if (range) bundle.checkCountAtMost(range, count_at_most);
+  else if (equals) bundle.checkEquals(key, parseValue(equals));
+  else if (at_least !== undefined) bundle.checkAtLeast(key, at_least);
+  else if (at_most !== undefined) bundle.checkAtMost(key, at_most);
+  else bundle.checkVersionstamp(key, versionstamp);
+}
+
+/** `target` is a bundle or a transaction. */
+function appendMutation(target, mutation) {
+  const { op, key, prefix, range, value, amount, min, max, clamp, count, min_count, into, ttl_ms: ttlMs } = mutation;
+  if (op === "set") target.setValue(key, parseValue(value), { ttlMs });
+  else if (op === "delete") target.deleteKey(key);
+  else if (op === "delete_range") target.deleteRange(range);
+  else if (op === "add") target.addToCounter(key, BigInt(amount), { min, max, clamp, ttlMs });
+  else if (op === "min") target.keepMinimum(key, BigInt(amount), { ttlMs });
+  else if (op === "max") target.keepMaximum(key, BigInt(amount), { ttlMs });
+  else if (op === "push") target.pushValue(prefix, parseValue(value), { ttlMs });
+  else target.popEntries(prefix, count, { minCount: min_count, into: into ?? undefined });
+}
+
+await serveCommands({
+  commit({ database, request_id, checks, mutations }) {
+    const bundle = new BundleBuilder();
+    for (const check of checks) appendCheck(bundle, check);
+    for (const mutation of mutations) appendMutation(bundle, mutation);
+    return getDatabase(database).commit(bundle, request_id).then(formatResult);
+  },
+  cancel: ({ database, request_id }) => getDatabase(database).cancel(request_id).then(formatResult),
+  lookup: ({ database, request_id }) => getDatabase(database).lookup(request_id).then(formatResult),
+  read: ({ database, ...request }) => getDatabase(database).read(request).then(formatResult, formatError),
+
+  async list({ database, range, ...options }) {
+    const entries = [];
+    try {
+      for await (const entry of getDatabase(database).listEntries(range, options)) entries.push(entry);
+    } catch (error) {
+      return formatError(error);
+    }
+    return formatResult({ entries });
+  },
+
+  /** Returns the number of runs, and what the last one read. */
+  async transact({ database, keys, ranges, mutations }) {
+    let [runCount, reads] = [0, {}];
+    const runTransaction = async (transaction) => {
+      runCount++;
+      const listRange = (range) => transaction.listValues(range, { limit: 10_000 });
+      const [values, ...pages] = await Promise.all([transaction.getValues(keys), ...ranges.map(listRange)]);
+      const entries = [...keys.map((key, index) => ({ key, value: values[index] })), ...pages.flat()];
+      reads = { entries, counts: pages.map(({ length }) => length) };
+      for (const mutation of mutations) appendMutation(transaction, mutation);
+    };
+    const describeError = (error) => {
+      if (error instanceof CommitError) return { status: error.outcome.status };
+      if (error instanceof RequestError || error instanceof TooManyConflictsError) return { status: "not_committed" };
+      throw error;
+    };
+    const describeOutput = ({ commit }) => ({ status: "committed", versionstamp: commit?.versionstamp });
+    const result = await getDatabase(database).transact(runTransaction).then(describeOutput, describeError);
+    return formatResult({ entries: [], counts: [], ...reads, ...result, runCount });
+  },
+
+  async subscribe({ database, after }, sendResult, signal) {
+    const events = chooseElement(clients)
+      .getDatabase(database)
+      .watchChanges({ after: BigInt(after), signal });
+    for await (const event of events) sendResult(formatResult(event));
+  },
+
+  close() {},
+});

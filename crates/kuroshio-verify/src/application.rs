@@ -1,0 +1,282 @@
+//! Generates and records the calls of a JavaScript application: a stock Deno KV client or the TypeScript SDK.
+//!
+//! A call's times are taken in this process, so they enclose those at which the application called its library.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use kuroshio_checker::{ApplicationCall, Exchange, Generator, WriteResult};
+use kuroshio_proto::{
+    Bundle, ChangesRequest, ChangesResponse, Check, CounterOperation, Mutation, Operation, ReadRequest,
+    Response, key,
+};
+use parking_lot::Mutex;
+use serde_json::{Value as Json, json};
+
+use crate::client_process::{ClientProcess, Library, Reply};
+use crate::json_forms::*;
+use crate::recorder::RecordedDatabase;
+use crate::run::Run;
+
+/// The time after which a stock call is abandoned. These clients have no timeout of their own.
+const STOCK_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after which an SDK call fails the run. It exceeds the timeouts of all requests of a transaction together.
+const SDK_CALL_TIMEOUT: Duration = Duration::from_secs(300);
+/// Parts of the exceptions with which Deno and `@deno/kv` report a write without an effect.
+const NO_EFFECT_MESSAGES: [&str; 2] = ["Writes are disabled", "the write had no effect"];
+
+/// One client library on one database.
+pub(crate) struct Application<'a> {
+    pub(crate) run: &'a Run,
+    pub(crate) process: &'a ClientProcess,
+    pub(crate) database: &'a RecordedDatabase,
+    pub(crate) generator: &'a Mutex<Generator>,
+}
+
+impl Application<'_> {
+    /// Generates and records one call, whose kind `selector` chooses. The future must not be dropped.
+    pub(crate) async fn run_call(&self, selector: u32) -> Result<()> {
+        let result = match (self.process.library, selector % 10) {
+            (Library::TypeScriptSdk, 0..6) => self.run_sdk_operation().await,
+            (Library::TypeScriptSdk, 6..9) => self.run_transaction().await,
+            (_, 0..6) => self.run_stock_write().await,
+            _ => self.run_read().await,
+        };
+        result.with_context(|| {
+            format!(
+                "a call of {} to database {} failed",
+                self.process.library.get_name(),
+                self.database.get_name()
+            )
+        })
+    }
+
+    /// Records the frames of a watch, or the events of a feed subscription. It returns only with an error.
+    pub(crate) async fn follow_stream(&self) -> Result<()> {
+        match self.process.library {
+            Library::TypeScriptSdk => self.follow_feed().await,
+            Library::Deno | Library::DenoKvPackage => self.follow_watch().await,
+        }
+    }
+
+    fn count_call(&self, label: &'static str) {
+        let mut counts = self.run.application_counts.lock();
+        *counts.entry(self.process.library.get_name()).or_default().entry(label).or_default() += 1;
+    }
+
+    fn record_exchange(&self, start_us: u64, exchange: Exchange) {
+        let (client_name, end_us) = (self.process.library.get_name(), self.run.clock.read_elapsed_us());
+        let call = ApplicationCall { client_name, start_us, end_us, exchange };
+        self.database.lock_history().record_application_call(call);
+    }
+
+    /// Returns the start time and the reply. The SDK's script returns each documented error as a result, so an
+    /// exception from it is a failure.
+    async fn run_command(&self, method: &str, parameters: Json) -> Result<(u64, Reply)> {
+        let is_sdk = self.process.library == Library::TypeScriptSdk;
+        let timeout = if is_sdk { SDK_CALL_TIMEOUT } else { STOCK_CALL_TIMEOUT };
+        let start_us = self.run.clock.read_elapsed_us();
+        match self.process.run_command(method, self.database.get_name(), parameters, timeout).await? {
+            Err(exception) if is_sdk => Err(anyhow!("{method} ended with {exception}")),
+            reply => Ok((start_us, reply)),
+        }
+    }
+
+    async fn run_stock_write(&self) -> Result<()> {
+        let (request_id, bundle) = self.generator.lock().generate_stock_write(self.run.clock.read_unix_ms());
+        let parameters = format_stock_write(&bundle).context("a stock client cannot express the write")?;
+        let (start_us, reply) = self.run_command("commit", parameters).await?;
+        let (result, label) = match reply {
+            Ok(reply) if reply["ok"] == true => {
+                (WriteResult::Committed(parse_field(&reply, "versionstamp")?), "committed")
+            }
+            Ok(_) => (WriteResult::CheckFailed, "failed checks"),
+            Err(exception) if NO_EFFECT_MESSAGES.iter().any(|message| exception.contains(message)) => {
+                (WriteResult::NoEffect, "rejected")
+            }
+            Err(_) => (WriteResult::Unknown, "unknown"),
+        };
+        self.count_call(label);
+        if request_id.is_none() && matches!(result, WriteResult::Committed(_)) {
+            self.count_call("committed without an id");
+        }
+        self.record_exchange(start_us, Exchange::Write { request_id, bundle, result });
+        Ok(())
+    }
+
+    async fn run_read(&self) -> Result<()> {
+        let request = self.generator.lock().generate_simple_read();
+        let (method, mut parameters) = match request.ranges.first() {
+            Some(read) => (
+                "list",
+                json!({"range": format_range(&read.range), "limit": read.limit, "reverse": read.reverse}),
+            ),
+            None => ("read", json!({"keys": convert_to_json(&request.keys)})),
+        };
+        parameters["consistency"] = json!(request.consistency);
+        match self.run_command(method, parameters).await? {
+            (start_us, Ok(reply)) if reply["status"] != "unknown" => {
+                self.record_exchange(start_us, parse_snapshot(request, &reply, None)?);
+                self.count_call("reads");
+            }
+            _ => self.count_call("unknown"),
+        }
+        Ok(())
+    }
+
+    async fn follow_watch(&self) -> Result<()> {
+        let keys = vec![key!["counter", 0], key!["counter", 1], key!["value", 0], key!["total"]];
+        let start_us = self.run.clock.read_elapsed_us();
+        let mut frames = self.process.send_command(
+            "watch",
+            self.database.get_name(),
+            json!({"keys": convert_to_json(&keys)}),
+        );
+        let (request, watch_id) =
+            (ReadRequest { keys, ..ReadRequest::default() }, self.process.library as u64);
+        loop {
+            let frame = frames
+                .receive_reply()
+                .await?
+                .map_err(|exception| anyhow!("a watch ended with {exception}"))?;
+            self.record_exchange(start_us, parse_snapshot(request.clone(), &frame, Some(watch_id))?);
+            self.count_call("watch frames");
+        }
+    }
+
+    async fn follow_feed(&self) -> Result<()> {
+        let (start_us, mut after) = (self.run.clock.read_elapsed_us(), self.database.get_initial_sequence());
+        let mut events = self.process.send_command(
+            "subscribe",
+            self.database.get_name(),
+            json!({"after": after.to_string()}),
+        );
+        loop {
+            let event = events
+                .receive_reply()
+                .await?
+                .map_err(|exception| anyhow!("watchChanges ended with {exception}"))?;
+            let request =
+                ChangesRequest { after: Some(after), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+            after += 1;
+            let page = ChangesResponse { events: vec![parse_event(&event)?], next_after: after };
+            self.database
+                .record_call(Operation::Changes(request), start_us, Ok(Response::Changes(page)))
+                .ok();
+            self.count_call("feed events");
+        }
+    }
+
+    /// Sends an operation of the native workload, through the Rust SDK if the TypeScript SDK cannot express it.
+    async fn run_sdk_operation(&self) -> Result<()> {
+        let operation = self.generator.lock().generate_operation(self.run.clock.read_unix_ms());
+        let result = match format_sdk_command(&operation) {
+            None => self.database.run_operation(&self.run.clients[0], operation).await,
+            Some((method, parameters)) => {
+                let (start_us, reply) = self.run_command(method, parameters).await?;
+                let reply = reply.map_err(anyhow::Error::msg)?;
+                let (result, label) = match operation {
+                    _ if reply["message"].is_string() => (Err(parse_error(&reply)?), "unknown"),
+                    Operation::Read(_) => (Ok(Response::Read(parse_read(&reply)?)), "reads"),
+                    _ => {
+                        let label = if reply["status"] == "committed" { "committed" } else { "rejected" };
+                        (Ok(Response::Outcome(parse_outcome(&reply)?)), label)
+                    }
+                };
+                self.count_call(label);
+                self.database.record_call(operation, start_us, result)
+            }
+        };
+        self.generator.lock().observe_result(&result);
+        Ok(())
+    }
+
+    async fn run_transaction(&self) -> Result<()> {
+        let (read, mut mutations) = self.generator.lock().generate_transaction();
+        mutations.retain(|mutation| format_mutation(mutation).is_some());
+        let parameters = json!({
+            "keys": convert_to_json(&read.keys),
+            "ranges": Json::from_iter(read.ranges.iter().map(|read| format_range(&read.range))),
+            "mutations": Json::from_iter(mutations.iter().map(format_mutation)),
+        });
+        let (start_us, reply) = self.run_command("transact", parameters).await?;
+        let reply = reply.map_err(anyhow::Error::msg)?;
+        let checks = parse_transaction_reads(read, &reply)?;
+        let (result, label) = match reply["status"].as_str() {
+            Some("committed") if mutations.is_empty() => {
+                self.record_exchange(start_us, Exchange::ReadOnlyTransaction(checks));
+                self.count_call("read-only transactions");
+                return Ok(());
+            }
+            Some("committed") => {
+                (WriteResult::Committed(parse_field(&reply, "versionstamp")?), "committed transactions")
+            }
+            Some("not_committed") => (WriteResult::NoEffect, "rejected"),
+            _ => (WriteResult::Unknown, "unknown"),
+        };
+        self.count_call(label);
+        let record_run = |bundle, result| {
+            self.record_exchange(start_us, Exchange::Write { request_id: None, bundle, result })
+        };
+        for _ in 1..parse_field::<u32>(&reply, "run_count")? {
+            record_run(Bundle::default(), WriteResult::NoEffect);
+        }
+        record_run(Bundle { checks, mutations }, result);
+        Ok(())
+    }
+}
+
+fn format_sdk_command(operation: &Operation) -> Option<(&'static str, Json)> {
+    // `BundleBuilder` would send two checks, which is another bundle.
+    let has_two_bounds =
+        |check: &Check| matches!(check, Check::Counter { at_least: Some(_), at_most: Some(_), .. });
+    Some(match operation {
+        Operation::Commit { request_id, bundle, .. } if !bundle.checks.iter().any(has_two_bounds) => {
+            ("commit", format_commit(request_id, bundle)?)
+        }
+        Operation::Cancel(request_id) => ("cancel", json!({"request_id": request_id.to_string()})),
+        Operation::Lookup(request_id) => ("lookup", json!({"request_id": request_id.to_string()})),
+        Operation::Read(request) => ("read", format_read(request)?),
+        _ => return None,
+    })
+}
+
+fn format_stock_write(bundle: &Bundle) -> Option<Json> {
+    let format_stock_mutation = |mutation: &Mutation| {
+        let Mutation::Counter { key, operation, .. } = mutation else { return format_mutation(mutation) };
+        let (name, amount) = match operation {
+            CounterOperation::WrappingAdd(amount) => ("sum", amount),
+            CounterOperation::UnsignedMin(amount) => ("min", amount),
+            CounterOperation::UnsignedMax(amount) => ("max", amount),
+            _ => return None,
+        };
+        Some(json!({"op": name, "key": convert_to_json(key), "amount": amount.to_string()}))
+    };
+    let checks: Vec<_> = bundle.checks.iter().map(format_check).collect::<Option<_>>()?;
+    let mutations: Vec<_> = bundle.mutations.iter().map(format_stock_mutation).collect::<Option<_>>()?;
+    Some(json!({"checks": checks, "mutations": mutations}))
+}
+
+/// `request` has either keys or one range.
+fn parse_snapshot(request: ReadRequest, reply: &Json, watch_id: Option<u64>) -> Result<Exchange> {
+    let (entries, ranges) = match request.ranges.is_empty() {
+        true => (parse_list(reply, "entries", parse_optional_entry)?, Vec::new()),
+        false => (Vec::new(), vec![parse_list(reply, "entries", parse_entry)?]),
+    };
+    Ok(Exchange::Snapshot { request, entries, ranges, watch_id })
+}
+
+/// Returns checks that hold exactly if the keys and the whole ranges of `read` have the values in `reply`.
+fn parse_transaction_reads(read: ReadRequest, reply: &Json) -> Result<Vec<Check>> {
+    let mut checks = parse_list(reply, "entries", |entry| {
+        let key = parse_field(entry, "key")?;
+        Ok(match parse_optional_field(entry, "value")? {
+            Some(expected) => Check::Equals { key, expected },
+            None => Check::Versionstamp { key, expected: None },
+        })
+    })?;
+    let counts: Vec<u32> = serde_json::from_value(reply["counts"].clone())?;
+    let ranges = read.ranges.into_iter().zip(counts);
+    checks.extend(ranges.map(|(read, count)| Check::CountAtMost { range: read.range, count }));
+    Ok(checks)
+}
