@@ -19,7 +19,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 }
                 _ => "None".to_owned(),
             };
-            fields += &format!("({}, {nested}), ", field.number());
+            let (number, oneof_index) =
+                (field.number(), field.oneof_index.filter(|_| !field.proto3_optional()));
+            assert!(
+                oneof_index.is_none_or(|index| index == 0),
+                "{name} has several oneofs, expected at most 1"
+            );
+            let is_in_oneof = oneof_index.is_some();
+            fields +=
+                &format!("Field {{ number: {number}, schema: {nested}, is_in_oneof: {is_in_oneof} }}, ");
         }
         schemas += &format!(
             "impl HasSchema for v1::{name} {{ const SCHEMA: Schema = Schema {{ name: {name:?}, fields: &[{fields}] }}; }}\n"

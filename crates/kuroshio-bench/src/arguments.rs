@@ -6,6 +6,23 @@ use std::str::FromStr;
 use crate::plan::TransactionId;
 
 const MAX_RUN_ID_BYTES: usize = 32;
+/// The arguments that a merge would ignore.
+const RUN_ARGUMENT_NAMES: [&str; 14] = [
+    "cluster",
+    "workload",
+    "rate",
+    "duration_s",
+    "warmup_s",
+    "seed",
+    "threads",
+    "request_timeout_s",
+    "max_in_flight_mib",
+    "preload_window_mib",
+    "worker",
+    "run_id",
+    "client_regions",
+    "barrier_timeout_s",
+];
 
 /// Runs a workload against a cluster, and verifies every answer.
 #[derive(Debug, Clone, clap::Args)]
@@ -62,7 +79,7 @@ pub struct BenchArguments {
     #[arg(long, value_name = "S", default_value_t = 600, help_heading = "Split runs")]
     pub(crate) barrier_timeout_s: u32,
     /// Merges the reports of all workers instead of running a workload
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["cluster", "workload", "worker"], help_heading = "Split runs")]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = RUN_ARGUMENT_NAMES, help_heading = "Split runs")]
     pub(crate) merge: Vec<PathBuf>,
 }
 

@@ -1,5 +1,6 @@
 //! The operations on one database.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -98,6 +99,8 @@ impl Database {
     /// Reads keys and one page of each range, from one snapshot.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
+        require_default("is_unpaged", request.is_unpaged)?;
+        require_default("min_revision", request.min_revision)?;
         let expected_lengths = (request.keys.len(), request.ranges.len());
         let call = self
             .client
@@ -142,6 +145,7 @@ impl Database {
     /// Reads one page of the change feed.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse, RequestError> {
         request.validate_limits()?;
+        require_default("min_revision", request.min_revision)?;
         let call = self.client.start_call(
             &self.name,
             Operation::Changes(v1::ChangesRequest::new(self.name.to_string(), request)),
@@ -195,6 +199,14 @@ fn extract_outcome(response: Response) -> Result<Outcome, RequestError> {
 
 fn describe_mismatched_reply() -> RequestError {
     Unknown::new(UnknownReason::Unavailable, "the gateway's reply does not match the request").into()
+}
+
+/// Refuses a value in a field that only gateways set, and that the gRPC request therefore lacks.
+fn require_default<T: Default + PartialEq + Display>(field: &str, value: T) -> Result<(), InvalidRequest> {
+    if value != T::default() {
+        return Err(InvalidRequest::new(format!("{field} is {value}, expected {}", T::default())));
+    }
+    Ok(())
 }
 
 /// Refuses text that a protobuf string cannot carry unchanged.

@@ -125,7 +125,7 @@ impl TryFrom<v1::Mutation> for Mutation {
                 Self::Set { key, value, expiry }
             }
             Kind::Delete(key) => Self::Delete { key: Key(key) },
-            Kind::DeleteRange(range) => Self::DeleteRange { range: range.into() },
+            Kind::DeleteRange(range) => Self::DeleteRange { range: parse_range(Some(range))? },
             Kind::Counter(update) => Self::Counter {
                 key: Key(update.key),
                 operation: require_field(update.operation, "operation")?.into(),

@@ -7,8 +7,9 @@
 use bytes::Bytes;
 use kuroshio_proto::{InvalidRequest, Operation, OperationResult, Response, Unknown, UnknownReason};
 
-use crate::decode::{decode_bounded, decode_request};
+use crate::decode::decode_bounded;
 use crate::require_field;
+use crate::schema::HasSchema;
 use crate::v1::{self, stream_reply};
 
 /// The `RequestBatch` of the schema.
@@ -56,17 +57,20 @@ enum EncodedOperation {
 pub fn decode_stream_request(
     encoded_request: Bytes,
 ) -> Result<(u64, Result<DatabaseOperation, InvalidRequest>), InvalidRequest> {
-    let envelope: Envelope = decode_bounded(encoded_request)?;
-    Ok((envelope.tag, require_field(envelope.operation, "operation").and_then(decode_operation)))
+    let envelope: Envelope = decode_bounded(encoded_request.clone())?;
+    let operation = v1::StreamRequest::SCHEMA
+        .validate_fields(&encoded_request)
+        .and_then(|()| require_field(envelope.operation, "operation"));
+    Ok((envelope.tag, operation.and_then(decode_operation)))
 }
 
 fn decode_operation(operation: EncodedOperation) -> Result<DatabaseOperation, InvalidRequest> {
     match operation {
-        EncodedOperation::Commit(bytes) => decode_request::<v1::CommitRequest>(bytes)?.try_into(),
-        EncodedOperation::Cancel(bytes) => decode_request::<v1::OutcomeRequest>(bytes)?.parse_cancellation(),
-        EncodedOperation::Lookup(bytes) => decode_request::<v1::OutcomeRequest>(bytes)?.parse_lookup(),
-        EncodedOperation::Read(bytes) => decode_request::<v1::ReadRequest>(bytes)?.try_into(),
-        EncodedOperation::Changes(bytes) => decode_request::<v1::ChangesRequest>(bytes)?.try_into(),
+        EncodedOperation::Commit(bytes) => decode_bounded::<v1::CommitRequest>(bytes)?.try_into(),
+        EncodedOperation::Cancel(bytes) => decode_bounded::<v1::OutcomeRequest>(bytes)?.parse_cancellation(),
+        EncodedOperation::Lookup(bytes) => decode_bounded::<v1::OutcomeRequest>(bytes)?.parse_lookup(),
+        EncodedOperation::Read(bytes) => decode_bounded::<v1::ReadRequest>(bytes)?.try_into(),
+        EncodedOperation::Changes(bytes) => decode_bounded::<v1::ChangesRequest>(bytes)?.try_into(),
     }
 }
 

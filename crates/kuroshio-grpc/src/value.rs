@@ -21,8 +21,15 @@ pub(crate) fn parse_client_value(value: Option<v1::Value>) -> Result<Value, Inva
     }
 }
 
+/// An unset `end` would make the range empty: a count check would always hold, and a deletion remove nothing.
 pub(crate) fn parse_range(range: Option<v1::KeyRange>) -> Result<KeyRange, InvalidRequest> {
-    require_field(range, "range").map(KeyRange::from)
+    let range = require_field(range, "range")?;
+    if range.end.is_empty() {
+        return Err(InvalidRequest::new(
+            "range.end has 0 bytes, expected at least 1; the byte 0xff follows every key",
+        ));
+    }
+    Ok(range.into())
 }
 
 pub(crate) fn encode_versionstamp(versionstamp: Versionstamp) -> Bytes {
@@ -108,6 +115,6 @@ impl TryFrom<v1::RangeToken> for RangeToken {
         let digest = (*token.digest).try_into().map_err(|_| {
             InvalidRequest::new(format!("digest has {} bytes, expected 16", token.digest.len()))
         })?;
-        Ok(Self { range: parse_range(token.range)?, digest })
+        Ok(Self { range: require_field(token.range, "range")?.into(), digest })
     }
 }

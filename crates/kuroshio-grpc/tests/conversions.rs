@@ -206,10 +206,12 @@ fn invalid_text_and_unknown_operations_keep_their_tag() {
     }
 }
 
+fn wrap_field(field_number: u8, content: &[u8]) -> Vec<u8> {
+    [&[field_number << 3 | 2, content.len() as u8], content].concat()
+}
+
 #[test]
 fn unknown_field_is_refused_at_any_depth() {
-    let wrap_field =
-        |field_number: u8, content: &[u8]| [&[field_number << 3 | 2, content.len() as u8], content].concat();
     let decode_commit = |commit_suffix: &[u8], check_suffix: &[u8]| {
         let check = v1::CounterCheck { key: key!["gold"].0, at_least: Some(1), at_most: None };
         let check = wrap_field(3, &[&check.encode_to_vec(), check_suffix].concat());
@@ -223,6 +225,36 @@ fn unknown_field_is_refused_at_any_depth() {
     assert!(decode_commit(&[], &[]).is_ok());
     assert_eq!(decode_commit(&unknown_field, &[]), Err("CommitRequest has the unknown field 15".into()));
     assert_eq!(decode_commit(&[], &unknown_field), Err("CounterCheck has the unknown field 15".into()));
+}
+
+#[test]
+fn fields_that_protobuf_would_skip_are_refused() {
+    let decode_request = |bytes: Vec<u8>| decode_stream_request(bytes.into()).unwrap().1.unwrap_err().message;
+    let commit = encode_request(stream_request::Operation::Commit(build_commit(Bundle::default())));
+    assert_eq!(decode_request([&commit[..], &[0x78, 1]].concat()), "StreamRequest has the unknown field 15");
+
+    let checks = [
+        Check::Versionstamp { key: key!["a"], expected: None },
+        Check::Equals { key: key!["a"], expected: 1.into() },
+    ];
+    let merged_check = checks.map(|check| v1::Check::from(check).encode_to_vec()).concat();
+    let commit = [build_commit(Bundle::default()).encode_to_vec(), wrap_field(3, &merged_check)].concat();
+    assert_eq!(
+        decode_request(wrap_field(2, &commit)),
+        "Check has the fields 1 and 2 of a oneof, expected only one"
+    );
+}
+
+#[test]
+fn range_without_an_end_is_refused() {
+    let range = KeyRange { start: key!["guild"], end: Key::default() };
+    for bundle in [
+        Bundle { checks: vec![Check::CountAtMost { range: range.clone(), count: 1 }], mutations: vec![] },
+        Bundle { checks: vec![], mutations: vec![Mutation::DeleteRange { range }] },
+    ] {
+        let error = send_commit(build_commit(bundle)).unwrap_err();
+        assert!(error.message.contains("[0].range.end has 0 bytes"), "{error}");
+    }
 }
 
 proptest! {

@@ -9,6 +9,9 @@ use crate::{Element, FromJson, MAX_SAFE_INTEGER, Object, ToJson, write_object};
 
 /// More decimal digits than a bigint of `MAX_BIGINT_BYTES` has. Parsing takes time quadratic in them.
 const MAX_BIGINT_DIGIT_COUNT: usize = 3 * MAX_BIGINT_BYTES;
+/// A key keeps all 64 bits of a NaN. Any other than these is `NAN_BITS_PREFIX` and 16 hex digits.
+const NAMED_NANS: [(&str, u64); 2] = [("NaN", 0x7ff8 << 48), ("-NaN", 0xfff8 << 48)];
+const NAN_BITS_PREFIX: &str = "NaN:";
 
 impl FromJson for Key {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
@@ -33,10 +36,7 @@ impl FromJson for KeyPart {
             Some(b'{') => match element.parse_object(&["bigint", "bytes", "number"])?.get_only_field()? {
                 ("bigint", digits) => parse_bigint(digits).map(Self::BigInt),
                 ("bytes", text) => parse_base64(text).map(Self::Bytes),
-                (_, text) => {
-                    let number = text.parse_string()?.parse();
-                    number.map(Self::Number).map_err(|_| text.describe_mismatch("a float in a string"))
-                }
+                (_, text) => parse_float(text).map(Self::Number),
             },
             _ if element.is_number() => {
                 match element.text.parse::<f64>() {
@@ -57,6 +57,36 @@ impl FromJson for KeyPart {
 /// Returns whether a bare JSON number can denote `number` in a key.
 fn is_safe_number(number: f64) -> bool {
     number.abs() <= MAX_SAFE_INTEGER as f64 && number.to_bits() != (-0.0f64).to_bits()
+}
+
+fn parse_float(element: Element) -> Result<f64, InvalidRequest> {
+    let text = element.parse_string()?;
+    if let Some((_, bits)) = NAMED_NANS.into_iter().find(|(name, _)| *name == text) {
+        return Ok(f64::from_bits(bits));
+    }
+    if let Some(digits) = text.strip_prefix(NAN_BITS_PREFIX) {
+        let number =
+            u64::from_str_radix(digits, 16).ok().map(f64::from_bits).filter(|number| number.is_nan());
+        return number.ok_or_else(|| element.describe_mismatch("the 16 hex digits of a NaN after `NaN:`"));
+    }
+    let number: f64 = text.parse().map_err(|_| element.describe_mismatch("a float in a string"))?;
+    // A float is printed with either all its digits or the fewest that identify it. Any other integer is an id.
+    let digits = text.trim_start_matches(['+', '-', '0']);
+    let is_integer = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
+    if is_integer && digits != number.abs().to_string() && digits != format!("{:.0}", number.abs()) {
+        return Err(
+            element.describe_mismatch(r#"an integer that a float holds exactly; use {"bigint": "DIGITS"}"#)
+        );
+    }
+    Ok(number)
+}
+
+fn format_float(number: f64) -> String {
+    match NAMED_NANS.into_iter().find(|(_, bits)| *bits == number.to_bits()) {
+        Some((name, _)) => name.to_owned(),
+        None if number.is_nan() => format!("{NAN_BITS_PREFIX}{:016x}", number.to_bits()),
+        None => format!("{number:?}").replace("inf", "Infinity"),
+    }
 }
 
 fn parse_bigint(element: Element) -> Result<BigInt, InvalidRequest> {
@@ -94,8 +124,7 @@ impl ToJson for KeyPart {
                 write_object(output, |object| object.add_field("bigint", &integer.to_string()))
             }
             Self::Number(number) if !is_safe_number(*number) => {
-                let text = format!("{number:?}").replace("inf", "Infinity");
-                write_object(output, |object| object.add_field("number", &text));
+                write_object(output, |object| object.add_field("number", &format_float(*number)));
             }
             Self::Number(number) if number.fract() == 0.0 => (*number as i64).write_json(output),
             Self::Number(number) => write_serialized(number, output),

@@ -18,6 +18,25 @@ pub fn format_json(value: &(impl ToJson + ?Sized)) -> Vec<u8> {
     output
 }
 
+/// Returns the `serde` form of `value`, with every integer beyond 2^53 - 1 as a decimal string.
+pub fn convert_to_exact_json(value: &impl serde::Serialize) -> serde_json::Value {
+    let mut document = serde_json::to_value(value).expect("every map key is a string or an integer");
+    quote_large_integers(&mut document);
+    document
+}
+
+fn quote_large_integers(document: &mut serde_json::Value) {
+    use serde_json::Value::{Array, Number, Object};
+    match document {
+        Array(elements) => elements.iter_mut().for_each(quote_large_integers),
+        Object(fields) => fields.values_mut().for_each(quote_large_integers),
+        Number(number) if number.as_i128().is_some_and(|integer| integer.abs() > MAX_SAFE_INTEGER.into()) => {
+            *document = number.to_string().into();
+        }
+        _ => {}
+    }
+}
+
 /// Appends the fields of one object.
 pub struct ObjectWriter<'a> {
     output: &'a mut Vec<u8>,

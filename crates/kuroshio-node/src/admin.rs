@@ -6,8 +6,8 @@ use axum::extract::State;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
-use kuroshio_control::Topology;
 use kuroshio_gateway::HttpError;
+use kuroshio_json::convert_to_exact_json;
 use kuroshio_proto::{InvalidRequest, NodeId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +17,7 @@ use crate::shard_task::ShardInput;
 use crate::status::{ClusterStatus, NodeStatus};
 
 type StatusResult = Result<Json<NodeStatus>, HttpError>;
+type TopologyResult = Result<Json<serde_json::Value>, HttpError>;
 
 /// The body of `POST /v1/node/force-recovery`.
 #[derive(Deserialize)]
@@ -37,6 +38,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
 }
 
 fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, InvalidRequest> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     serde_json::from_slice(body).map_err(|error| InvalidRequest::new(error.to_string()))
 }
 
@@ -64,12 +66,12 @@ async fn inject_faults(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
     get_status(node).await
 }
 
-async fn get_topology(node: State<Arc<Node>>) -> Result<Json<Arc<Topology>>, HttpError> {
-    Ok(Json(node.get_catalog().fetch_topology().await?))
+async fn get_topology(node: State<Arc<Node>>) -> TopologyResult {
+    Ok(Json(convert_to_exact_json(&node.get_catalog().fetch_topology().await?)))
 }
 
-async fn change_membership(node: State<Arc<Node>>, body: Bytes) -> Result<Json<Arc<Topology>>, HttpError> {
-    Ok(Json(node.get_catalog().change_membership(&parse_body(&body)?).await?))
+async fn change_membership(node: State<Arc<Node>>, body: Bytes) -> TopologyResult {
+    Ok(Json(convert_to_exact_json(&node.get_catalog().change_membership(&parse_body(&body)?).await?)))
 }
 
 impl Node {

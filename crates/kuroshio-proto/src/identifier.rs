@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 macro_rules! define_identifier {
     ($(#[$documentation:meta])* $name:ident($integer:ty)) => {
@@ -46,10 +46,6 @@ define_identifier!(
     RegionId(u16)
 );
 define_identifier!(
-    /// A random number that identifies one lifetime of a node's data directory.
-    DiskId(u64)
-);
-define_identifier!(
     /// A database. The catalog binds an id to a name permanently, across deletion and moves.
     DatabaseId(u64)
 );
@@ -61,6 +57,21 @@ define_regional_identifier!(
     /// A Raft group that holds many databases. Its region is their home region.
     ShardId
 );
+
+/// A random number that identifies one lifetime of a node's data directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(#[serde(deserialize_with = "deserialize_large_integer")] pub u64);
+
+/// In JSON, also accepts the decimal string that the HTTP API writes for an integer beyond 2^53 - 1.
+fn deserialize_large_integer<'a, D: Deserializer<'a>>(deserializer: D) -> Result<u64, D::Error> {
+    if !deserializer.is_human_readable() {
+        return u64::deserialize(deserializer);
+    }
+    match serde_json::Value::deserialize(deserializer)? {
+        serde_json::Value::String(digits) => digits.parse().map_err(de::Error::custom),
+        number => u64::deserialize(number).map_err(de::Error::custom),
+    }
+}
 
 impl ShardId {
     /// The region-survivable shard that holds the catalog.

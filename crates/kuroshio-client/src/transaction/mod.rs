@@ -13,10 +13,10 @@ mod write_set;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
-    Bounds, Bundle, Commit, CounterOperation, Expiry, Key, KeyRange, Mutation, MutationResult, RangeRead,
-    RejectionReason, RequestError, RequestId, Unknown, Value,
+    Bounds, Bundle, Commit, CounterOperation, Expiry, InvalidRequest, Key, KeyRange, Mutation,
+    MutationResult, RangeRead, RejectionReason, RequestError, RequestId, Unknown, Value,
 };
 use tokio::time::sleep;
 
@@ -155,13 +155,32 @@ impl Transaction {
 
     /// Adds `amount` to a counter. This causes no conflict unless the run also reads the counter.
     pub fn add_to_counter(&mut self, key: Key, amount: i64) {
-        let operation = CounterOperation::Add(amount, Bounds::default());
-        self.writes.append_mutation(Mutation::Counter { key, operation, expiry: None });
+        self.update_counter(key, CounterOperation::Add(amount, Bounds::default()), None);
+    }
+
+    /// Applies a bounded addition, a minimum or a maximum. `ttl` applies only if this creates the key.
+    pub fn update_counter(&mut self, key: Key, operation: CounterOperation, ttl: Option<Duration>) {
+        self.writes.append_mutation(Mutation::Counter { key, operation, expiry: ttl.map(convert_to_expiry) });
     }
 
     /// Appends `value` to the queue under `prefix`. The commit generates its key, so the run cannot read it.
     pub fn push_value(&mut self, prefix: Key, value: impl Into<Value>) {
         self.writes.append_mutation(Mutation::Push { prefix, value: value.into(), expiry: None });
+    }
+
+    /// Commits the writes with one check for each read.
+    async fn commit_writes(&self, database: &Database) -> CommitOutcome {
+        let checks = self.reads.build_checks();
+        if checks.len() > MAX_CHECK_COUNT {
+            let message = format!(
+                "the transaction writes and has read {} keys and range pages, expected at most {MAX_CHECK_COUNT}",
+                checks.len()
+            );
+            return CommitOutcome::NotCommitted(NotCommitted::Invalid(InvalidRequest::new_too_large(
+                message,
+            )));
+        }
+        database.commit(Bundle { checks, mutations: self.writes.mutations.clone() }).await
     }
 
     /// Caches the state in which `commit` left the keys that the run read or wrote.
@@ -222,8 +241,7 @@ impl Database {
                     Ok(TransactionOutput { value, commit: None })
                 }
                 (None, Ok(value)) => {
-                    let mutations = transaction.writes.mutations.clone();
-                    match self.commit(Bundle { checks: transaction.reads.build_checks(), mutations }).await {
+                    match transaction.commit_writes(self).await {
                         CommitOutcome::Committed(commit) => {
                             transaction.record_commit(&commit);
                             return Ok(TransactionOutput { value, commit: Some(commit) });

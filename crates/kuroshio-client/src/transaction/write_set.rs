@@ -9,7 +9,7 @@ use kuroshio_proto::{CounterOperation, Entry, Key, KeyRange, Mutation, Value};
 enum PendingWrite {
     Replace(Option<Value>),
     /// Depends on the stored value.
-    Add(i64),
+    Update(Vec<CounterOperation>),
 }
 
 #[derive(Default)]
@@ -20,13 +20,14 @@ pub(super) struct WriteSet {
     deleted_ranges: Vec<KeyRange>,
 }
 
-/// An overflow or a value of another type rejects the bundle, so the result for those is never committed.
-fn add_to_value(value: Option<Value>, amount: i64) -> Option<Value> {
-    match value {
-        None => Some(Value::Int(amount)),
-        Some(Value::Int(counter)) => Some(Value::Int(counter.wrapping_add(amount))),
-        other_type => other_type,
-    }
+/// An update that fails rejects the bundle, so the unchanged value that it leaves here is never committed.
+fn update_value(value: Option<Value>, operation: CounterOperation) -> Option<Value> {
+    let counter = match value {
+        None => None,
+        Some(Value::Int(counter)) => Some(counter),
+        other_type => return other_type,
+    };
+    operation.compute_result(counter).ok().or(counter).map(Value::Int)
 }
 
 impl WriteSet {
@@ -42,13 +43,12 @@ impl WriteSet {
                 self.writes.retain(|key, _| !range.contains_key(key));
                 self.deleted_ranges.push(range.clone());
             }
-            Mutation::Counter { key, operation: CounterOperation::Add(amount, _), .. } => {
-                let write = match self.find_write(key).unwrap_or(PendingWrite::Add(0)) {
-                    PendingWrite::Replace(value) => PendingWrite::Replace(add_to_value(value, *amount)),
-                    PendingWrite::Add(earlier_amount) => {
-                        PendingWrite::Add(earlier_amount.wrapping_add(*amount))
-                    }
-                };
+            Mutation::Counter { key, operation, .. } => {
+                let mut write = self.find_write(key).unwrap_or(PendingWrite::Update(Vec::new()));
+                match &mut write {
+                    PendingWrite::Replace(value) => *value = update_value(value.take(), *operation),
+                    PendingWrite::Update(operations) => operations.push(*operation),
+                }
                 self.writes.insert(key.clone(), write);
             }
             // The key of a push does not exist before the commit.
@@ -72,7 +72,7 @@ impl WriteSet {
         match self.find_write(key) {
             None => stored_value,
             Some(PendingWrite::Replace(value)) => value,
-            Some(PendingWrite::Add(amount)) => add_to_value(stored_value, amount),
+            Some(PendingWrite::Update(operations)) => operations.into_iter().fold(stored_value, update_value),
         }
     }
 

@@ -104,10 +104,11 @@ impl MockDatabase {
             }
             Mutation::Delete { key } => drop(self.entries.remove(key)),
             Mutation::DeleteRange { range } => self.entries.retain(|key, _| !range.contains_key(key)),
-            Mutation::Counter { key, operation: CounterOperation::Add(amount, _), .. } => {
-                let value =
-                    Value::Int(get_counter(self.entries.get(key).map(|entry| entry.value.clone())) + amount);
-                self.entries.insert(key.clone(), build_entry(key, value.clone()));
+            Mutation::Counter { key, operation, expiry } => {
+                let counter = self.entries.get(key).map(|entry| get_counter(Some(entry.value.clone())));
+                let value = Value::Int(operation.compute_result(counter).unwrap());
+                let expires_at_ms = expiry.map(|(Expiry::AfterMs(time_ms) | Expiry::AtMs(time_ms))| time_ms);
+                self.entries.insert(key.clone(), Entry { expires_at_ms, ..build_entry(key, value.clone()) });
                 return MutationResult::Value(value);
             }
             _ => panic!("unexpected mutation {mutation:?}"),

@@ -1,6 +1,7 @@
 //! The round trips and the results of `transact`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -314,5 +315,49 @@ async fn listing_follows_pages_in_both_directions() {
         let values: Vec<_> =
             entries.map_ok(|entry| get_counter(Some(entry.value))).try_collect().await.unwrap();
         assert_eq!(values, Vec::from_iter((0..10).map(|index| if reverse { 9 - index } else { index })));
+    }
+}
+
+#[tokio::test]
+async fn counter_options_reach_the_reads_of_the_run_and_the_commit() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.set_value(key!["gold"], 10);
+    let result = fixture.count_trips(async |transaction| {
+        let bounds = Bounds { min: Some(0), max: None, clamp: true };
+        transaction.update_counter(key!["gold"], CounterOperation::Add(-100, bounds), None);
+        let clamped_gold = read_gold(transaction).await?;
+        transaction.add_to_counter(key!["gold"], 7);
+        transaction.update_counter(key!["gold"], CounterOperation::Min(5), None);
+        transaction.update_counter(key!["score"], CounterOperation::Max(-3), Some(Duration::from_secs(2)));
+        Ok((clamped_gold, read_gold(transaction).await?))
+    });
+    assert_eq!(result.await, (Ok((0, 5)), 2));
+    let entries = fixture.model.lock().list_entries(&KeyRange::from_prefix(&key![]));
+    let stored: Vec<_> = entries.into_iter().map(|entry| (entry.value, entry.expires_at_ms)).collect();
+    assert_eq!(stored, [(Value::Int(5), None), (Value::Int(-3), Some(2000))]);
+}
+
+#[tokio::test]
+async fn error_for_too_many_reads_names_the_reads() {
+    let fixture = Fixture::start(|_| {}).await;
+    let (result, _) = fixture
+        .count_trips(async |transaction| {
+            transaction.get_values(&Vec::from_iter((0..101).map(|index| key![index]))).await.unwrap();
+            transaction.delete_key(key![0]);
+            Ok(())
+        })
+        .await;
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("has read 101 keys and range pages, expected at most 100"), "{message}");
+}
+
+#[tokio::test]
+async fn read_refuses_the_fields_that_it_cannot_send() {
+    let fixture = Fixture::start(|_| {}).await;
+    for request in [
+        ReadRequest { is_unpaged: true, ..Default::default() },
+        ReadRequest { min_revision: 1, ..Default::default() },
+    ] {
+        assert!(matches!(fixture.database.read(request).await, Err(RequestError::Invalid(_))));
     }
 }

@@ -1,6 +1,6 @@
 //! `kuroshio commit`: sends one bundle, and reports its outcome as text and as the exit code.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -10,9 +10,10 @@ use kuroshio_client::{
 };
 use kuroshio_json::{CommitRequest, ErrorReply, parse_json};
 use serde_json::value::RawValue;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::connection::CommonArguments;
-use super::output::{format_text, print_lines, print_table};
+use super::output::{escape_text, format_text, print_lines, print_table};
 
 const NOT_COMMITTED_EXIT_CODE: u8 = 3;
 const UNKNOWN_EXIT_CODE: u8 = 4;
@@ -105,12 +106,18 @@ pub async fn run_commit(arguments: CommitArguments) -> Result<ExitCode> {
     }
     let request_id = request_id.or(request.request_id).unwrap_or_else(generate_request_id);
     let database = common.connect_client().await?.get_database(database);
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // The process may be killed at any later point, and only the id can then resolve the outcome.
+    let id_line = format!("request_id: {}\n", escape_text(&request_id.to_string()));
+    std::io::stderr().write_all(id_line.as_bytes()).context("cannot write request_id to standard error")?;
+    let describe_signal = |name: &str| CommitOutcome::Unknown {
+        request_id: request_id.clone(),
+        cause: Unknown::new(UnknownReason::Timeout, format!("{name} arrived before the reply")),
+    };
     let outcome = tokio::select! {
         outcome = database.commit_with_id(request_id.clone(), request.bundle) => outcome,
-        Ok(()) = tokio::signal::ctrl_c() => CommitOutcome::Unknown {
-            request_id: request_id.clone(),
-            cause: Unknown::new(UnknownReason::Timeout, "SIGINT arrived before the reply"),
-        },
+        _ = interrupt.recv() => describe_signal("SIGINT"),
+        _ = terminate.recv() => describe_signal("SIGTERM"),
     };
     Ok(report_outcome(outcome, Some(&request_id), common.json))
 }

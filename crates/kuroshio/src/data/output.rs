@@ -6,7 +6,7 @@ use std::io::Write;
 use anyhow::Result;
 use chrono::{DateTime, SecondsFormat};
 use comfy_table::{Table, presets};
-use kuroshio_json::{ToJson, format_json};
+use kuroshio_json::{ToJson, convert_to_exact_json, format_json};
 use serde_json::Value as Json;
 
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +71,7 @@ fn format_cell(field: &str, value: &Json) -> String {
 pub type Record = Vec<(&'static str, Json)>;
 
 fn format_record(record: &Record) -> String {
-    Json::Object(record.iter().map(|(field, value)| (field.to_string(), value.clone())).collect()).to_string()
+    convert_to_exact_json(&Json::from_iter(record.iter().cloned())).to_string()
 }
 
 /// Prints one field per line, or one JSON object.

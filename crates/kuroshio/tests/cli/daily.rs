@@ -2,9 +2,10 @@
 
 use std::process::Stdio;
 
-use kuroshio_client::{BundleBuilder, key};
+use kuroshio_client::{BundleBuilder, DatabaseDefinition, key};
+use kuroshio_proto::DiskId;
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::common::{TestCluster, assert_failure, wait_until};
 use crate::model::{History, KEY_COUNT, commit_bundle};
@@ -116,4 +117,66 @@ async fn list_pages_and_stored_text_cannot_control_the_terminal() {
     }
     let event = run_json_command(&cluster, &watch).await;
     assert_eq!(event["changes"], json!([{"key": ["name", text], "value": {"string": text}}]));
+}
+
+#[tokio::test]
+async fn commit_prints_its_request_id_before_any_outcome() {
+    let cluster = start_cluster().await;
+    cluster.create_database("game", REGION).await;
+    let set_writers_paused = async |is_paused: bool| {
+        for node in &cluster.file.nodes {
+            let request = cluster.http.put(format!("{}/v1/node/faults", node.url));
+            let request =
+                request.bearer_auth(&cluster.file.admin_token).json(&json!({"is_writer_paused": is_paused}));
+            request.send().await.unwrap().error_for_status().unwrap();
+        }
+    };
+    set_writers_paused(true).await;
+    let mut child = build_command(&cluster, &format!("commit game {DEPOSIT}")).spawn().unwrap();
+    let first_line = BufReader::new(child.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    child.kill().await.unwrap();
+    assert_eq!(wait_for_output(child).await.stdout, b"");
+    set_writers_paused(false).await;
+
+    let request_id = first_line.strip_prefix("request_id: ").unwrap();
+    let outcome =
+        run_json_command(&cluster, &format!("commit game {DEPOSIT} --request-id {request_id}")).await;
+    assert_eq!(outcome["results"], json!([{"value": {"int": 100}}]));
+}
+
+#[tokio::test]
+async fn large_integers_are_exact_and_listed_keys_read_back() {
+    const LARGE_INTEGER: u64 = (1 << 53) + 1;
+    let cluster = start_cluster().await;
+    let mut definition = DatabaseDefinition::new("game", REGION);
+    definition.settings.initial_sequence = Some(LARGE_INTEGER);
+    definition.settings.max_size_bytes = Some(LARGE_INTEGER);
+    cluster.connect_client(REGION).await.create_database(definition).await.unwrap();
+    let (description, digits) = (run_json_command(&cluster, "db show game").await, LARGE_INTEGER.to_string());
+    assert_eq!([&description["sequence"], &description["max_size_bytes"]], [&json!(digits); 2]);
+    assert_eq!(expect_exit_code(&run_command(&cluster, "db show game").await, 0).matches(&digits).count(), 2);
+
+    let request = cluster.http.get(format!("{}/v1/cluster", cluster.file.nodes[0].url));
+    let response = request.bearer_auth(&cluster.file.admin_token).send().await.unwrap();
+    let topology: serde_json::Value = response.json().await.unwrap();
+    for node in topology["nodes"].as_object().unwrap().values() {
+        let disk = &node["spec"]["disk"];
+        assert_eq!(disk.is_string(), serde_json::from_value::<DiskId>(disk.clone()).unwrap().0 >= 1 << 53);
+    }
+
+    let numbers = [-f64::NAN, f64::NAN, f64::from_bits(u64::MAX), -0.0, 0.0, f64::INFINITY, 1e23, 5e-324];
+    let set_number =
+        |bundle: BundleBuilder, number: f64| bundle.set_value(key![number], number.to_bits().cast_signed());
+    commit_bundle(
+        &open_database(&cluster, "game").await,
+        numbers.into_iter().fold(BundleBuilder::new(), set_number),
+    )
+    .await;
+    let entries = parse_lines(&run_command(&cluster, "list game --json").await, 0);
+    let keys: Vec<_> = entries.iter().map(|entry| entry["key"].to_string()).collect();
+    assert_eq!(keys.len(), numbers.len());
+    assert_eq!(
+        parse_lines(&run_command(&cluster, &format!("get game --json {}", keys.join(" "))).await, 0),
+        entries
+    );
 }
