@@ -36,6 +36,7 @@ impl fmt::Display for Survive {
 
 /// A region. Its [`RegionId`] is its index in the region list.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RegionSpec {
     /// The name that clients use.
     pub name: String,

@@ -87,11 +87,14 @@ pub(crate) fn format_mutation(mutation: &Mutation) -> Option<Json> {
             *expiry,
         ),
         Mutation::Pop { prefix, count, min_count, into } => {
-            let (prefix, into) = (convert_to_json(prefix), convert_to_json(into));
-            (
-                json!({"op": "pop", "prefix": prefix, "count": count, "min_count": min_count, "into": into}),
-                None,
-            )
+            let object = build_object([
+                ("op", Some("pop".into())),
+                ("prefix", Some(convert_to_json(prefix))),
+                ("count", Some(json!(count))),
+                ("min_count", Some(json!(min_count))),
+                ("into", into.as_ref().map(convert_to_json)),
+            ]);
+            (object, None)
         }
         Mutation::SetVersionstamped { .. } => return None,
     };

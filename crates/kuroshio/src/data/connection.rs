@@ -63,6 +63,8 @@ impl CommonArguments {
     fn list_configs(&self, preferred_region: Option<&str>) -> Result<Vec<ClientConfig>> {
         let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let has_cluster_flag = self.cluster.is_some() || self.region.is_some();
+        // The parser misses the conflict if a subcommand separates the flags.
+        ensure!(!has_cluster_flag || self.url.is_none(), "--url cannot be used with --cluster or --region");
         if let Some(urls) = self.url.clone().or(read_variable("KUROSHIO_URL").filter(|_| !has_cluster_flag)) {
             let token = self.token.as_ref().context("a URL requires --token or KUROSHIO_TOKEN")?;
             return Ok(vec![ClientConfig::new(urls.split(',').map(str::trim), token)]);

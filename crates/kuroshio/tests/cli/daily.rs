@@ -66,6 +66,8 @@ async fn tokens_work_through_a_url_until_rotated_or_revoked() {
     assert_failure(&run_command(&cluster, &format!("token revoke {id}")).await, "no token has the id");
     let url_only = format!("list game --url {}", cluster.file.nodes[0].url);
     assert_failure(&run_command(&cluster, &url_only).await, "requires --token");
+    let two_targets = format!("db --url {} --token a list --cluster absent.json", cluster.file.nodes[0].url);
+    assert_failure(&run_command(&cluster, &two_targets).await, "--url cannot be used with --cluster");
 }
 
 #[tokio::test]
