@@ -13,13 +13,18 @@ pub mod service;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::HeaderName;
 use kuroshio_budget::ByteBudget;
 use kuroshio_control::Catalog;
 use kuroshio_routing::ClusterClient;
 use tokio::net::TcpListener;
 
 pub use crate::http::HttpError;
+pub use crate::kv_connect::KvWritePolicy;
 use crate::service::Service;
+
+/// The header of every response that streams events. Without it, nginx holds them until its buffer is full.
+const UNBUFFERED_HEADER: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");
 
 /// The node's view of itself, for `/readyz` and `/metrics`.
 pub trait NodeInspector: Send + Sync {
@@ -92,8 +97,8 @@ pub struct GatewayContext {
     pub inspector: Arc<dyn NodeInspector>,
     /// Whether `/metrics` needs no token.
     pub allows_anonymous_metrics: bool,
-    /// Whether KV Connect accepts a write without a request id through an HTTP proxy, which can apply it twice.
-    pub allows_proxied_kv_writes: bool,
+    /// The clients from which KV Connect accepts a write without a request id.
+    pub kv_write_policy: KvWritePolicy,
     /// If set, clients must use TLS. The gateway sets the ALPN protocols.
     pub tls: Option<Arc<rustls::ServerConfig>>,
     /// More routes for the same port, for the admin token. A token that may monitor every database can also
@@ -115,7 +120,7 @@ pub async fn serve_clients(
         catalog,
         inspector,
         allows_anonymous_metrics,
-        allows_proxied_kv_writes,
+        kv_write_policy,
         tls,
         admin_routes,
         limits,
@@ -123,7 +128,7 @@ pub async fn serve_clients(
     let service = Arc::new(Service::new(cluster, catalog, &limits));
     let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
         .merge(grpc::build_router(service.clone()))
-        .merge(kv_connect::build_router(service.clone(), allows_proxied_kv_writes))
+        .merge(kv_connect::build_router(service.clone(), kv_write_policy))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     let router = http::add_error_fallbacks(router);
     let server = connection::serve_connections(listener, router, tls, &service.shutdown, &limits);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_control::PlacementConfig;
+use kuroshio_gateway::KvWritePolicy;
 use kuroshio_routing::RouterConfig;
 use kuroshio_transport::{Emulation, RedundancyConfig};
 use serde::{Deserialize, Serialize};
@@ -43,8 +44,13 @@ pub struct NodeConfig {
     /// network in plain text; turn it on behind a TCP proxy that terminates TLS.
     #[serde(default)]
     pub allow_plaintext_clients: bool,
-    /// Accepts Deno KV writes without a request id through an HTTP proxy. It is off because such a write can apply
-    /// twice; turn it on only if every write is safe to repeat (`journal/safe-defaults.md`).
+    /// Declares that clients connect directly or through TCP load balancers, which permits Deno KV writes without a
+    /// request id. It is off because a node cannot detect every HTTP proxy, behind which such a write can apply
+    /// twice; turn it on if there is none (`journal/kv-resend-guard.md`).
+    #[serde(default)]
+    pub no_http_proxy: bool,
+    /// Accepts Deno KV writes without a request id from any client and through any proxy. It is off because such a
+    /// write can apply twice; turn it on only if every write is safe to repeat (`journal/kv-resend-guard.md`).
     #[serde(default)]
     pub allow_proxied_kv_writes: bool,
     /// The free space that is kept beyond what compaction needs. `None` derives it from the size of the file system.
@@ -149,6 +155,14 @@ impl NodeConfig {
             *file = path.parent().unwrap_or(path).join(&file);
         }
         Ok(config)
+    }
+
+    pub(crate) fn get_kv_write_policy(&self) -> KvWritePolicy {
+        match (self.allow_proxied_kv_writes, self.no_http_proxy) {
+            (true, _) => KvWritePolicy::AllowAllClients,
+            (false, true) => KvWritePolicy::AllowDirectClients,
+            (false, false) => KvWritePolicy::RequireRequestId,
+        }
     }
 
     /// Checks the values that their types do not constrain.

@@ -106,7 +106,7 @@ async fn serve_node(config: NodeConfig, release_freed_memory: fn()) -> Result<()
         catalog: node.get_catalog().clone(),
         inspector: node.clone(),
         allows_anonymous_metrics: config.testing.allow_anonymous_metrics,
-        allows_proxied_kv_writes: config.allow_proxied_kv_writes,
+        kv_write_policy: config.get_kv_write_policy(),
         tls: node.credentials.build_server_config()?,
         admin_routes: build_admin_routes(node.clone()),
         limits: GatewayLimits {

@@ -17,7 +17,7 @@ use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
 /// A frame starts with its payload length (3 bytes), type, flags and stream id (4 bytes): RFC 9113, 4.1.
-const FRAME_HEADER_BYTES: usize = 9;
+pub(super) const FRAME_HEADER_BYTES: usize = 9;
 const HEADERS_FRAME_TYPE: u8 = 0x1;
 const CONTINUATION_FRAME_TYPE: u8 = 0x9;
 const END_HEADERS_FLAG: u8 = 0x4;

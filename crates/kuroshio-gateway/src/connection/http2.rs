@@ -1,6 +1,7 @@
 //! One HTTP/2 connection: a task per stream, with flow control in both directions.
 
 use std::future::poll_fn;
+use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -16,13 +17,13 @@ use h2::{FlowControl, Reason, RecvStream, SendStream};
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
 use kuroshio_budget::ByteBudget;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use super::header_receipt::ReceiptTracker;
-use super::{ConnectionSlot, HANDSHAKE_TIMEOUT, STALL_TIMEOUT};
+use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, STALL_TIMEOUT};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -34,13 +35,15 @@ const MAX_STREAM_COUNT: u32 = 16_384;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn serve_http2(
-    reader: impl AsyncRead + Unpin,
+    mut reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
     router: Router,
     stall_budget: Arc<ByteBudget>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
-) -> Result<(), h2::Error> {
+) -> io::Result<()> {
+    let (settings, preface) = timeout(HANDSHAKE_TIMEOUT, ClientSettings::read_preface(&mut reader)).await??;
+    let reader = io::Cursor::new(preface).chain(reader);
     let tracker = ReceiptTracker::new();
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW_BYTES)
@@ -48,9 +51,11 @@ pub async fn serve_http2(
         .max_frame_size(MAX_FRAME_BYTES)
         .max_header_list_size(MAX_HEADER_LIST_BYTES)
         .max_concurrent_streams(MAX_STREAM_COUNT)
+        // After a pause, all calls that timed out arrive together with their resets. Such a stream occupies no more
+        // memory than an open one, and its handler does not start.
+        .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
         .handshake(tokio::io::join(reader, tracker.observe_writer(writer)));
-    let mut connection =
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Reason::SETTINGS_TIMEOUT)??;
+    let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)?;
     let ping_pong = connection.ping_pong().expect("ping_pong is taken once");
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());
     let mut shutdown = pin!(shutdown.cancelled().fuse());
@@ -58,12 +63,13 @@ pub async fn serve_http2(
         tokio::select! {
             biased;
             accepted = connection.accept() => {
-                let Some((mut request, responder)) = accepted.transpose()? else { return Ok(()) };
+                let Some((mut request, responder)) = accepted.transpose().map_err(io::Error::other)? else { return Ok(()) };
                 request.extensions_mut().insert(tracker.create_receipt(responder.stream_id().into()));
+                request.extensions_mut().insert(settings.clone());
                 slot.attach_to_request(request.extensions_mut());
                 tokio::spawn(serve_stream(router.clone(), stall_budget.clone(), request, responder));
             }
-            result = &mut confirmations => result?,
+            result = &mut confirmations => result.map_err(io::Error::other)?,
             () = &mut shutdown => connection.graceful_shutdown(),
         }
     }
@@ -82,8 +88,8 @@ async fn serve_stream(
     let remaining_bytes = content_length.unwrap_or(0);
     let (mut head, mut body) = tokio::select! {
         biased;
-        Ok(response) = router.oneshot(request.map(|stream| RequestBody { stream, remaining_bytes })) => response.into_parts(),
         _ = poll_fn(|context| responder.poll_reset(context)) => return Ok(()),
+        Ok(response) = router.oneshot(request.map(|stream| RequestBody { stream, remaining_bytes })) => response.into_parts(),
     };
     let is_complete = body.is_end_stream();
     if let Some(length) = body.size_hint().exact() {

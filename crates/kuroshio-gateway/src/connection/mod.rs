@@ -3,6 +3,7 @@
 //! HTTP/1.1 uses `hyper`. HTTP/2 uses `h2` directly, because KV Connect needs stream ids and PING frames (see
 //! [`header_receipt`]), which `hyper` does not expose.
 
+mod client_settings;
 mod header_receipt;
 mod http1;
 mod http2;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
 pub use self::slots::ConnectionSlot;
 use self::slots::SlotTable;
@@ -169,9 +171,7 @@ async fn serve_http(
     let (reader, writer) = tokio::io::split(stream);
     let reader = io::Cursor::new(first_bytes).chain(reader);
     if first_bytes == HTTP2_PREFACE_START {
-        Box::pin(http2::serve_http2(reader, writer, router, stall_budget, slot, shutdown))
-            .await
-            .map_err(io::Error::other)
+        Box::pin(http2::serve_http2(reader, writer, router, stall_budget, slot, shutdown)).await
     } else {
         http1::serve_http1(tokio::io::join(reader, writer), router, slot, shutdown)
             .await

@@ -23,6 +23,7 @@ use serde::Deserialize;
 
 use super::extract::{PathParameters, QueryParameters};
 use super::reply::{HttpResult, reply_within_budget};
+use crate::UNBUFFERED_HEADER;
 use crate::service::{FeedPage, Service, Session, Subscription};
 
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
@@ -53,7 +54,7 @@ pub async fn get_changes(
     let prefix = parameters.prefix.as_deref().map(parse_prefix).transpose()?;
     if is_stream {
         let (first_page, subscription) = service.open_subscription(session, &name, after, prefix).await?;
-        let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache")];
+        let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
         let is_position_in_url = after.is_some() && last_event_id.is_none();
         let first_chunk = if is_position_in_url || !first_page.events.is_empty() {
             format_page(first_page)

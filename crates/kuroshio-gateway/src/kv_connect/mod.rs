@@ -6,6 +6,7 @@
 mod bundle;
 mod metadata;
 mod read;
+mod resend_guard;
 mod v8;
 mod v8_sum;
 mod watch;
@@ -17,6 +18,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use denokv_proto::datapath::{KvEntry, ValueEncoding};
@@ -27,26 +29,29 @@ use kuroshio_proto::{Consistency, Entry, InvalidRequest, RequestError, Value};
 use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
+pub use self::resend_guard::KvWritePolicy;
+use crate::UNBUFFERED_HEADER;
 use crate::service::{Reservation, Service, Session};
 
 /// The elements of the largest valid request.
 const MAX_FIELD_COUNT: usize = MAX_CHECK_COUNT + MAX_MUTATION_COUNT;
 
 /// Builds the routes under `/kv`. npm's client sends eventual reads and watches to the eventual endpoint.
-pub fn build_router(service: Arc<Service>, allows_proxied_writes: bool) -> Router {
-    let write =
-        move |service, name, request| write::write_atomically(service, name, allows_proxied_writes, request);
+pub fn build_router(service: Arc<Service>, write_policy: KvWritePolicy) -> Router {
+    let write = move |service, name, request| write::write_atomically(service, name, write_policy, request);
     let read_with = |consistency| {
         post(move |service, name, request| read::read_snapshot(service, name, consistency, request))
     };
+    let watch = post(watch::watch_keys)
+        .layer(map_response(async |response: Response| ([UNBUFFERED_HEADER], response)));
     Router::new()
         .route("/kv/{name}", post(metadata::exchange_metadata))
         .route("/kv/{name}/", post(metadata::exchange_metadata))
         .route("/kv/{name}/atomic_write", post(write))
         .route("/kv/{name}/snapshot_read", read_with(Consistency::Strong))
-        .route("/kv/{name}/watch", post(watch::watch_keys))
+        .route("/kv/{name}/watch", watch.clone())
         .route("/kv/{name}/eventual/snapshot_read", read_with(Consistency::Eventual))
-        .route("/kv/{name}/eventual/watch", post(watch::watch_keys))
+        .route("/kv/{name}/eventual/watch", watch)
         .with_state(service)
 }
 

@@ -7,6 +7,7 @@
 //!   the outcome as the body. Without the acknowledgment it never submits.
 //! - npm's client (HTTP/1.1) re-sends only after certain statuses, so a submitted write fails with 400 or 409.
 //! - A write that carries a request id is idempotent. It is submitted at once, and may be answered with 503.
+//! - [`super::resend_guard`] refuses every other write.
 //!
 //! The gateway retries under one request id until `WRITE_TIMEOUT`. It uses another id for the same write only
 //! after a recorded rejection. See `journal/kv-connect.md` for the alternatives.
@@ -29,14 +30,12 @@ use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use super::bundle::KvWrite;
-use super::{AdmittedRequest, KvError, admit_request, reply_with_protobuf};
+use super::{AdmittedRequest, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
 use crate::connection::HeaderReceipt;
 use crate::service::{Service, Session};
 
 /// The time after which a write starts no further attempt.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The headers that HTTP proxies add. A proxy acknowledges the PING itself, and its own 502 makes a client re-send.
-const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto"];
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -51,20 +50,17 @@ enum WriteError {
 pub(super) async fn write_atomically(
     State(service): State<Arc<Service>>,
     Path(name): Path<String>,
-    allows_proxied_writes: bool,
+    policy: KvWritePolicy,
     mut request: Request,
 ) -> Result<Response, KvError> {
-    let proxy_header = PROXY_HEADERS.into_iter().find(|&name| request.headers().contains_key(name));
+    let resend_check = policy.check_write_without_id(&request);
     let receipt = request.extensions_mut().remove::<HeaderReceipt>();
     let AdmittedRequest { session, database, message, reservation } =
         admit_request::<AtomicWrite>(&service, &name, Access::Write, request).await?;
     let write = KvWrite::try_from(message)?;
     let is_idempotent = write.request_id.is_some();
-    if let Some(name) = proxy_header.filter(|_| !is_idempotent && !allows_proxied_writes) {
-        return Err(InvalidRequest::new(format!(
-            "the write has the header {name} of an HTTP proxy and no $request_id check, so it could apply twice; add \
-             the check, balance load at the TCP level, or set allow_proxied_kv_writes"
-        )).into());
+    if !is_idempotent {
+        resend_check.map_err(InvalidRequest::from)?;
     }
 
     if let Some(receipt) = receipt.filter(|_| !is_idempotent) {

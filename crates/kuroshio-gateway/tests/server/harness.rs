@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kuroshio_control::{
     Catalog, ClusterSpec, DatabaseDefinition, MemoryControlStorage, NodeSpec, RegionSpec,
 };
-use kuroshio_gateway::{GatewayContext, GatewayLimits, NodeInspector, serve_clients};
+use kuroshio_gateway::{GatewayContext, GatewayLimits, KvWritePolicy, NodeInspector, serve_clients};
 use kuroshio_proto::{DiskId, Operation};
 pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use reqwest::{Client, Method, RequestBuilder};
@@ -74,7 +74,7 @@ impl TestGateway {
             catalog,
             inspector,
             allows_anonymous_metrics: false,
-            allows_proxied_kv_writes: false,
+            kv_write_policy: KvWritePolicy::AllowAllClients,
             tls,
             admin_routes,
             limits,

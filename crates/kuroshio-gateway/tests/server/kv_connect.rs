@@ -13,10 +13,12 @@ use crate::harness::*;
 const WRITE_PATH: &str = "/kv/game/atomic_write";
 const DATA: u8 = 0x0;
 const HEADERS: u8 = 0x1;
+const RST_STREAM: u8 = 0x3;
 const SETTINGS: u8 = 0x4;
 const PING: u8 = 0x6;
 const END_STREAM_OR_ACK: u8 = 0x1;
 const END_HEADERS: u8 = 0x4;
+const CANCEL: u32 = 0x8;
 
 fn encode_sum(request_id: Option<&str>) -> Vec<u8> {
     let sum = Mutation {
@@ -43,6 +45,23 @@ async fn read_gold(gateway: &TestGateway) -> Option<u64> {
     reply["entries"][0]["value"]["int"].as_u64()
 }
 
+fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat()
+}
+
+fn encode_sum_frames(stream_id: u32, request_id: Option<&str>) -> Vec<u8> {
+    let authorization = format!("Bearer {ADMIN_TOKEN}");
+    let fields =
+        [(":method", "POST"), (":scheme", "http"), (":path", WRITE_PATH), ("authorization", &authorization)];
+    // Literal HPACK fields without indexing.
+    let block = fields.map(|(name, value)| {
+        [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
+    });
+    let headers = encode_frame(HEADERS, END_HEADERS, stream_id, &block.concat());
+    [headers, encode_frame(DATA, END_STREAM_OR_ACK, stream_id, &encode_sum(request_id))].concat()
+}
+
 /// An HTTP/2 client that acknowledges nothing on its own.
 struct FrameClient(TcpStream);
 
@@ -55,39 +74,31 @@ impl FrameClient {
     }
 
     async fn send_frame(&mut self, frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) {
-        let length = (payload.len() as u32).to_be_bytes();
-        let frame = [&length[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat();
-        self.0.write_all(&frame).await.unwrap();
+        self.0.write_all(&encode_frame(frame_type, flags, stream_id, payload)).await.unwrap();
     }
 
     /// Starts a sum on `stream_id`, and waits for its response headers.
     async fn start_sum(&mut self, stream_id: u32) {
-        let authorization = format!("Bearer {ADMIN_TOKEN}");
-        let fields = [
-            (":method", "POST"),
-            (":scheme", "http"),
-            (":path", WRITE_PATH),
-            ("authorization", &authorization),
-        ];
-        // Literal HPACK fields without indexing.
-        let block = fields.map(|(name, value)| {
-            [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
-        });
-        self.send_frame(HEADERS, END_HEADERS, stream_id, &block.concat()).await;
-        self.send_frame(DATA, END_STREAM_OR_ACK, stream_id, &encode_sum(None)).await;
+        self.0.write_all(&encode_sum_frames(stream_id, None)).await.unwrap();
         self.expect_frame(HEADERS, stream_id).await;
+    }
+
+    /// Returns the type, the stream id and the payload of the next frame.
+    async fn read_frame(&mut self) -> (u8, u32, Vec<u8>) {
+        let mut header = [0; 9];
+        self.0.read_exact(&mut header).await.unwrap();
+        let [high, middle, low, frame_type, _, stream_id @ ..] = header;
+        let mut payload = vec![0; u32::from_be_bytes([0, high, middle, low]) as usize];
+        self.0.read_exact(&mut payload).await.unwrap();
+        (frame_type, u32::from_be_bytes(stream_id), payload)
     }
 
     /// Returns the payload of the next DATA, HEADERS or PING frame that has one, which must be the expected frame.
     async fn expect_frame(&mut self, expected_type: u8, expected_stream_id: u32) -> Vec<u8> {
         loop {
-            let mut header = [0; 9];
-            self.0.read_exact(&mut header).await.unwrap();
-            let [high, middle, low, frame_type, _, stream_id @ ..] = header;
-            let mut payload = vec![0; u32::from_be_bytes([0, high, middle, low]) as usize];
-            self.0.read_exact(&mut payload).await.unwrap();
+            let (frame_type, stream_id, payload) = self.read_frame().await;
             if matches!(frame_type, DATA | HEADERS | PING) && !payload.is_empty() {
-                assert_eq!((frame_type, u32::from_be_bytes(stream_id)), (expected_type, expected_stream_id));
+                assert_eq!((frame_type, stream_id), (expected_type, expected_stream_id));
                 return payload;
             }
         }
@@ -148,11 +159,20 @@ async fn write_with_a_request_id_applies_once() {
 }
 
 #[tokio::test]
-async fn write_through_an_http_proxy_requires_a_request_id() {
+async fn calls_that_were_cancelled_during_a_pause_leave_the_connection_open() {
     let gateway = TestGateway::start().await;
-    for (request_id, expected_status, expected_gold) in [(None, 400, None), (Some("a"), 200, Some(100))] {
-        let request = gateway.build_request(Method::POST, WRITE_PATH).header("X-Forwarded-For", "192.0.2.1");
-        assert_eq!(request.body(encode_sum(request_id)).send().await.unwrap().status(), expected_status);
-        assert_eq!(read_gold(&gateway).await, expected_gold);
-    }
+    let mut client = FrameClient::connect(&gateway).await;
+    let cancelled_calls = (1..1000).step_by(2).flat_map(|stream_id| {
+        let cancellation = encode_frame(RST_STREAM, 0, stream_id, &CANCEL.to_be_bytes());
+        [encode_sum_frames(stream_id, Some("cancelled")), cancellation].concat()
+    });
+    // The gateway runs on this thread, so it finds many calls in its socket at once.
+    client.0.write_all(&Vec::from_iter(cancelled_calls)).await.unwrap();
+    client.0.write_all(&encode_sum_frames(1001, Some("last"))).await.unwrap();
+    let payload = loop {
+        if let (DATA, 1001, payload) = client.read_frame().await {
+            break payload;
+        }
+    };
+    assert_eq!(AtomicWriteOutput::decode(&payload[..]).unwrap().status(), AtomicWriteStatus::AwSuccess);
 }

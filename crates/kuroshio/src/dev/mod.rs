@@ -151,6 +151,8 @@ impl DevArguments {
         let Self { fsync_delay_ms, loss_percent, loss_burst_ms, .. } = *self;
         let rtt_ms = founding.spec.regions[usize::from(node.id.get_region().0)].rtt_ms.clone();
         let mut overrides = toml::toml! {
+            no_http_proxy = true
+
             [testing]
             fsync_delay_ms = fsync_delay_ms
             allow_fault_injection = true

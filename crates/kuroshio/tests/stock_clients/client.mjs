@@ -1,8 +1,9 @@
 // Opens the database at KV_URL with the stock client of the current runtime: Deno's own, or npm's @deno/kv.
+// Deno without --unstable-kv uses the latter.
 import { createRequire } from "node:module";
 import process from "node:process";
 
-export const isDeno = "Deno" in globalThis;
+export const isDeno = globalThis.Deno?.openKv !== undefined;
 const library = isDeno ? Deno : createRequire(`${process.env.TEST_TOOLS_DIRECTORY}/`)("@deno/kv");
 
 export const openKv = (url = process.env.KV_URL) =>
