@@ -8,7 +8,7 @@ leak it?
 | `import` dropped queued messages with a warning, and from a URL without one | Copy them to keys: no client would ever consume them, which is the same loss | Refuse unless `--discard-queue` is given |
 | Idle connections without a token filled the connection limit | A timeout for authentication only sets the rate at which they must reconnect. A limit per address fails behind a TCP load balancer | At the limit, evict the oldest connection that no token protects. A sixteenth is never protected, and a token has a share, so a tenant cannot do the same |
 | `/metrics` showed the version, the topology and the rate of each dedicated shard to anyone | Require `read` on `*`, like the status page: Prometheus could then read all data. A second port: one more listener and certificate, and still open to tenants in the same network | The access level `monitor`, also for the status page. `kuroshio dev`, which listens on loopback, stays open |
-| An HTTP proxy voids the rule that keeps Deno's writes at most once | The node cannot restore the rule through a proxy | Refuse a write without a request id if it has a proxy's header. A proxy that adds none is still undetected |
+| An HTTP proxy voids the rule that keeps Deno's writes at most once | The node cannot restore the rule through a proxy | Refuse a write without a request id if it has a proxy's header. A proxy that adds none was still undetected: see [kv-resend-guard.md](kv-resend-guard.md) |
 | Without systemd's `UMask`, the log, the store and a backup in an existing directory were readable by all local users | A mode at each `open`: RocksDB and `object_store` create their own files | The program sets its umask |
 | An SDK retried a deletion on another node. The first attempt, delayed on a paused node, could then delete a database that was created again | Never retry: the abandoned attempt is just as dangerous. A request id: the catalog would need records for it | The SDKs read the `revision` first, and every attempt names it. A plain `DELETE` stays unconditional |
 | The TypeScript SDK stored NaN as `null` and a `Map` as `{}` | | It throws |
