@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use kuroshio_client::{Client, DatabaseDefinition};
 use kuroshio_progress::start_byte_progress;
-use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_READ_ENTRY_COUNT, MAX_VALUE_BYTES};
 use kuroshio_proto::{Entry, Key, KeyRange, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -84,6 +84,18 @@ fn decode_value(content: Vec<u8>, encoding: i64) -> Result<Value> {
     })
 }
 
+/// Deno's own store lets a `commitVersionstamp` key and a bigint sum exceed the size limits.
+fn validate_entry_size(entry: &Entry) -> Result<()> {
+    let (key_bytes, value_bytes) = (entry.key.len(), entry.value.get_size_bytes());
+    ensure!(
+        key_bytes <= MAX_KEY_BYTES && value_bytes <= MAX_VALUE_BYTES,
+        "a key of the source has {key_bytes} bytes and its value has {value_bytes}, expected at most {MAX_KEY_BYTES} \
+         and {MAX_VALUE_BYTES}; the key is {:?}",
+        entry.key.decode_parts()?
+    );
+    Ok(())
+}
+
 impl ImportSource {
     /// Opens a KV Connect URL, which requires `token`, or a SQLite file. Refuses a source whose import
     /// could lose more than `accepted_loss`.
@@ -132,6 +144,7 @@ impl ImportSource {
             is_ordered && entries.iter().all(|entry| remainder.contains_key(&entry.key)),
             "the source returned keys that are out of order or outside the requested range"
         );
+        entries.iter().try_for_each(validate_entry_size)?;
         let end = entries.last().map_or(remainder.end.clone(), |entry| entry.key.get_successor());
         let start = std::mem::replace(&mut remainder.start, end.clone());
         Ok(Some(SourcePage { range: KeyRange { start, end }, entries }))

@@ -1,5 +1,6 @@
 // `deno_source.mjs fill TARGET` writes test data into a Deno KV database.
 // `deno_source.mjs enqueue TARGET` queues one message.
+// `deno_source.mjs set-long-key TARGET` writes a key above the size limit.
 // `deno_source.mjs compare SOURCE COPY` checks that a stock client sees the same data in both.
 import assert from "node:assert/strict";
 
@@ -21,6 +22,8 @@ if (action === "fill") {
   for (let index = 0; index < 200; index++) await source.set(["log", source.commitVersionstamp()], index);
 } else if (action === "enqueue") {
   await source.enqueue("reward", { delay: 3_600_000 });
+} else if (action === "set-long-key") {
+  await source.set(["long", "k".repeat(2034), source.commitVersionstamp()], new Uint8Array(1));
 } else {
   assert.deepEqual(await listPairs(copy, []), await listPairs(source, []));
   await copy.set(["log", copy.commitVersionstamp()], "new");

@@ -62,6 +62,13 @@ async fn sqlite_file_keeps_values_expiry_and_the_order_of_versionstamped_keys() 
     assert_failure(&run_command(&cluster, "db show other").await, "does not exist");
     let summary = run_json_command(&cluster, &format!("{import} --discard-queue")).await;
     assert_eq!(summary["verified_key_count"], SOURCE_KEY_COUNT);
+
+    run_deno(&cluster, &["set-long-key", &path]).await;
+    let import = format!("import third --home-region {REGION} --from {path} --discard-queue");
+    let output = run_command(&cluster, &import).await;
+    assert_failure(&output, "a key of the source has 2064 bytes");
+    assert_failure(&output, "\"long\"");
+    assert_failure(&run_command(&cluster, "db show third").await, "does not exist");
 }
 
 /// Forwards connections to `address`. While `is_limited`, a connection stalls after `max_reply_bytes`.
