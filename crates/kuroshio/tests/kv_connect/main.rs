@@ -3,6 +3,7 @@
 mod at_most_once;
 #[path = "../common/mod.rs"]
 mod common;
+mod differential;
 mod load_balancer;
 mod resetting_proxy;
 
@@ -32,6 +33,8 @@ fn build_script_command(runtime: Runtime, script_name: &str, url: &str, cluster:
             } else {
                 // With this flag, npm's client would delegate to `Deno.openKv`.
                 command.arg("--unstable-kv");
+                let directory = cluster.directory.path().display();
+                command.args([format!("--allow-read={directory}"), format!("--allow-write={directory}")]);
             }
             command
         }

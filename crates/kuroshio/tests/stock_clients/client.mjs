@@ -9,6 +9,10 @@ const library = isDeno ? Deno : createRequire(`${process.env.TEST_TOOLS_DIRECTOR
 export const openKv = (url = process.env.KV_URL) =>
   isDeno ? library.openKv(url) : library.openKv(url, { accessToken: process.env.DENO_KV_ACCESS_TOKEN });
 
+/** Opens the client's own SQLite store. */
+export const openLocalKv = (path) => library.openKv(path);
+export const { KvU64 } = library;
+
 export async function listEntries(kv, selector, options) {
   const entries = [];
   for await (const entry of kv.list(selector, options)) entries.push(entry);

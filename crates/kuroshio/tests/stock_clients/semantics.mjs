@@ -99,6 +99,35 @@ const cases = {
     await reader.cancel();
   },
 
+  async watchFramesAreSnapshotsDuringWrites(prefix) {
+    // The node caches the smaller value, and reads the larger one again for each frame.
+    for (const length of [1, 60_000]) {
+      const keys = ["constant", "first", "second"].map((name) => [...prefix, length, name]);
+      const addToBoth = () => kv.atomic().sum(keys[1], 1n).sum(keys[2], 1n).commit();
+      await Promise.all([kv.set(keys[0], "x".repeat(length)), addToBoth()]);
+      const reader = kv.watch(keys, { raw: true }).getReader();
+      const writers = Array.from({ length: 8 }, async () => {
+        for (let index = 0; index < 25; index++) await addToBoth();
+      });
+      for (let total = 0n; total < 201n;) {
+        const [constant, first, second] = (await reader.read()).value.map((entry) => entry.value);
+        assert.deepEqual([constant?.length, second], [length, first]);
+        assert.ok(first.value > total, `the total ${first.value} follows ${total}`);
+        total = first.value;
+      }
+      await Promise.all([...writers, reader.cancel()]);
+    }
+  },
+
+  async counterUpdatesRemoveTheExpiry(key) {
+    for (const operation of ["sum", "min", "max"]) {
+      await kv.atomic().sum(key, 0n).commit();
+      await kv.set(key, await readValue(key), { expireIn: 86_400_000 });
+      await kv.atomic()[operation](key, 100n).commit();
+      assert.equal((await callNative("read", { keys: [key] })).entries[0].expires_at_ms, undefined);
+    }
+  },
+
   async nativeValues(prefix) {
     const document = '{"a":[1,-2.5,1e400,4294967296,null,true,{}],"7":"é😀","__proto__":{"x":[]},"":""}';
     const mutations = [`{"json":${document}}`, '{"string":"é😀"}', '{"int":5}'].map(
