@@ -63,15 +63,17 @@ function appendCheck(bundle, { key, versionstamp, equals, at_least, at_most, ran
 
 /** `target` is a bundle or a transaction. */
 function appendMutation(target, mutation) {
-  const { op, key, prefix, range, value, amount, min, max, clamp, count, min_count, into, ttl_ms: ttlMs } = mutation;
-  if (op === "set") target.setValue(key, parseValue(value), { ttlMs });
+  const { op, key, prefix, range, value, amount, min, max, clamp, count, min_count, into, ttl_ms } = mutation;
+  const fields = Object.entries({ min, max, clamp, into, minCount: min_count, ttlMs: ttl_ms });
+  const options = Object.fromEntries(fields.filter(([, field]) => field !== undefined && field !== null));
+  if (op === "set") target.setValue(key, parseValue(value), options);
   else if (op === "delete") target.deleteKey(key);
   else if (op === "delete_range") target.deleteRange(range);
-  else if (op === "add") target.addToCounter(key, BigInt(amount), { min, max, clamp, ttlMs });
-  else if (op === "min") target.keepMinimum(key, BigInt(amount), { ttlMs });
-  else if (op === "max") target.keepMaximum(key, BigInt(amount), { ttlMs });
-  else if (op === "push") target.pushValue(prefix, parseValue(value), { ttlMs });
-  else target.popEntries(prefix, count, { minCount: min_count, into: into ?? undefined });
+  else if (op === "add") target.addToCounter(key, BigInt(amount), options);
+  else if (op === "min") target.keepMinimum(key, BigInt(amount), options);
+  else if (op === "max") target.keepMaximum(key, BigInt(amount), options);
+  else if (op === "push") target.pushValue(prefix, parseValue(value), options);
+  else target.popEntries(prefix, count, options);
 }
 
 await serveCommands({

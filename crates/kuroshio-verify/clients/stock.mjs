@@ -1,6 +1,7 @@
 // Runs commands through an unmodified Deno KV client: Deno's own, or npm's @deno/kv on Node.js.
 import { Buffer } from "node:buffer";
 import { createRequire } from "node:module";
+import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chooseElement, config, decodeBase64, encodeBase64, serveCommands } from "./protocol.mjs";
 
@@ -10,6 +11,9 @@ const RECONNECTION_DELAY_MS = 100;
 
 const library = globalThis.Deno ?? createRequire(`${config.packageDirectory}/`)("@deno/kv");
 const nodes = config.nodes.map(({ url }) => ({ url, pendingCount: 0, handles: new Map() }));
+
+// In @deno/kv, `close` causes one if the connection of an earlier watch broke.
+process.on("unhandledRejection", (error) => console.error(error));
 
 function openHandle({ url, handles }, database) {
   if (!handles.has(database)) {
@@ -75,7 +79,7 @@ await serveCommands({
     while (!signal.aborted) {
       const readFrames = async (kv) => {
         if (signal.aborted) return;
-        // Without `raw`, @deno/kv turns a broken connection into an unhandled rejection, which ends the process.
+        // Without `raw`, @deno/kv neither reconnects nor fails the stream after a broken connection.
         reader = kv.watch(keys, { raw: !globalThis.Deno }).getReader();
         for (let frame; !(frame = await reader.read()).done;) sendResult({ entries: frame.value.map(formatEntry) });
       };

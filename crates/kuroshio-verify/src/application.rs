@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use kuroshio_checker::{ApplicationCall, Exchange, Generator, WriteResult};
 use kuroshio_proto::{
-    Bundle, ChangesRequest, ChangesResponse, Check, CounterOperation, Mutation, Operation, ReadRequest,
-    Response, key,
+    Bounds, Bundle, ChangesRequest, ChangesResponse, Check, CounterOperation, Mutation, Operation,
+    ReadRequest, Response, key,
 };
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
@@ -193,7 +193,7 @@ impl Application<'_> {
 
     async fn run_transaction(&self) -> Result<()> {
         let (read, mut mutations) = self.generator.lock().generate_transaction();
-        mutations.retain(|mutation| format_mutation(mutation).is_some());
+        mutations.retain(is_sdk_mutation);
         let parameters = json!({
             "keys": convert_to_json(&read.keys),
             "ranges": Json::from_iter(read.ranges.iter().map(|read| format_range(&read.range))),
@@ -226,12 +226,21 @@ impl Application<'_> {
     }
 }
 
+/// The TypeScript SDK has the mutations of the JSON API, but refuses `clamp` without a bound.
+fn is_sdk_mutation(mutation: &Mutation) -> bool {
+    const UNBOUNDED_CLAMP: Bounds = Bounds { min: None, max: None, clamp: true };
+    !matches!(mutation, Mutation::Counter { operation: CounterOperation::Add(_, UNBOUNDED_CLAMP), .. })
+        && format_mutation(mutation).is_some()
+}
+
 fn format_sdk_command(operation: &Operation) -> Option<(&'static str, Json)> {
     // `BundleBuilder` would send two checks, which is another bundle.
     let has_two_bounds =
         |check: &Check| matches!(check, Check::Counter { at_least: Some(_), at_most: Some(_), .. });
     Some(match operation {
-        Operation::Commit { request_id, bundle, .. } if !bundle.checks.iter().any(has_two_bounds) => {
+        Operation::Commit { request_id, bundle, .. }
+            if !bundle.checks.iter().any(has_two_bounds) && bundle.mutations.iter().all(is_sdk_mutation) =>
+        {
             ("commit", format_commit(request_id, bundle)?)
         }
         Operation::Cancel(request_id) => ("cancel", json!({"request_id": request_id.to_string()})),

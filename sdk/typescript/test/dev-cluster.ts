@@ -37,7 +37,7 @@ function listenOnPort(port: number): Promise<Server | undefined> {
 }
 
 /** Reserves a block of ports for the life of this process, by listening on its last port. */
-async function reserveBasePort(): Promise<number> {
+export async function reserveBasePort(): Promise<number> {
   for (let basePort = 23_000; basePort < 24_000; basePort += PORT_BLOCK_SIZE) {
     if (!(await listenOnPort(basePort + PORT_BLOCK_SIZE - 1))) continue;
     const server = await listenOnPort(basePort);
