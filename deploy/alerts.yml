@@ -35,6 +35,14 @@ groups:
           summary: "Shard {{ $labels.shard }} has a lagging member or fewer than 3 voters"
           runbook: A node is down
 
+      - alert: KuroshioShardLacksFailureDomains
+        expr: max by (shard) (kuroshio_replica_lacks_failure_domains) == 1
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The loss of one zone or region would leave shard {{ $labels.shard }} without a majority of its voters"
+          runbook: Too few failure domains
+
       - alert: KuroshioRequestsTimeOut
         expr: rate(kuroshio_router_timeouts_total[2m]) > 1
         for: 2m

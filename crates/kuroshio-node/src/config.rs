@@ -53,6 +53,10 @@ pub struct NodeConfig {
     /// write can apply twice; turn it on only if every write is safe to repeat (`journal/kv-resend-guard.md`).
     #[serde(default)]
     pub allow_proxied_kv_writes: bool,
+    /// Reports a region with fewer than 3 zones as a notice and not as a problem. It is off because the loss of one
+    /// zone can destroy that region's databases; turn it on where no third zone exists (`journal/failure-domains.md`).
+    #[serde(default)]
+    pub allow_fewer_zones: bool,
     /// The free space that is kept beyond what compaction needs. `None` derives it from the size of the file system.
     pub disk_reserve_mib: Option<u32>,
     /// The time for which a stopping node fails `/readyz` and still accepts clients. It lets a load balancer

@@ -2,17 +2,22 @@
 
 use std::sync::atomic::Ordering;
 
-use kuroshio_control::Topology;
+use kuroshio_control::{DeficitReport, Topology};
 use kuroshio_gateway::NodeInspector;
 use kuroshio_proto::{NodeId, ShardId};
-use kuroshio_replica::ReplicaStatus;
+use kuroshio_replica::{ReplicaStatus, Role};
 
 use crate::activity::{Window, read_memory_bytes};
 use crate::node::Node;
 use crate::status::{DatabaseReport, LatencyReport, LinkReport, NodeStatus, ReplicaReport};
 
 impl ReplicaReport {
-    fn new(topology: &Topology, shard: ShardId, status: &ReplicaStatus) -> Self {
+    fn new(
+        topology: &Topology,
+        shard: ShardId,
+        status: &ReplicaStatus,
+        domain_deficit: Option<DeficitReport>,
+    ) -> Self {
         let list_names = |nodes: &[NodeId]| nodes.iter().map(|&node| topology.get_node_name(node)).collect();
         Self {
             shard: shard.to_string(),
@@ -23,6 +28,7 @@ impl ReplicaReport {
             is_ready: status.is_ready,
             waiting_for: list_names(&status.waiting_for),
             unhealthy_members: list_names(&status.unhealthy_members),
+            domain_deficit,
             commit_index: status.commit_index,
             applied_index: status.applied_index,
         }
@@ -86,7 +92,18 @@ impl Node {
 
     fn list_replica_reports(&self, topology: &Topology) -> Vec<ReplicaReport> {
         let reports = self.list_shard_reports();
-        reports.iter().map(|(&shard, report)| ReplicaReport::new(topology, shard, &report.status)).collect()
+        reports
+            .iter()
+            .map(|(&shard, report)| {
+                ReplicaReport::new(topology, shard, &report.status, self.assess_voters(shard, &report.status))
+            })
+            .collect()
+    }
+
+    /// Returns the domain deficit of a shard that this node leads. A follower's list of voters may be outdated.
+    pub(crate) fn assess_voters(&self, shard: ShardId, status: &ReplicaStatus) -> Option<DeficitReport> {
+        let voters = (status.role == Role::Leader).then_some(&status.voters)?;
+        self.get_catalog().assess_voters(shard, voters, self.config.allow_fewer_zones)
     }
 
     fn list_problems(&self, topology: &Topology, replicas: &[ReplicaReport]) -> Vec<String> {

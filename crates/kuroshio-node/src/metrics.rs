@@ -99,11 +99,15 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
 }
 
 fn register_shard_metrics(registry: &mut Registry, node: &Node) {
-    let reports: Vec<_> = node
-        .list_shard_reports()
-        .into_iter()
-        .map(|(shard, report)| (vec![("shard", shard.to_string())], report))
-        .collect();
+    let (mut reports, mut deficits) = (Vec::new(), Vec::new());
+    for (shard, report) in node.list_shard_reports() {
+        let labels = vec![("shard", shard.to_string())];
+        deficits.push((labels.clone(), node.assess_voters(shard, &report.status)));
+        reports.push((labels, report));
+    }
+    register_metrics!(registry, &deficits, |deficit| {
+        add_gauge "replica_lacks_failure_domains" "Whether the leader's voters are in too few zones or regions" = u8::from(deficit.as_ref().is_some_and(|report| !report.is_accepted));
+    });
     register_metrics!(registry, &reports, |report| {
         add_gauge "replica_is_leader" "Whether the replica leads its shard" = u8::from(report.status.role == Role::Leader);
         add_gauge "replica_is_ready" "Whether the replica has caught up" = u8::from(report.status.is_ready);

@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_control::{RegionSpec, get_control_shard};
+use kuroshio_control::{
+    DeficitReport, RegionSpec, describe_domain_deficits, describe_region_limit, get_control_shard,
+};
 use kuroshio_proto::{RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +82,8 @@ pub struct ReplicaReport {
     pub waiting_for: Vec<String>,
     /// On a leader, the names of the nodes whose replicas do not answer or have not caught up.
     pub unhealthy_members: Vec<String>,
+    /// On a leader, a zone or region whose loss would leave no majority of the voters.
+    pub domain_deficit: Option<DeficitReport>,
     /// The highest log index that is known to be committed.
     pub commit_index: u64,
     /// The highest log index that the state store reflects.
@@ -155,6 +159,8 @@ impl NodeAnswer {
 pub struct ClusterStatus {
     /// Everything that is unhealthy, as `NODE: CAUSE`, `region NAME: CAUSE` or `catalog: CAUSE`. It is empty in a healthy cluster.
     pub problems: Vec<String>,
+    /// The failures that the cluster cannot survive by the operator's choice. They do not make it unhealthy.
+    pub notices: Vec<String>,
     /// The regions with their configured round-trip times.
     pub regions: Vec<RegionSpec>,
     /// The answer of each node.
@@ -183,6 +189,15 @@ fn list_control_problems(regions: &[RegionSpec], nodes: &[NodeAnswer]) -> Vec<St
         }
     }
     problems
+}
+
+/// Describes the domain deficits that leaders report with the given `is_accepted`.
+fn list_deficit_messages(nodes: &[NodeAnswer], is_accepted: bool) -> Vec<String> {
+    let replicas = nodes.iter().filter_map(|node| node.status.as_ref()).flat_map(|status| &status.replicas);
+    describe_domain_deficits(replicas.filter_map(|replica| {
+        let report = replica.domain_deficit.as_ref().filter(|report| report.is_accepted == is_accepted)?;
+        Some((replica.shard.clone(), report.deficit.clone()))
+    }))
 }
 
 impl ClusterStatus {
@@ -221,6 +236,9 @@ impl ClusterStatus {
                 shards.join(", ")
             )
         }));
-        Self { problems, regions, nodes }
+        problems.extend(list_deficit_messages(&nodes, false));
+        let mut notices = list_deficit_messages(&nodes, true);
+        notices.extend(describe_region_limit(nodes.iter().map(|node| &node.region)));
+        Self { problems, notices, regions, nodes }
     }
 }

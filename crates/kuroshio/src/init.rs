@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_control::NodeSpec;
+use kuroshio_control::{NodeSpec, describe_region_limit};
 use kuroshio_node::files::{read_text_file, read_toml_file, write_json_file, write_private_file};
 use kuroshio_proto::{DiskId, NodeId, RegionId};
 use serde::Deserialize;
@@ -149,6 +149,11 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     };
     let configs: Vec<String> =
         plan.nodes.iter().zip(&founding.spec.nodes).map(render_config).collect::<Result<_>>()?;
+    let allow_fewer_zones = plan.config.get("allow_fewer_zones") == Some(&true.into());
+    let notices = founding.spec.validate_failure_domains(allow_fewer_zones)?;
+    for notice in notices.into_iter().chain(describe_region_limit(&plan.regions)) {
+        println!("Notice: {notice}");
+    }
     founding.write_founding(directory)?;
     for (node, config) in plan.nodes.iter().zip(configs) {
         write_private_file(&get_node_directory(directory, &node.name).join(CONFIG_FILE), config.as_bytes())?;

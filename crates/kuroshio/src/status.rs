@@ -67,7 +67,8 @@ fn format_status(status: &ClusterStatus) -> String {
         [] => "The cluster is healthy.".to_owned(),
         problems => format!("The cluster is unhealthy:\n  {}", problems.join("\n  ")),
     };
-    format!("{}\n\n{verdict}", table.trim_fmt())
+    let notices: String = status.notices.iter().map(|notice| format!("Notice: {notice}\n")).collect();
+    format!("{}\n\n{notices}{verdict}", table.trim_fmt())
 }
 
 pub fn run_status(arguments: &StatusArguments) -> Result<ExitCode> {

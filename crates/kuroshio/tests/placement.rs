@@ -118,6 +118,14 @@ impl TestCluster {
         String::from_utf8(command.output().await.unwrap().stdout).unwrap()
     }
 
+    /// Waits until `kuroshio status` has a problem that contains `text`.
+    async fn wait_for_problem(&self, text: &str) {
+        wait_until(&format!("the status has the problem {text:?}"), async || {
+            self.run_status(&[]).await.split_once("The cluster is unhealthy")?.1.contains(text).then_some(())
+        })
+        .await;
+    }
+
     /// Waits until the node's stored copy of the catalog has all earlier changes. The node stores its copy in order,
     /// so a later change that it serves proves them durable.
     async fn wait_for_stored_catalog(&mut self, name: &str) {
@@ -328,6 +336,7 @@ async fn replication_is_restored_after_a_destroyed_node_and_a_destroyed_zone() {
     let is_repaired = |topology: &Topology| zone_nodes.iter().all(|name| count_replicas(topology, name) == 0);
     assert_eq!(count_min_zones(&cluster.wait_for_placement("the zone is replaced", is_repaired).await), 2);
 
+    cluster.wait_for_problem(r#"the active nodes are in the zones ["a", "c"], expected at least 3"#).await;
     cluster.run_command("drain us-east-1").await.unwrap();
     cluster.run_command("remove us-east-1").await.unwrap();
     for name in zone_nodes {
@@ -336,6 +345,8 @@ async fn replication_is_restored_after_a_destroyed_node_and_a_destroyed_zone() {
     cluster
         .wait_for_placement("every shard spans three zones", |topology| count_min_zones(topology) == 3)
         .await;
+    let status = cluster.run_status(&["--wait-s=120"]).await;
+    assert!(status.contains("The cluster is healthy"), "{status}");
     writer.stop_and_verify().await;
 }
 
@@ -456,6 +467,18 @@ async fn destroyed_region_is_replaced_unaided_and_then_retired() {
     writer.stop_and_verify().await;
 
     assert_eq!(cluster.file.nodes.len(), 6);
+    // With 2 regions, no database becomes region-survivable, and the cluster is unhealthy while one is.
+    cluster.wait_for_problem("expected at least 3 regions").await;
+    let node_name = &cluster.file.nodes[0].name;
+    let [deleted_name, moved_name] = [0, 1].map(|index| format!("{home}-region-{index}"));
+    client.delete_database(&deleted_name).await.unwrap();
+    for (method, path) in [("PUT", "new"), ("PUT", &deleted_name)] {
+        let body = Some(json!({"home_region": new_home, "survive": "region"}));
+        let (status, reply) =
+            cluster.send_request(node_name, method, &format!("/v1/databases/{path}"), body).await;
+        assert!(status == 400 && reply.to_string().contains("requires 3 regions"), "{path}: {reply}");
+    }
+    client.move_database(&moved_name, new_home, Some(kuroshio_client::Survive::Zone)).await.unwrap();
     let status = cluster.run_status(&["--wait-s=120"]).await;
     assert!(status.contains("The cluster is healthy"), "{status}");
     Writer::start(other_databases).stop_and_verify().await;

@@ -122,7 +122,10 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             session
                 .change_membership(&MembershipChange::AddRegion(RegionSpec { name: name.clone(), rtt_ms }))
                 .await?;
-            println!("Added region {name}. It accepts databases once its first node runs.");
+            println!(
+                "Added region {name}. It accepts databases once its first node runs, and the cluster is \
+                 unhealthy from then until the region has nodes in 3 zones."
+            );
         }
         ClusterCommand::AddNode(arguments) => join::add_node(&mut session, &arguments).await?,
         ClusterCommand::RetireRegion(arguments) => {

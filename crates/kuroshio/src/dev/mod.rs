@@ -21,6 +21,7 @@ use crate::region_matrix::RegionMatrix;
 
 const DEFAULT_REGION_COUNT: usize = 3;
 const DEFAULT_NODES_PER_REGION: u16 = 3;
+const ZONE_NAMES: [&str; 3] = ["a", "b", "c"];
 const DEFAULT_BASE_PORT: u16 = 4500;
 /// Node `i` serves clients on `base_port + i` and peers on `base_port + MAX_NODE_COUNT + i`.
 const MAX_NODE_COUNT: u16 = 1000;
@@ -106,7 +107,7 @@ impl DevArguments {
                 nodes.push(NodeSpec {
                     id: NodeId::new(RegionId(region_index), index),
                     name: format!("{}-{}", region.name, index + 1),
-                    zone: ["a", "b", "c"][usize::from(index % 3)].to_owned(),
+                    zone: ZONE_NAMES[usize::from(index) % ZONE_NAMES.len()].to_owned(),
                     peer_address: build_address(port + MAX_NODE_COUNT).to_string(),
                     client_url: format!("http://{}", build_address(port)),
                     disk: DiskId(rand::random()),
@@ -163,6 +164,9 @@ impl DevArguments {
             loss_percent = loss_percent
             loss_burst_ms = loss_burst_ms
         };
+        if founding.spec.nodes.len() < ZONE_NAMES.len() * founding.spec.regions.len() {
+            overrides.insert("allow_fewer_zones".into(), true.into());
+        }
         for table in &self.overrides {
             merge_table(&mut overrides, table);
         }

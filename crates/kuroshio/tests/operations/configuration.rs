@@ -110,7 +110,7 @@ fn example_plan_is_valid_with_each_form_of_tls() {
         (PLAN_TEXT.replace("#shared_hosts", "shared_hosts"), "https://us-east-1.example.com:4500", true),
         (PLAN_TEXT.replace("us-east-1.example.com", "2001:db8::1"), "https://[2001:db8::1]:4500", true),
         (
-            remove_lines(&["shared_hosts", "client_authority_file"]),
+            remove_lines(&["shared_hosts", "permitted_hosts", "client_authority_file"]),
             "https://us-east-1.example.com:4500",
             false,
         ),
@@ -129,6 +129,20 @@ fn example_plan_is_valid_with_each_form_of_tls() {
 }
 
 #[test]
+fn plan_with_two_zones_and_the_declaration_is_accepted_with_notices() {
+    let plan = PLAN_TEXT
+        .replace("zone = \"c\"", "zone = \"b\"")
+        .replace("#stop_delay_ms = 5000", "allow_fewer_zones = true");
+    let output = run_init(&TempDir::new().unwrap(), &plan);
+    assert_success(&output);
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        text.contains("Notice: region japan: the loss of zone") && text.contains("Notice: catalog:"),
+        "{text}"
+    );
+}
+
+#[test]
 fn invalid_plan_names_the_field_and_writes_nothing() {
     let directory = TempDir::new().unwrap();
     for (valid_text, invalid_text, expected_text) in [
@@ -137,6 +151,9 @@ fn invalid_plan_names_the_field_and_writes_nothing() {
         ("japan-2.example.com", "japan-2.example.com:4500", "the host of node \"japan-2\""),
         ("name = \"japan-2\"", "name = \"../japan-2\"", "node name \"../japan-2\" is invalid"),
         ("name = \"japan-2\"", "name = \"japan-1\"", "japan-1"),
+        ("zone = \"c\"", "zone = \"b\"", "region japan: the loss of zone \"b\""),
+        ("zone = \"c\"", "zone = \"B\"", "zone of node \"us-east-3\" is \"B\", expected \"b\""),
+        ("zone = \"c\"", "zone = \"\"", "zone of node \"us-east-3\" is \"\""),
         ("[150, 0],", "", "rtt_ms has 1 rows, expected 2"),
         ("#peer_port = 4501", "peer_port = 4500", "client_port 4500 and peer_port 4500"),
         ("#stop_delay_ms", "stop_delay", "unknown field `stop_delay`"),

@@ -5,6 +5,7 @@ mod common;
 
 mod configuration;
 mod deployment;
+mod failure_domains;
 mod formats;
 mod full_disk;
 mod load;

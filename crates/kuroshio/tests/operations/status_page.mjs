@@ -32,6 +32,7 @@ try {
 
   await signIn(VIEWER_TOKEN);
   await waitForText("#health", "Healthy");
+  await waitForText("#notices li", "the loss of that region would stop the catalog");
   await waitForText("#summary", "6 of 6");
   await waitForText("#regions tr", /us-west3 of 3/);
   await waitForText("#links tr", /us-east–\d+ ms \d+\.\d%/);
@@ -53,7 +54,7 @@ try {
     const text = await (await interception.fetch()).text();
     await interception.fulfill({ contentType: "application/json", body: text.replace(/us-west|game/g, markup) });
   });
-  for (const id of ["problems", "latencies", "regions", "links", "databases", "nodes"]) await waitForText(`#${id}`, markup);
+  for (const id of ["problems", "notices", "latencies", "regions", "links", "databases", "nodes"]) await waitForText(`#${id}`, markup);
   assert.equal(await page.locator("img, b").count(), 0);
   await page.unrouteAll({ behavior: "wait" });
 

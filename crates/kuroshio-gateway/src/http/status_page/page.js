@@ -155,7 +155,9 @@ function renderCluster(cluster) {
   const healthText = problems.length === 0 ? "Healthy" : `${problems.length} problem${problems.length > 1 ? "s" : ""}`;
   getElement("health").replaceChildren(createState(problems.length === 0, healthText));
   getElement("source").textContent = `${location.host} · ${new Date().toLocaleTimeString("en-GB")}`;
-  getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", "", problem)));
+  for (const id of ["problems", "notices"]) {
+    getElement(id).replaceChildren(...cluster[id].map((message) => createElement("li", "", message)));
+  }
   const routes = listRoutes(cluster);
   renderSummary(cluster, routes);
   renderLatencies(routes);
