@@ -37,6 +37,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
       operationId: moveDatabase
+      parameters: [$ref: "#/components/parameters/Revision"]
       summary: Starts an online move. It has ended once the database's moving_to is null.
       requestBody:
         required: true
@@ -127,6 +128,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     put:
       operationId: putDatabase
+      parameters: [$ref: "#/components/parameters/Revision"]
       summary: Creates a database, or updates the given settings.
       requestBody:
         required: true
@@ -162,13 +164,10 @@ paths:
       operationId: deleteDatabase
       summary: Deletes a database with all its keys.
       parameters:
-        - {name: revision, in: query, description: A database of another revision is a conflict., schema: {type: integer, minimum: 0}}
+        - {name: revision, in: query, required: true, description: A database of another revision is a conflict., schema: {type: integer, minimum: 0}}
       responses:
-        "200":
-          description: The database is deleted.
-          content:
-            application/json:
-              schema: {type: object, additionalProperties: false, required: [deleted], properties: {deleted: {const: true}}}
+        "200": {$ref: "#/components/responses/Deletion"}
+        "202": {$ref: "#/components/responses/Deletion"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/databases:
@@ -247,17 +246,23 @@ paths:
                   tokens: {type: array, items: {$ref: "#/components/schemas/TokenRecord", unevaluatedProperties: false}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tokens/confirm:
+    post:
+      operationId: confirmTokens
+      summary: Verifies that every node has all earlier rotations and revocations. It changes no token.
+      responses:
+        "200": {$ref: "#/components/responses/Confirmation"}
+        "202": {$ref: "#/components/responses/Confirmation"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/tokens/{id}:
     parameters: [$ref: "#/components/parameters/TokenId"]
     delete:
       operationId: revokeToken
       summary: Revokes a token.
       responses:
-        "200":
-          description: The token is revoked.
-          content:
-            application/json:
-              schema: {type: object, additionalProperties: false, required: [revoked], properties: {revoked: {const: true}}}
+        "200": {$ref: "#/components/responses/Revocation"}
+        "202": {$ref: "#/components/responses/Revocation"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/tokens/{id}/rotate:
@@ -267,6 +272,7 @@ paths:
       summary: Replaces a token with one that has the same id and permissions.
       responses:
         "200": {$ref: "#/components/responses/IssuedToken"}
+        "202": {$ref: "#/components/responses/IssuedToken"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/cluster:
@@ -408,6 +414,11 @@ components:
 
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/DatabaseName"}}
+    Revision:
+      name: revision
+      in: query
+      description: The request is a conflict unless the database that had this revision exists. With 0, a PUT only creates.
+      schema: {type: integer, minimum: 0}
     TokenId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
 
   responses:
@@ -430,6 +441,15 @@ components:
             additionalProperties: false
             required: [name, home_region, created]
             properties: {name: {type: string}, home_region: {type: string}, created: {type: boolean}}
+    Deletion:
+      description: With status 202, unconfirmed_nodes is not empty and the request can be repeated.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}
+    Revocation:
+      description: With status 202, unconfirmed_nodes is not empty and the request can be repeated.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+    Confirmation:
+      description: With status 202, unconfirmed_nodes is not empty and the request can be repeated.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Confirmation"}}}
     IssuedToken:
       description: The only copy of the token.
       content:
@@ -438,7 +458,7 @@ components:
             $ref: "#/components/schemas/TokenRecord"
             unevaluatedProperties: false
             required: [token]
-            properties: {token: {type: string}}
+            properties: {token: {type: string}, unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}}
     Topology:
       description: The regions, nodes and shards, each by its id.
       content:
@@ -768,6 +788,24 @@ components:
       required: [name]
       properties:
         name: {$ref: "#/components/schemas/DatabaseName"}
+        revision: {type: integer, minimum: 0, description: "In a bulk creation, it acts like the query parameter of a PUT."}
+
+    UnconfirmedNodes: {type: array, items: {type: string}, description: The nodes that have not confirmed the change.}
+    Deletion:
+      type: object
+      additionalProperties: false
+      required: [deleted, unconfirmed_nodes]
+      properties: {deleted: {type: boolean}, unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}}
+    Revocation:
+      type: object
+      additionalProperties: false
+      required: [revoked, unconfirmed_nodes]
+      properties: {revoked: {type: boolean}, unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}}
+    Confirmation:
+      type: object
+      additionalProperties: false
+      required: [unconfirmed_nodes]
+      properties: {unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}}
 
     TokenDefinition:
       type: object

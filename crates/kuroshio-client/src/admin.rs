@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use kuroshio_grpc::{parse_status, v1};
 use kuroshio_proto::{DatabaseSettings, RequestError, Unknown, UnknownReason};
 use tokio::time::{sleep, timeout};
@@ -14,6 +15,7 @@ use crate::connection::GatewayStub;
 use crate::retry::draw_backoff;
 
 const CREATION_CHUNK_LENGTH: usize = 1000;
+const CONCURRENT_DESCRIPTION_COUNT: usize = 64;
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A request that a database exist.
@@ -73,7 +75,7 @@ impl DatabaseDefinition {
 
 impl From<DatabaseDefinition> for v1::DatabaseDefinition {
     fn from(DatabaseDefinition { name, home_region, survive, settings }: DatabaseDefinition) -> Self {
-        Self { name, home_region, survive: survive.map(Into::into), settings: Some(settings) }
+        Self { name, home_region, survive: survive.map(Into::into), settings: Some(settings), revision: None }
     }
 }
 
@@ -88,13 +90,24 @@ impl From<v1::DatabaseDefinition> for DatabaseRecord {
     }
 }
 
+/// Fails unless `unconfirmed_nodes` is empty. `risk` says what those nodes may still do.
+pub(crate) fn require_confirmation(unconfirmed_nodes: &[String], risk: &str) -> Result<(), RequestError> {
+    if unconfirmed_nodes.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "the change is recorded, but these nodes have not confirmed it and may still {risk}: {}; repeat the \
+         call once they are reachable",
+        unconfirmed_nodes.join(", ")
+    );
+    Err(Unknown::new(UnknownReason::Unavailable, message).into())
+}
+
 impl Client {
     /// Creates a database, or updates the given settings of an existing one. Returns false if it existed, which
-    /// includes its creation by an earlier attempt of this call.
+    /// includes its creation by an earlier attempt of this call. No delayed attempt changes a later database of the name.
     pub async fn create_database(&self, definition: DatabaseDefinition) -> Result<bool, RequestError> {
-        let request = v1::DatabaseDefinition::from(definition);
-        let send = |mut stub: GatewayStub, request| async move { stub.create_database(request).await };
-        Ok(self.call_unary(request, send).await?.created)
+        Ok(self.create_databases(vec![definition]).await? == [true])
     }
 
     /// Like [`Client::create_database`], for any number of databases, 1,000 per request. After an error some
@@ -105,12 +118,40 @@ impl Client {
     ) -> Result<Vec<bool>, RequestError> {
         let mut created_flags = Vec::with_capacity(definitions.len());
         for chunk in definitions.chunks(CREATION_CHUNK_LENGTH) {
-            let request =
-                v1::CreateDatabasesRequest { databases: chunk.iter().cloned().map(Into::into).collect() };
+            // Revision 0 changes no existing database, so a creation needs no description first.
+            let databases = chunk
+                .iter()
+                .map(|definition| v1::DatabaseDefinition { revision: Some(0), ..definition.clone().into() });
+            let mut request = v1::CreateDatabasesRequest { databases: databases.collect() };
             let send = |mut stub: GatewayStub, request| async move { stub.create_databases(request).await };
-            created_flags.extend(self.call_unary(request, send).await?.created);
+            let response = match self.call_unary(request.clone(), send).await {
+                Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Conflict => {
+                    for definitions in request.databases.chunks_mut(CONCURRENT_DESCRIPTION_COUNT) {
+                        let fetches: Vec<_> = definitions
+                            .iter()
+                            .map(|definition| self.fetch_revision(&definition.name))
+                            .collect();
+                        for (revision, definition) in
+                            try_join_all(fetches).await?.into_iter().zip(definitions)
+                        {
+                            definition.revision = Some(revision);
+                        }
+                    }
+                    self.call_unary(request, send).await?
+                }
+                result => result?,
+            };
+            created_flags.extend(response.created);
         }
         Ok(created_flags)
+    }
+
+    /// Returns the revision of a database, or 0, which no database has, if it does not exist.
+    async fn fetch_revision(&self, name: &str) -> Result<u64, RequestError> {
+        match self.describe_database(name).await {
+            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => Ok(0),
+            result => Ok(result?.revision),
+        }
     }
 
     /// Returns the definition, placement and size of a database.
@@ -152,7 +193,8 @@ impl Client {
     }
 
     /// Starts an online move of a database, unless it has that placement or is on its way there. With `survive`
-    /// `None` the database keeps its value. Another unfinished move is a `Conflict`.
+    /// `None` the database keeps its value. Another unfinished move is a `Conflict`. No delayed attempt moves a later
+    /// database of the name.
     pub async fn move_database(
         &self,
         name: &str,
@@ -163,6 +205,7 @@ impl Client {
             name: name.into(),
             home_region: home_region.into(),
             survive: survive.map(Into::into),
+            revision: Some(self.fetch_revision(name).await?),
         };
         let send = |mut stub: GatewayStub, request| async move { stub.move_database(request).await };
         self.call_unary(request, send).await.map(drop)
@@ -181,16 +224,18 @@ impl Client {
 
     /// Deletes a database with all its keys. It succeeds if the database is already deleted. All attempts name the
     /// revision that the database has now, so none can delete a later one, and a concurrent change is a `Conflict`.
+    /// If a replica in another region has not confirmed the deletion, the error is `Unavailable` and names its node.
     pub async fn delete_database(&self, name: &str) -> Result<(), RequestError> {
-        let revision = match self.describe_database(name).await {
-            // No database has revision 0. The request still finishes an interrupted deletion.
-            Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => 0,
-            result => result?.revision,
-        };
+        // With revision 0, the request still finishes an interrupted deletion.
+        self.delete_database_at_revision(name, self.fetch_revision(name).await?).await
+    }
+
+    /// Like [`Client::delete_database`], for the `revision` of a description on which the caller based its decision.
+    pub async fn delete_database_at_revision(&self, name: &str, revision: u64) -> Result<(), RequestError> {
+        let request = v1::DeleteDatabaseRequest { name: name.into(), revision: Some(revision) };
         let send = |mut stub: GatewayStub, request| async move { stub.delete_database(request).await };
-        self.call_unary(v1::DeleteDatabaseRequest { name: name.into(), revision: Some(revision) }, send)
-            .await
-            .map(drop)
+        let unconfirmed_nodes = self.call_unary(request, send).await?.unconfirmed_nodes;
+        require_confirmation(&unconfirmed_nodes, "answer eventual reads of the deleted database")
     }
 
     /// Calls `send` until it succeeds or fails for good. The request must be safe to repeat.

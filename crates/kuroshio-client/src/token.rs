@@ -5,6 +5,7 @@ pub use kuroshio_grpc::v1::Access;
 use kuroshio_proto::RequestError;
 
 use crate::Client;
+use crate::admin::require_confirmation;
 use crate::connection::GatewayStub;
 
 /// What a token permits.
@@ -36,6 +37,8 @@ pub struct IssuedToken {
     pub token: String,
     /// The stored record.
     pub record: TokenRecord,
+    /// After a rotation, the nodes that may still accept an earlier secret. See [`Client::confirm_tokens`].
+    pub unconfirmed_nodes: Vec<String>,
 }
 
 impl From<v1::TokenRecord> for TokenRecord {
@@ -48,7 +51,11 @@ impl From<v1::TokenRecord> for TokenRecord {
 
 impl From<v1::IssuedToken> for IssuedToken {
     fn from(issued: v1::IssuedToken) -> Self {
-        Self { token: issued.token, record: issued.record.unwrap_or_default().into() }
+        Self {
+            token: issued.token,
+            record: issued.record.unwrap_or_default().into(),
+            unconfirmed_nodes: Vec::new(),
+        }
     }
 }
 
@@ -72,13 +79,30 @@ impl Client {
         let request = v1::TokenId { id: id.into() };
         let response =
             self.call_unary_once(|mut stub| async move { stub.rotate_token(request).await }).await?;
-        Ok(response.issued.map(Into::into))
+        let unconfirmed_nodes = response.unconfirmed_nodes;
+        Ok(response.issued.map(|issued| IssuedToken { unconfirmed_nodes, ..issued.into() }))
     }
 
     /// Invalidates the token `id`. Returns false if there is no such token, which includes its revocation by an
-    /// earlier attempt of this call.
+    /// earlier attempt of this call. If a node has not confirmed, the error is `Unavailable` and names it, and the
+    /// call can be repeated.
     pub async fn revoke_token(&self, id: &str) -> Result<bool, RequestError> {
+        let Some(unconfirmed_nodes) = self.request_revocation(id).await? else { return Ok(false) };
+        require_confirmation(&unconfirmed_nodes, "accept the token").map(|()| true)
+    }
+
+    /// Like [`Client::revoke_token`], but returns the nodes that may still accept the token, or `None` if there is no
+    /// such token.
+    pub async fn request_revocation(&self, id: &str) -> Result<Option<Vec<String>>, RequestError> {
         let send = |mut stub: GatewayStub, request| async move { stub.revoke_token(request).await };
-        Ok(self.call_unary(v1::TokenId { id: id.into() }, send).await?.revoked)
+        let v1::RevokeTokenResponse { revoked, unconfirmed_nodes } =
+            self.call_unary(v1::TokenId { id: id.into() }, send).await?;
+        Ok((revoked || !unconfirmed_nodes.is_empty()).then_some(unconfirmed_nodes))
+    }
+
+    /// Returns the nodes that have not confirmed every earlier rotation and revocation. It changes no token.
+    pub async fn confirm_tokens(&self) -> Result<Vec<String>, RequestError> {
+        let send = |mut stub: GatewayStub, request| async move { stub.confirm_tokens(request).await };
+        Ok(self.call_unary(v1::Empty {}, send).await?.unconfirmed_nodes)
     }
 }

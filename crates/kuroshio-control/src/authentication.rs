@@ -3,7 +3,7 @@
 //! A token is checked against the node's copy of the catalog. A creation or rotation may not have reached that
 //! copy, so a well-formed token that fails there is checked again by a rate-limited strong read. If it is valid,
 //! the request waits for the copy. A revocation takes effect at once on the node that performs it, and on the others
-//! when the feed delivers it.
+//! when the feed delivers it. The caller learns which nodes have not confirmed that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use crate::{Catalog, ClusterSpec, Grant, IssuedToken, TokenDefinition, TokenHash
 
 const COPY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-fn build_invalid_token_error() -> Unknown {
+pub(crate) fn build_invalid_token_error() -> Unknown {
     Unknown::new(UnknownReason::Unauthenticated, "the bearer token is not valid")
 }
 
@@ -78,12 +78,13 @@ impl Catalog {
     }
 
     /// Issues a token, which is then valid on every node.
-    pub async fn create_token(&self, definition: TokenDefinition) -> Result<IssuedToken, RequestError> {
+    pub async fn create_token(&self, mut definition: TokenDefinition) -> Result<IssuedToken, RequestError> {
         definition.validate_definition()?;
+        self.bind_scopes(&mut definition.scopes).await?;
         for _ in 0..MAX_ROUND_COUNT {
             let id = hex::encode(self.client.generate_random_bytes::<TOKEN_ID_BYTES>());
             let issued = self.generate_token(&id, definition.clone());
-            if self.swap_token(&id, None, Some(issued.record.clone())).await? {
+            if self.swap_token(&id, None, Record::Token(issued.record.clone())).await? {
                 return Ok(issued);
             }
         }
@@ -103,25 +104,41 @@ impl Catalog {
         Ok(tokens)
     }
 
-    /// Replaces the token with the given id by one with the same id and permissions. Returns `None` if there is
-    /// no such token.
-    pub async fn rotate_token(&self, id: &str) -> Result<Option<IssuedToken>, RequestError> {
+    /// Replaces the token with the given id by one with the same id and permissions. Returns it with the names of the
+    /// nodes that may still accept an earlier secret, or `None` if there is no such token.
+    pub async fn rotate_token(&self, id: &str) -> Result<Option<(IssuedToken, Vec<String>)>, RequestError> {
         for _ in 0..MAX_ROUND_COUNT {
             let Some(current) = self.read_token(id).await? else { return Ok(None) };
             let issued = self.generate_token(id, current.record.definition.clone());
-            if self.swap_token(id, Some(current.versionstamp), Some(issued.record.clone())).await? {
-                return Ok(Some(issued));
+            if self.swap_token(id, Some(current.versionstamp), Record::Token(issued.record.clone())).await? {
+                // An error would lose the only copy of the new secret.
+                let unconfirmed_nodes = self.confirm_replication().await.unwrap_or_else(|_| {
+                    self.get_topology().nodes.values().map(|node| node.spec.name.clone()).collect()
+                });
+                return Ok(Some((issued, unconfirmed_nodes)));
             }
         }
         Err(build_contention_error().into())
     }
 
-    /// Removes the token with the given id, and returns whether it existed.
-    pub async fn revoke_token(&self, id: &str) -> Result<bool, RequestError> {
+    /// Revokes the token with the given id, and returns the names of the nodes that may still accept it. The id is
+    /// known until a call finds no such node; after that the result is `None`.
+    pub async fn revoke_token(&self, id: &str) -> Result<Option<Vec<String>>, RequestError> {
         for _ in 0..MAX_ROUND_COUNT {
-            let Some(current) = self.read_token(id).await? else { return Ok(false) };
-            if self.swap_token(id, Some(current.versionstamp), None).await? {
-                return Ok(true);
+            let Some(current) = self.read_token_record(id).await? else { return Ok(None) };
+            let tombstone = Record::RevokedToken(id.into());
+            let key = tombstone.build_key();
+            if current.record == tombstone
+                || self.swap_token(id, Some(current.versionstamp), tombstone).await?
+            {
+                let unconfirmed_nodes = self.confirm_replication().await?;
+                let removal = Bundle { checks: Vec::new(), mutations: vec![Mutation::Delete { key }] };
+                if unconfirmed_nodes.is_empty()
+                    && let Err(error) = self.client.commit_bundle(removal).await
+                {
+                    tracing::warn!(%error, id, "cannot remove the tombstone of a revoked token");
+                }
+                return Ok(Some(unconfirmed_nodes));
             }
         }
         Err(build_contention_error().into())
@@ -132,24 +149,27 @@ impl Catalog {
         IssuedToken::new(id, &self.client.generate_random_bytes(), definition, issued_at_ms)
     }
 
-    async fn read_token(&self, id: &str) -> Result<Option<Stored<Arc<TokenRecord>>>, RequestError> {
-        validate_token_id(id)?;
-        let stored = self.client.read_records(&[Table::Token.build_key(id)]).await?.remove(0);
-        Ok(stored.and_then(|stored| stored.convert_record(Record::into_token)))
+    pub(crate) async fn read_token(
+        &self,
+        id: &str,
+    ) -> Result<Option<Stored<Arc<TokenRecord>>>, RequestError> {
+        Ok(self.read_token_record(id).await?.and_then(|stored| stored.convert_record(Record::into_token)))
     }
 
-    /// Writes or removes a token if it has the `expected` versionstamp, and returns whether it did.
+    /// Reads a token or its tombstone.
+    async fn read_token_record(&self, id: &str) -> Result<Option<Stored<Record>>, RequestError> {
+        validate_token_id(id)?;
+        Ok(self.client.read_records(&[Table::Token.build_key(id)]).await?.remove(0))
+    }
+
+    /// Writes the `record` of a token if it has the `expected` versionstamp, and returns whether it did.
     async fn swap_token(
         &self,
         id: &str,
         expected: Option<Versionstamp>,
-        token: Option<Arc<TokenRecord>>,
+        record: Record,
     ) -> Result<bool, Unknown> {
-        let key = Table::Token.build_key(id);
-        let mutation = match &token {
-            Some(token) => Record::Token(token.clone()).build_mutation(),
-            None => Mutation::Delete { key: key.clone() },
-        };
+        let (key, mutation) = (record.build_key(), record.build_mutation());
         let bundle =
             Bundle { checks: vec![Check::Versionstamp { key, expected }], mutations: vec![mutation] };
         let Some(commit) = self.client.commit_bundle(bundle).await? else { return Ok(false) };

@@ -13,8 +13,8 @@ use futures::future;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    DatabaseId, InvalidRequest, Operation, RegionId, RequestError, Response, ShardId, ShardOperation,
-    Unknown, UnknownReason,
+    DatabaseId, FencedRoute, InvalidRequest, Operation, RegionId, RequestError, Response, ShardId,
+    ShardOperation, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 use parking_lot::RwLock;
@@ -22,6 +22,7 @@ use parking_lot::RwLock;
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, build_catalog_error};
 use crate::coalesced_reader::CoalescedReader;
+use crate::confirmation::ConfirmationQueue;
 use crate::database::PlannedChange;
 use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
@@ -30,7 +31,7 @@ use crate::record::{Record, Table};
 use crate::replication::{Replicator, load_stored_copy};
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
-    MAX_DATABASE_NAME_BYTES, ShardState, TokenHash, Topology, validate_database_name,
+    Grant, MAX_DATABASE_NAME_BYTES, ShardState, Survive, TokenHash, Topology, validate_database_name,
 };
 
 /// The definitions in one call of [`Catalog::create_databases`].
@@ -56,6 +57,25 @@ pub struct Catalog {
     storage: Arc<dyn ControlStorage>,
     /// The region whose relay this node follows. [`Self::run_placement`], which runs the relay, sets it.
     pub(crate) relay_region: Arc<OnceLock<RegionId>>,
+    pub(crate) confirmations: ConfirmationQueue,
+}
+
+/// What a request needs to reach a database on behalf of one caller.
+#[derive(Debug, Clone, Copy)]
+pub struct AuthorizedDatabase {
+    /// The location, fenced against later databases of the name if the caller must not reach them.
+    pub route: FencedRoute,
+    /// See [`DatabaseRecord::get_confirmed_revision`].
+    pub min_revision: u64,
+}
+
+impl AuthorizedDatabase {
+    /// Refuses if `grant` is limited to another incarnation than that of `record`, which may be stale.
+    pub fn new(grant: &Grant, record: &DatabaseRecord) -> Result<Self, Unknown> {
+        let max_revision = grant.authorize_incarnation(&record.name, record.get_incarnation())?;
+        let route = FencedRoute { route: record.route, max_revision };
+        Ok(Self { route, min_revision: record.get_confirmed_revision() })
+    }
 }
 
 pub(crate) fn build_not_found_error(name: &str) -> RequestError {
@@ -91,6 +111,7 @@ impl Catalog {
             cache,
             storage,
             relay_region: Arc::default(),
+            confirmations: ConfirmationQueue::new(),
         })
     }
 
@@ -103,6 +124,7 @@ impl Catalog {
             self.spec.clone(),
             self.storage.clone(),
             self.relay_region.clone(),
+            self.confirmations.sender.clone(),
         );
         future::join3(
             replicator.run_forever(),
@@ -201,12 +223,44 @@ impl Catalog {
         &self,
         definitions: Vec<DatabaseDefinition>,
     ) -> Result<Vec<bool>, RequestError> {
+        self.create_databases_as(&Grant::ClusterAdmin, definitions).await
+    }
+
+    /// Like [`Self::create_databases`], only for the incarnations that `grant` reaches.
+    pub async fn create_databases_as(
+        &self,
+        grant: &Grant,
+        definitions: Vec<DatabaseDefinition>,
+    ) -> Result<Vec<bool>, RequestError> {
         let home_regions = validate_definitions(&definitions, &self.get_topology())?;
+        let (mut grant, mut recreated_indexes) = (grant.clone(), Vec::new());
+        for (index, definition) in definitions.iter().enumerate() {
+            if self.begin_own_recreation(&mut grant, definition, home_regions[index]).await? {
+                recreated_indexes.push(index);
+            }
+        }
+        let mut created_flags = self.apply_definitions(&grant, &definitions, &home_regions).await?;
+        if !recreated_indexes.is_empty() {
+            // An unconfirmed node refuses the token until its copy has the new binding, which is safe.
+            self.confirm_replication().await?;
+        }
+        recreated_indexes.into_iter().for_each(|index| created_flags[index] = true);
+        Ok(created_flags)
+    }
+
+    async fn apply_definitions(
+        &self,
+        grant: &Grant,
+        definitions: &[DatabaseDefinition],
+        home_regions: &[RegionId],
+    ) -> Result<Vec<bool>, RequestError> {
         let mut created_flags = vec![false; definitions.len()];
         let mut indexes: Vec<usize> = (0..definitions.len()).collect();
         for _ in 0..MAX_ROUND_COUNT {
             let names: Vec<&str> = indexes.iter().map(|&index| definitions[index].name.as_str()).collect();
             let plan_change = |position: usize, current: Option<&DatabaseRecord>| {
+                let incarnation = current.map(DatabaseRecord::get_current_or_next_incarnation);
+                grant.authorize_incarnation(names[position], incarnation.unwrap_or_default())?;
                 definitions[indexes[position]].plan_change(home_regions[indexes[position]], current)
             };
             let progress = self.lifecycle.change_databases(&names, &plan_change).await?;
@@ -237,10 +291,42 @@ impl Catalog {
     /// deleted, so that a retry does; a name that never existed is `DatabaseNotFound`. With `revision`, a database of
     /// another revision is a `Conflict`, so a delayed copy of the request cannot delete a later database of that name.
     pub async fn delete_database(&self, name: &str, revision: Option<u64>) -> Result<(), RequestError> {
+        self.delete_record(&Grant::ClusterAdmin, name, revision).await.map(drop)
+    }
+
+    /// Like [`Self::delete_database`], only for an incarnation that `grant` reaches. A replica in a region that is cut
+    /// off answers eventual reads until it learns of the deletion, so the result names the unconfirmed replicas' nodes.
+    pub async fn delete_database_as(
+        &self,
+        grant: &Grant,
+        name: &str,
+        revision: u64,
+    ) -> Result<Vec<String>, RequestError> {
+        let record = self.delete_record(grant, name, Some(revision)).await?;
+        if record.survive == Survive::Zone {
+            return Ok(Vec::new());
+        }
+        let topology = self.get_topology();
+        let shard = topology.shards.get(&record.route.shard);
+        Ok(self.confirm_nodes(|node| shard.is_none_or(|shard| shard.members.contains(&node))).await?)
+    }
+
+    async fn delete_record(
+        &self,
+        grant: &Grant,
+        name: &str,
+        revision: Option<u64>,
+    ) -> Result<DatabaseRecord, RequestError> {
         validate_database_name(name).map_err(|_| build_not_found_error(name))?;
+        self.record_own_deletion(grant, name, revision).await?;
         let plan_deletion = |_, current: Option<&DatabaseRecord>| match current {
             None => Err(build_not_found_error(name)),
             Some(record) if record.state == DatabaseState::Deleted => Ok(PlannedChange::Keep),
+            Some(record)
+                if let Err(refusal) = grant.authorize_incarnation(name, record.get_incarnation()) =>
+            {
+                Err(refusal.into())
+            }
             Some(record) if let Some(expected) = revision.filter(|&expected| expected != record.revision) => {
                 let message =
                     format!("database {name:?} has revision {}, expected {expected}", record.revision);
@@ -250,16 +336,27 @@ impl Catalog {
                 record.build_next_revision(DatabaseState::Deleting, record.settings.clone()),
             )),
         };
-        self.lifecycle.change_databases(&[name], &plan_deletion).await.map(drop)
+        let progress = self.lifecycle.change_databases(&[name], &plan_deletion).await?;
+        progress[0].get_record().cloned().ok_or_else(|| build_not_found_error(name))
     }
 
     /// Describes a database. It asks the catalog only during a move, or if the shard reports a later change or
     /// does not answer.
     pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
+        self.describe_database_as(&Grant::ClusterAdmin, name).await
+    }
+
+    /// Like [`Self::describe_database`], only for an incarnation that `grant` reaches.
+    pub async fn describe_database_as(
+        &self,
+        grant: &Grant,
+        name: &str,
+    ) -> Result<DatabaseDescription, RequestError> {
         let mut record = self.resolve_database(name).await?;
+        let route = AuthorizedDatabase::new(grant, &record)?.route;
         let cluster = &self.client.cluster;
         let (database_result, mut shard_result) = future::join(
-            cluster.call_operation(record.route, &Operation::Describe, DESCRIBE_TIMEOUT),
+            cluster.call_operation(route, &Operation::Describe, DESCRIBE_TIMEOUT),
             cluster.call_operation(
                 record.route,
                 &Operation::Shard(ShardOperation::Describe),
@@ -272,6 +369,9 @@ impl Catalog {
             Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
                 return Err(build_not_found_error(name));
             }
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::PermissionDenied => {
+                return Err(error.into());
+            }
             _ => None,
         };
         if (record.move_target.is_some()
@@ -282,6 +382,7 @@ impl Catalog {
         {
             let described_route = record.route;
             record = latest.ok_or_else(|| build_not_found_error(name))?;
+            grant.authorize_incarnation(name, record.get_incarnation())?;
             if record.route != described_route {
                 let operation = Operation::Shard(ShardOperation::Describe);
                 shard_result = cluster.call_operation(record.route, &operation, DESCRIBE_TIMEOUT).await;

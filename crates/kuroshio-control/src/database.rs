@@ -9,7 +9,9 @@ use kuroshio_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{MoveTarget, Survive};
+use crate::incarnation::require_spare_revision;
+use crate::membership::build_conflict;
+use crate::{Incarnation, MoveTarget, Survive};
 
 /// The length of a database name.
 pub const MAX_DATABASE_NAME_BYTES: usize = 128;
@@ -105,6 +107,19 @@ impl DatabaseRecord {
         self.revision - u64::from(self.state.is_pending())
     }
 
+    /// Returns which of the databases of this name the record describes.
+    pub fn get_incarnation(&self) -> Incarnation {
+        Incarnation::from_revision(self.revision)
+    }
+
+    /// Returns the incarnation that has the name or, after a deletion, the one that will have it next.
+    pub(crate) fn get_current_or_next_incarnation(&self) -> Incarnation {
+        match self.state.get_confirmed_state() {
+            DatabaseState::Deleted => self.get_incarnation().get_successor(),
+            _ => self.get_incarnation(),
+        }
+    }
+
     /// Returns whether the database has this placement and is not moving.
     pub(crate) fn is_settled_at(&self, home_region: RegionId, survive: Survive) -> bool {
         (self.home_region, self.survive, self.move_target) == (home_region, survive, None)
@@ -123,6 +138,24 @@ impl DatabaseRecord {
     pub(crate) fn build_next_revision(&self, state: DatabaseState, settings: DatabaseSettings) -> Self {
         Self { revision: self.revision + 1, state, settings, ..self.clone() }
     }
+}
+
+/// Refuses with `Conflict` unless `current` is the database that had `revision`, and is not deleted.
+pub(crate) fn require_same_database(
+    name: &str,
+    current: Option<&DatabaseRecord>,
+    revision: u64,
+) -> Result<(), RequestError> {
+    let current = current.filter(|record| record.state.is_visible());
+    if current.is_some_and(|record| {
+        (record.get_incarnation().get_first_revision()..=record.revision).contains(&revision)
+    }) {
+        return Ok(());
+    }
+    let state = current.map_or("does not exist".into(), |record| format!("has revision {}", record.revision));
+    Err(build_conflict(format!(
+        "database {name:?} {state}, expected the database that had revision {revision}"
+    )))
 }
 
 /// The settings that a request gives. An omitted one keeps its current value, or its default on creation.
@@ -198,6 +231,8 @@ pub struct DatabaseDefinition {
     pub survive: Option<Survive>,
     /// The quotas and retentions to set.
     pub settings: SettingsUpdate,
+    /// Limits the request to the database that had this revision. With 0, it changes no existing database.
+    pub revision: Option<u64>,
 }
 
 /// The change that a request makes to a name whose record is not pending.
@@ -215,7 +250,7 @@ impl DatabaseDefinition {
     /// Defines a database with default settings.
     pub fn new(name: impl Into<String>, home_region: impl Into<String>) -> Self {
         let (name, home_region) = (name.into(), home_region.into());
-        Self { name, home_region, survive: None, settings: SettingsUpdate::default() }
+        Self { name, home_region, survive: None, settings: SettingsUpdate::default(), revision: None }
     }
 
     /// Plans the creation or update. `home_region` is the id of `self.home_region`.
@@ -224,6 +259,9 @@ impl DatabaseDefinition {
         home_region: RegionId,
         current: Option<&DatabaseRecord>,
     ) -> Result<PlannedChange, RequestError> {
+        if let Some(revision @ 1..) = self.revision {
+            require_same_database(&self.name, current, revision)?;
+        }
         let Some(current) = current else {
             let (survive, settings) =
                 (self.survive.unwrap_or_default(), self.settings.build_initial_settings());
@@ -234,11 +272,17 @@ impl DatabaseDefinition {
         }
         self.require_same_placement(home_region, current)?;
         let settings = self.settings.apply_update(&current.settings);
-        Ok(if settings == current.settings {
-            PlannedChange::Keep
-        } else {
-            PlannedChange::Replace(current.build_next_revision(DatabaseState::Updating, settings))
-        })
+        if settings == current.settings {
+            return Ok(PlannedChange::Keep);
+        }
+        if self.revision == Some(0) {
+            return Err(build_conflict(format!(
+                "revision is 0, but database {:?} exists with other settings",
+                self.name
+            )));
+        }
+        require_spare_revision(&self.name, current.revision)?;
+        Ok(PlannedChange::Replace(current.build_next_revision(DatabaseState::Updating, settings)))
     }
 
     /// Only the tombstone's shard knows the last sequence number, so the name is created there again. A tombstone
@@ -248,7 +292,13 @@ impl DatabaseDefinition {
             return PlannedChange::Keep;
         }
         let settings = self.settings.build_initial_settings();
-        PlannedChange::Replace(tombstone.build_next_revision(DatabaseState::Creating, settings))
+        let revision = tombstone.get_incarnation().get_successor().get_first_revision();
+        PlannedChange::Replace(DatabaseRecord {
+            revision,
+            state: DatabaseState::Creating,
+            settings,
+            ..tombstone.clone()
+        })
     }
 
     fn require_same_placement(&self, home_region: RegionId, current: &DatabaseRecord) -> Result<(), Unknown> {
@@ -352,6 +402,31 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn update_with_a_revision_changes_only_the_database_that_had_it() {
+        use DatabaseState::{Active, Deleted};
+        let mut definition = DatabaseDefinition::new("game", "europe");
+        definition.settings.feed_retention_ms = Some(1);
+        for (revision, current, is_accepted) in [
+            (2, Some((4, Active)), true),
+            (5, Some((4, Active)), false),
+            (2, Some((4, Deleted)), false),
+            (2, Some((1_000_000_002, Active)), false),
+            (2, None, false),
+            (0, Some((4, Active)), false),
+            (0, Some((4, Deleted)), true),
+            (0, None, true),
+            // The last revision of an incarnation is reserved for the deletion.
+            (2, Some((999_999_997, Active)), true),
+            (2, Some((999_999_998, Active)), false),
+        ] {
+            definition.revision = Some(revision);
+            let record = current.map(|(revision, state)| build_record(revision, state));
+            let result = definition.plan_change(HOME, record.as_ref());
+            assert_eq!(result.is_ok(), is_accepted, "revision {revision} on {current:?}: {result:?}");
+        }
+    }
+
+    #[test]
     fn load_begins_only_on_creation_and_ends_only_under_its_id() {
         let build_update = |load_id, finishes_load| SettingsUpdate {
             load_id,
@@ -372,8 +447,10 @@ pub(crate) mod tests {
     #[test]
     fn recreation_keeps_the_route_and_resets_the_settings() {
         let tombstone = build_record(4, DatabaseState::Deleted);
-        let expected =
-            DatabaseRecord { settings: Default::default(), ..build_record(5, DatabaseState::Creating) };
+        let expected = DatabaseRecord {
+            settings: Default::default(),
+            ..build_record(1_000_000_001, DatabaseState::Creating)
+        };
         let definition = DatabaseDefinition {
             survive: Some(Survive::Region),
             ..DatabaseDefinition::new("game", "europe")

@@ -18,11 +18,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::build_not_found_error;
 use crate::catalog_client::Stored;
+use crate::database::require_same_database;
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::move_driver::build_step_request;
 use crate::record::{Record, Table};
-use crate::{Catalog, DatabaseRecord, DatabaseState, Survive, validate_database_name};
+use crate::{Catalog, DatabaseRecord, DatabaseState, Grant, Survive, validate_database_name};
 
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The polls for which a driver waits until its node's copy of the catalog shows the move.
@@ -69,13 +70,32 @@ impl Catalog {
         home_region: &str,
         survive: Option<Survive>,
     ) -> Result<(), RequestError> {
+        self.move_database_as(&Grant::ClusterAdmin, name, home_region, survive, None).await
+    }
+
+    /// Like [`Self::move_database`], only for an incarnation that `grant` reaches and that has had `revision`.
+    pub async fn move_database_as(
+        &self,
+        grant: &Grant,
+        name: &str,
+        home_region: &str,
+        survive: Option<Survive>,
+        revision: Option<u64>,
+    ) -> Result<(), RequestError> {
         let region = self.get_topology().parse_current_region("home_region", home_region)?;
-        self.start_move(name, Destination::Placement(region, survive), false).await
+        let check_record = |record: &DatabaseRecord| {
+            if !record.state.is_visible() {
+                return Err(build_not_found_error(name));
+            }
+            grant.authorize_incarnation(name, record.get_incarnation())?;
+            revision.map_or(Ok(()), |revision| require_same_database(name, Some(record), revision))
+        };
+        self.start_move(name, Destination::Placement(region, survive), check_record).await
     }
 
     /// Like [`Self::move_database`], for a given shard. It also moves what remains of a deleted database.
     pub async fn move_database_to_shard(&self, name: &str, shard: ShardId) -> Result<(), RequestError> {
-        self.start_move(name, Destination::Shard(shard), true).await
+        self.start_move(name, Destination::Shard(shard), |_| Ok(())).await
     }
 
     /// Starts a move to `target` only if the database is at rest on `source`, so that a controller with an outdated
@@ -162,7 +182,7 @@ impl Catalog {
         &self,
         name: &str,
         destination: Destination,
-        allows_tombstone: bool,
+        check_record: impl Fn(&DatabaseRecord) -> Result<(), RequestError>,
     ) -> Result<(), RequestError> {
         for round_index in 0..MAX_ROUND_COUNT {
             let mut stored = self.read_database(name).await?;
@@ -174,9 +194,7 @@ impl Catalog {
                 self.lifecycle.finish_changes(&[name]).await?;
                 continue;
             }
-            if !record.state.is_visible() && !allows_tombstone {
-                return Err(build_not_found_error(name));
-            }
+            check_record(record)?;
             let current = MoveTarget { shard: record.route.shard, survive: record.survive };
             if destination.is_satisfied_by(record.move_target.unwrap_or(current)) {
                 self.begin_export(record).await;
@@ -289,7 +307,10 @@ impl Catalog {
         ))
     }
 
-    async fn read_database(&self, name: &str) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {
+    pub(crate) async fn read_database(
+        &self,
+        name: &str,
+    ) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {
         validate_database_name(name).map_err(|_| build_not_found_error(name))?;
         let stored = self.client.read_records(&[Table::Database.build_key(name)]).await?.remove(0);
         let stored = stored.and_then(|stored| stored.convert_record(Record::into_database));

@@ -20,6 +20,8 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) enum Table {
     /// The progress of the bootstrap.
     Bootstrap = b'b',
+    /// The latest request that all nodes confirm their copies.
+    Confirmation = b'c',
     Database = b'd',
     /// The versions that guard writes to the topology.
     Fence = b'f',
@@ -63,6 +65,10 @@ pub(crate) enum Record {
     RemovedNode(NodeId),
     /// The version of a region's placement, or of the membership.
     Fence(Option<RegionId>, u64),
+    /// Replaces the token with this id until every node has confirmed its revocation.
+    RevokedToken(String),
+    /// Each write of it makes every node report the sequence number of its stored copy.
+    ConfirmationRequest,
 }
 
 impl Record {
@@ -70,6 +76,8 @@ impl Record {
         match self {
             Self::Database(database) => Table::Database.build_key(&database.name),
             Self::Token(token) => Table::Token.build_key(&token.id),
+            Self::RevokedToken(id) => Table::Token.build_key(id),
+            Self::ConfirmationRequest => Table::Confirmation.build_key([]),
             Self::Region(id, _) => Table::Region.build_key(id.0.to_be_bytes()),
             Self::Node(node) => Table::Node.build_key(node.spec.id.0.to_be_bytes()),
             Self::Shard(shard) => Table::Shard.build_key(shard.id.0.to_be_bytes()),

@@ -8,6 +8,7 @@
 use std::io;
 use std::sync::{Arc, OnceLock};
 
+use futures::channel::mpsc::UnboundedSender;
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
     Change, ChangesRequest, FeedEvent, Key, KeyRange, Operation, RegionId, RequestError, Response, Unknown,
@@ -58,6 +59,9 @@ pub(crate) struct Replicator {
     page_limit: PageLimit,
     /// The bytes that may be appended before a rewrite, or `None` if the stored copy may differ from the cache.
     append_budget_bytes: Option<usize>,
+    confirmation_sender: UnboundedSender<u64>,
+    /// Whether the cache has a `ConfirmationRequest` that the stored copy lacks.
+    is_confirmation_due: bool,
 }
 
 /// Fills `cache` from the stored copy. A damaged copy is ignored, and the first snapshot replaces it.
@@ -107,6 +111,7 @@ impl Replicator {
         spec: Arc<ClusterSpec>,
         storage: Arc<dyn ControlStorage>,
         relay_region: Arc<OnceLock<RegionId>>,
+        confirmation_sender: UnboundedSender<u64>,
     ) -> Self {
         let relay = RelayFollower::new(relay_region);
         Self {
@@ -118,6 +123,8 @@ impl Replicator {
             is_catching_up: false,
             page_limit: PageLimit(FEED_EVENT_LIMIT),
             append_budget_bytes: None,
+            confirmation_sender,
+            is_confirmation_due: false,
         }
     }
 
@@ -196,10 +203,12 @@ impl Replicator {
             // The stored copy lacks only events without records, which it can read again after a restart.
             return self.cache.apply_update(update);
         }
+        self.is_confirmation_due |= update.changes.contains(&RecordChange::Put(Record::ConfirmationRequest));
         let append = self.append_budget_bytes.take().and_then(|budget_bytes| {
             let frame = codec::encode(&update);
             Some((budget_bytes.checked_sub(frame.len())?, frame))
         });
+        let sequence = update.sequence;
         self.cache.apply_update(update);
         let (budget_bytes, write) = match append {
             Some((budget_bytes, frame)) => (budget_bytes, self.storage.append_frame(frame)),
@@ -209,7 +218,12 @@ impl Replicator {
             }
         };
         match write.await {
-            Ok(()) => self.append_budget_bytes = Some(budget_bytes),
+            Ok(()) => {
+                self.append_budget_bytes = Some(budget_bytes);
+                if std::mem::take(&mut self.is_confirmation_due) {
+                    self.confirmation_sender.unbounded_send(sequence).expect("the catalog owns the receiver");
+                }
+            }
             Err(error) => tracing::warn!(%error, "cannot store the copy of the catalog"),
         }
     }

@@ -7,10 +7,10 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use kuroshio_proto::InvalidRequest;
+use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
 use serde::{Deserialize, Serialize};
 
-use crate::{TokenHash, validate_database_name};
+use crate::{Incarnation, TokenHash, validate_database_name};
 
 /// The scopes of one token.
 pub const MAX_TOKEN_SCOPE_COUNT: usize = 100;
@@ -35,28 +35,52 @@ pub enum Access {
     Monitor = 0,
 }
 
-/// A set of database names. Its text form is a name, or a prefix followed by `*`.
+/// A set of database names. Its text form is a name, or a prefix followed by `*`. Add variants at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DatabaseScope {
-    /// One name.
+    /// One name, in a request for a token. In a stored token, the first incarnation of that name.
     Name(String),
     /// Every name that begins with the prefix, which may be empty.
     Prefix(String),
+    /// One incarnation of one name.
+    BoundName {
+        /// The name.
+        name: String,
+        /// The only database of that name that the scope reaches.
+        incarnation: Incarnation,
+        /// Whether the token has deleted that database itself, and may therefore create its successor.
+        may_recreate: bool,
+    },
 }
 
 impl DatabaseScope {
     /// Returns whether the scope contains `database_name`.
     pub fn contains_name(&self, database_name: &str) -> bool {
         match self {
-            Self::Name(name) => database_name == name,
+            Self::Name(name) | Self::BoundName { name, .. } => database_name == name,
             Self::Prefix(prefix) => database_name.starts_with(prefix),
+        }
+    }
+
+    /// Returns the lower bound of the scope's names: the name or the prefix.
+    pub fn get_first_name(&self) -> &str {
+        let (Self::Name(name) | Self::Prefix(name) | Self::BoundName { name, .. }) = self;
+        name
+    }
+
+    /// Returns the only incarnation that the scope reaches, or `None` for a prefix, which reaches all.
+    pub(crate) fn get_incarnation(&self) -> Option<Incarnation> {
+        match self {
+            Self::Name(_) => Some(Incarnation::default()),
+            Self::Prefix(_) => None,
+            Self::BoundName { incarnation, .. } => Some(*incarnation),
         }
     }
 
     fn validate_scope(&self) -> Result<(), InvalidRequest> {
         match self {
             Self::Prefix(prefix) if prefix.is_empty() => Ok(()),
-            Self::Name(text) | Self::Prefix(text) => validate_database_name(text),
+            _ => validate_database_name(self.get_first_name()),
         }
     }
 }
@@ -76,7 +100,7 @@ impl FromStr for DatabaseScope {
 impl fmt::Display for DatabaseScope {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Name(name) => formatter.write_str(name),
+            Self::Name(name) | Self::BoundName { name, .. } => formatter.write_str(name),
             Self::Prefix(prefix) => write!(formatter, "{prefix}*"),
         }
     }
@@ -189,6 +213,32 @@ impl Grant {
         }
     }
 
+    /// Returns the incarnation of `database_name` to which the caller is limited, or `None` if there is no limit.
+    /// It is meaningful only for a name that [`Self::permits_access`] accepts.
+    pub fn get_incarnation(&self, database_name: &str) -> Option<Incarnation> {
+        let Self::Scoped(record) = self else { return None };
+        let mut scopes = record.definition.scopes.iter().filter(|scope| scope.contains_name(database_name));
+        scopes.try_fold(None, |_, scope| scope.get_incarnation().map(Some))?
+    }
+
+    /// Refuses if the caller is limited to an incarnation of `database_name` other than `incarnation`. Otherwise it
+    /// returns the `max_revision` of the caller's requests, by which the shard enforces the limit.
+    pub fn authorize_incarnation(
+        &self,
+        database_name: &str,
+        incarnation: Incarnation,
+    ) -> Result<Option<u64>, Unknown> {
+        match self.get_incarnation(database_name) {
+            Some(bound) if bound != incarnation => {
+                let message = format!(
+                    "the token was issued for a deleted database named {database_name:?}; issue a new token"
+                );
+                Err(Unknown::new(UnknownReason::PermissionDenied, message))
+            }
+            bound => Ok(bound.map(Incarnation::get_max_revision)),
+        }
+    }
+
     /// Returns whether the caller may manage tokens and the cluster. No scoped token may.
     pub fn is_cluster_admin(&self) -> bool {
         matches!(self, Self::ClusterAdmin)
@@ -221,6 +271,15 @@ pub(crate) mod tests {
             assert!(!grant.permits_access(name, Access::Read), "{name}");
         }
         assert!(!grant.is_cluster_admin());
+    }
+
+    #[test]
+    fn unbound_stored_name_reaches_only_the_first_incarnation() {
+        let grant = Grant::Scoped(issue_token(1).record);
+        let (first, second) = (Incarnation::from_revision(7), Incarnation::default().get_successor());
+        assert_eq!(grant.authorize_incarnation("game", first), Ok(Some(999_999_999)));
+        assert!(grant.authorize_incarnation("game", second).is_err());
+        assert_eq!(grant.authorize_incarnation("studio-1", second), Ok(None));
     }
 
     #[test]

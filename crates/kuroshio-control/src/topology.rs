@@ -184,7 +184,10 @@ impl Topology {
             Record::Shard(shard) => drop(self.shards.insert(shard.id, ShardRecord::clone(shard))),
             Record::Fence(None, version) => self.membership_version = *version,
             Record::Fence(Some(region), version) => drop(self.placement_versions.insert(*region, *version)),
-            Record::Database(_) | Record::Token(_) => {}
+            Record::Database(_)
+            | Record::Token(_)
+            | Record::RevokedToken(_)
+            | Record::ConfirmationRequest => {}
         }
     }
 

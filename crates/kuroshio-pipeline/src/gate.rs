@@ -46,10 +46,15 @@ pub(crate) enum QueryKind {
     Decided(Bytes),
 }
 
+struct WaiterState {
+    arrival_number: u64,
+    address: ReplyAddress,
+    max_revision: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Gate {
-    /// The arrival number and the address of each waiter.
-    waiters: Slab<(u64, ReplyAddress)>,
+    waiters: Slab<WaiterState>,
     arrival_count: u64,
     replies: Vec<(ReplyAddress, ShardReply)>,
     /// In barrier order.
@@ -58,26 +63,31 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    pub fn register_waiter(&mut self, address: ReplyAddress) -> Waiter {
+    pub fn register_waiter(&mut self, address: ReplyAddress, max_revision: u64) -> Waiter {
         self.arrival_count += 1;
-        Waiter(self.waiters.insert((self.arrival_count, address)))
+        Waiter(self.waiters.insert(WaiterState { arrival_number: self.arrival_count, address, max_revision }))
+    }
+
+    /// Returns whether `waiter` may neither observe nor change a database at `revision`.
+    pub fn is_fenced(&self, waiter: &Waiter, revision: u64) -> bool {
+        revision > self.waiters[waiter.0].max_revision
     }
 
     pub fn get_arrival_number(&self, waiter: &Waiter) -> u64 {
-        self.waiters[waiter.0].0
+        self.waiters[waiter.0].arrival_number
     }
 
     pub fn get_requester(&self, waiter: &Waiter) -> NodeId {
-        self.waiters[waiter.0].1.node
+        self.waiters[waiter.0].address.node
     }
 
     /// Sends an encoded `OperationResult`.
     pub fn send_reply(&mut self, waiter: Waiter, reply: Bytes) {
-        self.replies.push((self.waiters.remove(waiter.0).1, ShardReply::Done(reply)));
+        self.replies.push((self.waiters.remove(waiter.0).address, ShardReply::Done(reply)));
     }
 
     pub fn forward_request(&mut self, waiter: Waiter, forwarding: Forwarding) {
-        self.replies.push((self.waiters.remove(waiter.0).1, ShardReply::Moved(forwarding)));
+        self.replies.push((self.waiters.remove(waiter.0).address, ShardReply::Moved(forwarding)));
     }
 
     pub fn take_replies(&mut self) -> Vec<(ReplyAddress, ShardReply)> {
@@ -114,9 +124,9 @@ impl Gate {
     /// Returns the addresses of the replies that were not taken, then the other waiters in arrival order.
     pub fn into_addresses(mut self) -> Vec<ReplyAddress> {
         let mut waiters: Vec<_> = self.waiters.drain().collect();
-        waiters.sort_unstable();
+        waiters.sort_unstable_by_key(|waiter| waiter.arrival_number);
         let answered = self.replies.into_iter().map(|(address, _)| address);
-        answered.chain(waiters.into_iter().map(|(_, address)| address)).collect()
+        answered.chain(waiters.into_iter().map(|waiter| waiter.address)).collect()
     }
 }
 
@@ -130,6 +140,11 @@ pub(crate) fn encode_unknown(reason: UnknownReason, message: String) -> Bytes {
 
 pub(crate) fn encode_database_not_found() -> Bytes {
     encode_unknown(UnknownReason::DatabaseNotFound, "the database does not exist".to_owned())
+}
+
+pub(crate) fn encode_permission_denied() -> Bytes {
+    let message = "the token was issued for a deleted database of this name";
+    encode_unknown(UnknownReason::PermissionDenied, message.to_owned())
 }
 
 pub(crate) fn encode_load_mismatch(is_loading: bool) -> Bytes {

@@ -54,5 +54,5 @@ pub use inspection::{DatabaseDigest, compute_database_digest, list_move_statuses
 pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};
 pub use pipeline::Pipeline;
-pub use read::serve_eventual_read;
+pub use read::{exceeds_revision, serve_eventual_read};
 pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};

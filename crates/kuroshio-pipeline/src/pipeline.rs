@@ -98,8 +98,21 @@ impl Pipeline {
         database: DatabaseId,
         operation: Operation,
     ) {
+        self.handle_fenced_request(now, address, database, None, operation);
+    }
+
+    /// Like [`Self::handle_request`]. Once the database's revision exceeds `max_revision`, the operation has no
+    /// effect and its reply is `PermissionDenied`.
+    pub fn handle_fenced_request(
+        &mut self,
+        now: Now,
+        address: ReplyAddress,
+        database: DatabaseId,
+        max_revision: Option<u64>,
+        operation: Operation,
+    ) {
         self.context.now = now;
-        let waiter = self.context.gate.register_waiter(address);
+        let waiter = self.context.gate.register_waiter(address, max_revision.unwrap_or(u64::MAX));
         let (database, context) = self.wake_database(database);
         database.handle_request(waiter, operation, context);
     }

@@ -24,6 +24,17 @@ use crate::overlay::Overlay;
 use crate::request_export::read_request_ids;
 use crate::result_meter::{ResultLimit, ResultMeter};
 
+/// Returns whether the revision of `database` in `snapshot` is above `max_revision`. It blocks.
+pub fn exceeds_revision(
+    shard: ShardId,
+    snapshot: &dyn StoreSnapshot,
+    database: DatabaseId,
+    max_revision: u64,
+) -> Result<bool, StorageError> {
+    let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
+    Ok(Descriptor::load_record(view).map_err(convert_blocking_error)?.header.revision > max_revision)
+}
+
 /// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database has not
 /// moved and is not active at `request.min_revision` or later in that state, because only the leader can tell whether
 /// it exists.

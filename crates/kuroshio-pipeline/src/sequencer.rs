@@ -71,6 +71,8 @@ pub(crate) enum GatedOutput {
 pub(crate) enum Refusal {
     DatabaseNotFound,
     DiskFull,
+    /// The database's revision exceeds the `max_revision` of the request's first copy.
+    Fenced,
     /// The request does not belong to the load of the settings.
     LoadMismatch {
         is_loading: bool,
@@ -181,7 +183,9 @@ impl Sequencer {
             match input {
                 Input::Request(index) => {
                     let request = &mut requests[index];
-                    if self.header.is_active() && self.header.is_behind_horizon(&request.id) {
+                    if context.gate.is_fenced(&request.waiters[0].0, self.header.revision) {
+                        refusals.push((index, Refusal::Fenced));
+                    } else if self.header.is_active() && self.header.is_behind_horizon(&request.id) {
                         batch.outputs.push(GatedOutput::Expired(index));
                     } else if let Err(refusal) =
                         self.admit_request(request, refuses_growth, contents, time_ms, context)

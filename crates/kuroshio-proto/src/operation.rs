@@ -187,11 +187,29 @@ pub struct Route {
     pub database: DatabaseId,
 }
 
+/// A route that stops being valid at a revision of the database.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FencedRoute {
+    /// The location.
+    pub route: Route,
+    /// See [`ShardRequest::max_revision`].
+    pub max_revision: Option<u64>,
+}
+
+impl From<Route> for FencedRoute {
+    fn from(route: Route) -> Self {
+        Self { route, max_revision: None }
+    }
+}
+
 /// An encoded operation with what routers need, so that they forward it without decoding it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardRequest {
     /// The destination.
     pub route: Route,
+    /// The highest revision of the database that the sender is authorized for. A higher one belongs to a later
+    /// database of the same name, which answers `PermissionDenied`.
+    pub max_revision: Option<u64>,
     /// Whether a follower may answer.
     pub allows_follower: bool,
     /// The time for which the shard may hold the request by design, which delays retransmission.
@@ -215,7 +233,8 @@ impl ShardRequest {
     }
 
     /// Encodes `operation` for the database at `route`.
-    pub fn new(route: Route, operation: &Operation) -> Self {
+    pub fn new(route: impl Into<FencedRoute>, operation: &Operation) -> Self {
+        let FencedRoute { route, max_revision } = route.into();
         let (allows_follower, wait_ms) = match operation {
             Operation::Read(read) | Operation::SmallRead(read) => {
                 (read.consistency == Consistency::Eventual, 0)
@@ -223,7 +242,7 @@ impl ShardRequest {
             Operation::Changes(changes) | Operation::SmallChanges(changes) => (false, changes.wait_ms),
             _ => (false, 0),
         };
-        Self { route, allows_follower, wait_ms, operation: codec::encode(operation) }
+        Self { route, max_revision, allows_follower, wait_ms, operation: codec::encode(operation) }
     }
 
     /// Addresses the request to the shard that a [`ShardReply::Moved`] named.

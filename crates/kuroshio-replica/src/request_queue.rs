@@ -131,7 +131,13 @@ mod tests {
         let operation = vec![0; operation_bytes].into();
         QueuedRequest {
             address: ReplyAddress { node: NodeId(1), token },
-            request: ShardRequest { route, allows_follower: false, wait_ms: 0, operation },
+            request: ShardRequest {
+                route,
+                max_revision: None,
+                allows_follower: false,
+                wait_ms: 0,
+                operation,
+            },
             arrival_us: 0,
         }
     }

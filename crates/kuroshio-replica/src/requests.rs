@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_pipeline::{ResultLimit, serve_eventual_read, serve_follower_changes};
+use kuroshio_pipeline::{ResultLimit, exceeds_revision, serve_eventual_read, serve_follower_changes};
 use kuroshio_proto::{
-    ChangesRequest, Consistency, DatabaseId, NodeId, Now, Operation, ReadRequest, ReplyAddress, ShardReply,
+    ChangesRequest, Consistency, FencedRoute, NodeId, Now, Operation, ReadRequest, ReplyAddress, ShardReply,
     ShardRequest, Unknown, UnknownReason, codec,
 };
 use raft::StateRole;
@@ -58,7 +58,7 @@ pub(crate) struct Requests {
     interrupted_us: u64,
     delay_limit: DelayLimit,
     /// A follower's reads that are not yet in a job.
-    reads: Vec<(ReplyAddress, DatabaseId, FollowerRead, ResultLimit)>,
+    reads: Vec<(ReplyAddress, FencedRoute, FollowerRead, ResultLimit)>,
     /// A follower's reads that are not yet answered.
     read_count: usize,
 }
@@ -82,7 +82,8 @@ impl Replica {
         {
             self.requests.read_count += 1;
             let limit = self.budget.build_result_limit(address.node, is_small_only);
-            self.requests.reads.push((address, request.route.database, read, limit));
+            let route = FencedRoute { route: request.route, max_revision: request.max_revision };
+            self.requests.reads.push((address, route, read, limit));
         } else {
             self.redirect_requests([address]);
         }
@@ -114,7 +115,14 @@ impl Replica {
             Ok(operation) => {
                 let pipeline = self.leadership.as_mut().and_then(|leadership| leadership.pipeline.as_mut());
                 let pipeline = pipeline.expect("a serving replica has a pipeline");
-                pipeline.handle_request(self.clock.now, address, request.route.database, operation);
+                let ShardRequest { route, max_revision, .. } = *request;
+                pipeline.handle_fenced_request(
+                    self.clock.now,
+                    address,
+                    route.database,
+                    max_revision,
+                    operation,
+                );
             }
             // Not `Invalid`, which is final: a leader with a newer version might decode another copy.
             Err(error) => {
@@ -207,7 +215,14 @@ impl Replica {
             let reads = reads.split_off(reads.len().saturating_sub(READS_PER_JOB));
             let (view, entries) = (view.clone(), entries.clone());
             self.outbox.start_job(JobKind::Read, move || {
-                let replies = reads.into_iter().map(|(address, database, read, limit)| {
+                let replies = reads.into_iter().map(|(address, route, read, limit)| {
+                    let database = route.route.database;
+                    if let Some(max_revision) = route.max_revision
+                        && exceeds_revision(shard, &*view, database, max_revision)?
+                    {
+                        // The leader sends the refusal.
+                        return Ok((address, None));
+                    }
                     let reply = match read {
                         FollowerRead::Keys(read) => {
                             serve_eventual_read(shard, &*view, database, &read, limit)

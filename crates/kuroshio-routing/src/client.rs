@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
-use kuroshio_proto::{Now, Operation, OperationResult, Route, ShardRequest, Unknown, UnknownReason, codec};
+use kuroshio_proto::{
+    FencedRoute, Now, Operation, OperationResult, ShardRequest, Unknown, UnknownReason, codec,
+};
 
 use crate::GatewayAffinity;
 
@@ -51,7 +53,7 @@ impl dyn ClusterClient {
     /// Performs one operation.
     pub async fn call_operation(
         &self,
-        route: Route,
+        route: impl Into<FencedRoute>,
         operation: &Operation,
         timeout: Duration,
     ) -> OperationResult {

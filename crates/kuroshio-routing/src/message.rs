@@ -36,6 +36,7 @@ pub(crate) enum Header {
         token: u64,
         relay: Option<Relay>,
         route: Route,
+        max_revision: Option<u64>,
         allows_follower: bool,
         wait_ms: u32,
     },
@@ -81,8 +82,8 @@ pub(crate) fn decode_message(mut message: Bytes) -> Result<(Header, Bytes), Deco
 }
 
 pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> Bytes {
-    let ShardRequest { route, allows_follower, wait_ms, ref operation } = *request;
-    Header::Request { token, relay, route, allows_follower, wait_ms }.encode_message(operation)
+    let ShardRequest { route, max_revision, allows_follower, wait_ms, ref operation } = *request;
+    Header::Request { token, relay, route, max_revision, allows_follower, wait_ms }.encode_message(operation)
 }
 
 pub(crate) fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{self, BoxFuture, Either, FutureExt};
-use kuroshio_proto::{NodeId, Now, Operation, OperationResult, Route, Unknown, UnknownReason};
+use kuroshio_proto::{FencedRoute, NodeId, Now, Operation, OperationResult, Unknown, UnknownReason};
 use kuroshio_routing::{ClusterClient, ResultSink, Submission};
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
@@ -74,7 +74,7 @@ impl ClusterHandle {
     pub async fn call_operation(
         &self,
         gateway: NodeId,
-        route: Route,
+        route: impl Into<FencedRoute>,
         operation: &Operation,
         timeout: Duration,
     ) -> OperationResult {

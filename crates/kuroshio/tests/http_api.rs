@@ -163,7 +163,8 @@ async fn check_databases(client: &ValidatingClient) {
     let reply = client.expect_reply("POST", "/v1/databases", json!({"databases": definitions}), 200).await;
     assert_eq!(reply["created"], json!([false, true, true, true, true, true]));
     client.expect_reply("POST", "/v1/databases/b/move", json!({"home_region": "us-east"}), 202).await;
-    client.expect_reply("DELETE", "/v1/databases/b", Json::Null, 200).await;
+    client.expect_reply("DELETE", "/v1/databases/b", Json::Null, 400).await;
+    client.expect_reply("DELETE", "/v1/databases/b?revision=1", Json::Null, 200).await;
     let page = client.expect_reply("GET", "/v1/databases?after=a-1&limit=2", Json::Null, 200).await;
     assert_eq!(
         (collect_field(&page["databases"], "name"), &page["next_after"]),
@@ -369,9 +370,10 @@ async fn check_tokens(client: &ValidatingClient) {
     let rotated = client.expect_reply("POST", &format!("{token_path}/rotate"), Json::Null, 200).await;
     let rotated_token = rotated["token"].as_str().unwrap();
     assert_eq!(get_status(rotated_token).await, 200);
-    wait_until("the old token is refused", async || get_status(token).await == 401).await;
+    assert_eq!(get_status(token).await, 401);
+    client.expect_reply("POST", "/v1/tokens/confirm", Json::Null, 200).await;
     client.expect_reply("DELETE", &token_path, Json::Null, 200).await;
-    wait_until("the revoked token is refused", async || get_status(rotated_token).await == 401).await;
+    assert_eq!(get_status(rotated_token).await, 401);
     assert_eq!(
         client.expect_reply("DELETE", &token_path, Json::Null, 404).await["reason"],
         "token_not_found"

@@ -134,7 +134,7 @@ async fn move_keeps_records_and_deadlines_and_recreation_keeps_only_numbers() {
     assert_eq!(send("POST", "game/commit", bundle.clone()).await, outcome);
     assert_eq!(send("POST", "game/read", json!({"keys": [["lock"]]})).await.1["entries"], entries);
 
-    assert_eq!(send("DELETE", "game", Json::Null).await.0, 200);
+    assert_eq!(send("DELETE", "game?revision=1", Json::Null).await.0, 200);
     assert_eq!(send("POST", "game/move", json!({"home_region": "us-east"})).await.0, 404);
     assert_eq!(send("PUT", "game", json!({"home_region": "us-east"})).await.0, 201);
     assert_eq!(send("GET", "game", Json::Null).await.1["leader"], "us-east-1");

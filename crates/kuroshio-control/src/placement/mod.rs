@@ -153,6 +153,12 @@ impl Catalog {
         self.relay_region.get_or_init(|| node.get_region());
         let placement = Placement { catalog: self, node, config, host };
         let relay = run_relay(self, node.get_region(), &*placement.host);
-        future::join3(placement.run_reporting(), placement.run_controller(), relay).await;
+        future::join4(
+            placement.run_reporting(),
+            placement.run_controller(),
+            relay,
+            self.run_confirmation(node),
+        )
+        .await;
     }
 }

@@ -26,6 +26,7 @@ pub fn parse_definition(definition: v1::DatabaseDefinition) -> Result<DatabaseDe
         name: definition.name,
         home_region: definition.home_region,
         survive: parse_survive(definition.survive)?,
+        revision: definition.revision,
         settings: SettingsUpdate {
             max_size_bytes: settings.max_size_bytes,
             max_commits_per_s: settings.max_commits_per_s.map(|rate| (rate > 0).then_some(rate)),
@@ -54,6 +55,7 @@ fn build_definition(
         home_region,
         survive: Some(survive.into()),
         settings: Some(settings.into()),
+        revision: None,
     }
 }
 

@@ -11,19 +11,21 @@ use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::{Stream, StreamExt};
+use kuroshio_control::Access;
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply};
 use kuroshio_grpc::{
     DatabaseOperation, HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_stream_request,
 };
 use kuroshio_proto::{
-    ChangesRequest, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest, RequestError, Response,
-    ShardRequest, Unknown, UnknownReason, codec,
+    ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
+    RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
 };
 use kuroshio_routing::{ResultSink, Submission};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Interval, Sleep, interval, sleep};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::{Status, Streaming};
 
@@ -38,6 +40,8 @@ const ROUTED_OVERHEAD_BYTES: usize = 256;
 const TASK_OVERHEAD_BYTES: usize = 4096;
 /// The requests and replies after which the task lets others on its thread run.
 const YIELD_WORK_COUNT: usize = 512;
+/// The interval at which an idle stream authenticates its token again.
+const IDLE_AUTHENTICATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The way in which an authorized request gets its result.
 enum Dispatch {
@@ -60,6 +64,7 @@ pub struct Exchange {
     /// Aborted when the stream is dropped.
     tasks: JoinSet<()>,
     heartbeat_timer: Pin<Box<Sleep>>,
+    authentication_timer: Interval,
     /// `None` once the node is shutting down.
     shutdown_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     work_count: usize,
@@ -76,6 +81,7 @@ impl Exchange {
             refusals: Vec::new(),
             tasks: JoinSet::new(),
             heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
+            authentication_timer: interval(IDLE_AUTHENTICATION_INTERVAL),
             shutdown_signal: Some(Box::pin(service.shutdown.clone().cancelled_owned())),
             work_count: 0,
             local_gateway: None,
@@ -156,6 +162,7 @@ impl Exchange {
         self.session.authorize_access(&request.database, get_required_access(&request.operation))?;
         let DatabaseOperation { database, operation } = request;
         let record = self.service.catalog.get_cached_database(&database);
+        let record = record.map(|record| self.session.authorize_database(&record)).transpose()?;
         Ok(match (operation, record) {
             (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
             (Operation::Read(read), Some(record)) if !can_be_large(&read) => {
@@ -215,11 +222,11 @@ impl Exchange {
     }
 
     fn spawn_read(&mut self, tag: u64, name: String, request: ReadRequest) {
-        let (service, queue) = (self.service.clone(), self.queue.clone());
+        let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         let mut reservation = service.create_reservation(&self.session);
         self.tasks.spawn(async move {
             let read = async {
-                let database = service.catalog.resolve_database(&name).await?;
+                let database = service.resolve_database(&session, &name, Access::Read).await?;
                 service.read_entries(&database, request, &mut reservation).await.map(Response::Read)
             };
             queue.deliver_result(tag, read.await, reservation);
@@ -228,7 +235,8 @@ impl Exchange {
 
     /// Repeats a `request` that was answered with `ResultTooLarge`.
     fn spawn_large_read(&mut self, tag: u64, request: &ShardRequest) {
-        let (service, queue, route) = (self.service.clone(), self.queue.clone(), request.route);
+        let (service, queue) = (self.service.clone(), self.queue.clone());
+        let route = FencedRoute { route: request.route, max_revision: request.max_revision };
         let operation = codec::decode(&request.operation).expect("this gateway encoded the operation");
         let mut reservation = service.create_reservation(&self.session);
         self.tasks.spawn(async move {
@@ -238,9 +246,9 @@ impl Exchange {
     }
 
     fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation)>) {
-        let (service, queue) = (self.service.clone(), self.queue.clone());
+        let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         self.tasks.spawn(async move {
-            match service.catalog.resolve_database(&name).await {
+            match service.resolve_database(&session, &name, Access::Read).await {
                 Ok(record) => {
                     let build_submission = |(tag, operation)| Submission {
                         tag,
@@ -300,7 +308,7 @@ impl Stream for Exchange {
             } else if this.heartbeat_timer.as_mut().poll(context).is_ready() {
                 break (replies, reservation);
             }
-            if !has_read_batch {
+            if !has_read_batch && this.authentication_timer.poll_tick(context).is_pending() {
                 this.work_count = 0;
                 return Poll::Pending;
             }

@@ -213,16 +213,20 @@ impl Kuroshio for GrpcApi {
         self.handle_call(request, |session, message| async move {
             let survive = admin::parse_survive(message.survive)?;
             self.0
-                .move_database(&session, &message.name, &message.home_region, survive)
+                .move_database(&session, &message.name, &message.home_region, survive, message.revision)
                 .await
                 .map(|()| v1::Empty {})
         })
         .await
     }
 
-    async fn delete_database(&self, request: Request<v1::DeleteDatabaseRequest>) -> CallResult<v1::Empty> {
+    async fn delete_database(
+        &self,
+        request: Request<v1::DeleteDatabaseRequest>,
+    ) -> CallResult<v1::Confirmation> {
         self.handle_call(request, |session, message| async move {
-            self.0.delete_database(&session, &message.name, message.revision).await.map(|()| v1::Empty {})
+            let unconfirmed_nodes = self.0.delete_database(&session, &message.name, message.revision).await?;
+            Ok(v1::Confirmation { unconfirmed_nodes })
         })
         .await
     }
@@ -250,8 +254,11 @@ impl Kuroshio for GrpcApi {
     async fn rotate_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::RotateTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            let issued = self.0.catalog.rotate_token(&message.id).await?.map(admin::convert_issued_token);
-            Ok(v1::RotateTokenResponse { issued })
+            let (issued, unconfirmed_nodes) = self.0.catalog.rotate_token(&message.id).await?.unzip();
+            Ok(v1::RotateTokenResponse {
+                issued: issued.map(admin::convert_issued_token),
+                unconfirmed_nodes: unconfirmed_nodes.unwrap_or_default(),
+            })
         })
         .await
     }
@@ -259,7 +266,17 @@ impl Kuroshio for GrpcApi {
     async fn revoke_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::RevokeTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            Ok(v1::RevokeTokenResponse { revoked: self.0.catalog.revoke_token(&message.id).await? })
+            let unconfirmed_nodes = self.0.catalog.revoke_token(&message.id).await?;
+            let revoked = unconfirmed_nodes.as_ref().is_some_and(Vec::is_empty);
+            Ok(v1::RevokeTokenResponse { revoked, unconfirmed_nodes: unconfirmed_nodes.unwrap_or_default() })
+        })
+        .await
+    }
+
+    async fn confirm_tokens(&self, request: Request<v1::Empty>) -> CallResult<v1::Confirmation> {
+        self.handle_call(request, |session, _| async move {
+            session.authorize_cluster_admin()?;
+            Ok(v1::Confirmation { unconfirmed_nodes: self.0.catalog.confirm_replication().await? })
         })
         .await
     }

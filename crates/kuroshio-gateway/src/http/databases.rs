@@ -12,12 +12,13 @@ use kuroshio_proto::{DatabaseSettings, InvalidRequest};
 use serde::Deserialize;
 
 use super::extract::{PathParameters, QueryParameters, read_json};
-use super::reply::{HttpResult, reply_with_object};
+use super::reply::{HttpResult, reply_with_confirmation, reply_with_object};
 use crate::service::{Service, Session};
 
-/// The fields of a definition. The body of a `PUT` has all but the first.
+/// The fields of a definition. The body of a `PUT` has all but the first two, which are in its URL.
 const DEFINITION_FIELDS: &[&str] = &[
     "name",
+    "revision",
     "home_region",
     "survive",
     "max_size_bytes",
@@ -39,6 +40,7 @@ fn parse_definition(name: String, object: &Object) -> Result<DatabaseDefinition,
         name,
         home_region: object.parse_required("home_region")?,
         survive: object.find_field("survive").map(parse_survive).transpose()?,
+        revision: object.parse_optional("revision")?,
         settings: SettingsUpdate {
             max_size_bytes: object.parse_optional("max_size_bytes")?,
             max_commits_per_s: has_rate_field.then_some(object.parse_optional("max_commits_per_s")?),
@@ -56,7 +58,7 @@ struct UnnamedDefinition(DatabaseDefinition);
 
 impl FromJson for UnnamedDefinition {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        parse_definition(String::new(), &element.parse_object(&DEFINITION_FIELDS[1..])?).map(Self)
+        parse_definition(String::new(), &element.parse_object(&DEFINITION_FIELDS[2..])?).map(Self)
     }
 }
 
@@ -111,10 +113,11 @@ pub async fn put_database(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
+    QueryParameters(RevisionParameters { revision }): QueryParameters<RevisionParameters>,
     body: Body,
 ) -> HttpResult {
     let (UnnamedDefinition(definition), _reservation) = read_json(&service, &session, body).await?;
-    let definition = DatabaseDefinition { name, ..definition };
+    let definition = DatabaseDefinition { name, revision, ..definition };
     let is_created = service.create_databases(&session, vec![definition.clone()]).await? == [true];
     let response = reply_with_object(|object| {
         object.add_field("name", &definition.name);
@@ -163,10 +166,11 @@ pub async fn move_database(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
+    QueryParameters(RevisionParameters { revision }): QueryParameters<RevisionParameters>,
     body: Body,
 ) -> HttpResult {
     let (Placement(placement), _reservation) = read_json(&service, &session, body).await?;
-    service.move_database(&session, &name, &placement.home_region, placement.survive).await?;
+    service.move_database(&session, &name, &placement.home_region, placement.survive, revision).await?;
     let response = reply_with_object(|object| {
         object.add_field("name", &name);
         object.add_field("moving_to", &placement.home_region);
@@ -176,7 +180,7 @@ pub async fn move_database(
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct DeletionParameters {
+pub struct RevisionParameters {
     revision: Option<u64>,
 }
 
@@ -184,10 +188,10 @@ pub async fn delete_database(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(name): PathParameters<String>,
-    QueryParameters(DeletionParameters { revision }): QueryParameters<DeletionParameters>,
+    QueryParameters(RevisionParameters { revision }): QueryParameters<RevisionParameters>,
 ) -> HttpResult {
-    service.delete_database(&session, &name, revision).await?;
-    Ok(reply_with_object(|object| object.add_field("deleted", &true)))
+    let unconfirmed_nodes = service.delete_database(&session, &name, revision).await?;
+    Ok(reply_with_confirmation(unconfirmed_nodes, |object| object.add_field("deleted", &true)))
 }
 
 #[derive(Deserialize)]

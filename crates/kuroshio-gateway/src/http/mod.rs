@@ -55,6 +55,7 @@ pub fn build_router(
         .route("/v1/databases/{name}/read", post(data::read_entries))
         .route("/v1/databases/{name}/changes", get(changes::get_changes))
         .route("/v1/tokens", get(tokens::list_tokens).post(tokens::create_token))
+        .route("/v1/tokens/confirm", post(tokens::confirm_tokens))
         .route("/v1/tokens/{id}", delete(tokens::revoke_token))
         .route("/v1/tokens/{id}/rotate", post(tokens::rotate_token))
         .with_state(service)

@@ -80,3 +80,16 @@ fn reply_with_body(body: Body) -> Response {
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response
 }
+
+/// Replies with an object that also has `unconfirmed_nodes`. The status is 202 unless that list is empty.
+pub fn reply_with_confirmation(
+    unconfirmed_nodes: Vec<String>,
+    add_fields: impl FnOnce(&mut ObjectWriter),
+) -> Response {
+    let response = reply_with_object(|object| {
+        add_fields(object);
+        object.add_field("unconfirmed_nodes", &unconfirmed_nodes);
+    });
+    (if unconfirmed_nodes.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED }, response)
+        .into_response()
+}

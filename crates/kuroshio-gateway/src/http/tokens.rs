@@ -5,13 +5,13 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use kuroshio_control::{Access, IssuedToken, MAX_TOKEN_SCOPE_COUNT, TokenDefinition, TokenRecord};
 use kuroshio_json::{Element, ErrorReply, FromJson, ObjectWriter, write_array, write_object};
 use kuroshio_proto::InvalidRequest;
 
 use super::extract::{PathParameters, read_json};
-use super::reply::{HttpError, HttpResult, reply_with_object};
+use super::reply::{HttpError, HttpResult, reply_with_confirmation, reply_with_object};
 use crate::service::{Service, Session};
 
 struct TokenRequest(TokenDefinition);
@@ -46,11 +46,9 @@ fn add_token_fields(object: &mut ObjectWriter, record: &TokenRecord) {
     object.add_field("issued_at_ms", &record.issued_at_ms);
 }
 
-fn reply_with_token(issued: &IssuedToken) -> Response {
-    reply_with_object(|object| {
-        object.add_field("token", &issued.token);
-        add_token_fields(object, &issued.record);
-    })
+fn add_issued_token_fields(object: &mut ObjectWriter, issued: &IssuedToken) {
+    object.add_field("token", &issued.token);
+    add_token_fields(object, &issued.record);
 }
 
 fn describe_missing_token(id: &str) -> HttpError {
@@ -61,7 +59,8 @@ fn describe_missing_token(id: &str) -> HttpError {
 pub async fn create_token(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
     session.authorize_cluster_admin()?;
     let (TokenRequest(definition), _reservation) = read_json(&service, &session, body).await?;
-    Ok((StatusCode::CREATED, reply_with_token(&service.catalog.create_token(definition).await?))
+    let issued = service.catalog.create_token(definition).await?;
+    Ok((StatusCode::CREATED, reply_with_object(|object| add_issued_token_fields(object, &issued)))
         .into_response())
 }
 
@@ -81,9 +80,9 @@ pub async fn rotate_token(
     PathParameters(id): PathParameters<String>,
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
-    Ok(reply_with_token(
-        &service.catalog.rotate_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?,
-    ))
+    let (issued, unconfirmed_nodes) =
+        service.catalog.rotate_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?;
+    Ok(reply_with_confirmation(unconfirmed_nodes, |object| add_issued_token_fields(object, &issued)))
 }
 
 pub async fn revoke_token(
@@ -92,8 +91,13 @@ pub async fn revoke_token(
     PathParameters(id): PathParameters<String>,
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
-    if !service.catalog.revoke_token(&id).await? {
-        return Err(describe_missing_token(&id));
-    }
-    Ok(reply_with_object(|object| object.add_field("revoked", &true)))
+    let unconfirmed_nodes =
+        service.catalog.revoke_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?;
+    let is_revoked = unconfirmed_nodes.is_empty();
+    Ok(reply_with_confirmation(unconfirmed_nodes, |object| object.add_field("revoked", &is_revoked)))
+}
+
+pub async fn confirm_tokens(State(service): State<Arc<Service>>, session: Session) -> HttpResult {
+    session.authorize_cluster_admin()?;
+    Ok(reply_with_confirmation(service.catalog.confirm_replication().await?, |_| ()))
 }

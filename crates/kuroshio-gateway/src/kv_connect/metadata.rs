@@ -30,7 +30,7 @@ pub(super) async fn exchange_metadata(
     body: Body,
 ) -> Result<Json<DatabaseMetadata>, KvError> {
     let session = service.open_session(&headers, &extensions).await?;
-    let route = service.resolve_database(&session, &name, Access::Read).await?.route;
+    let route = service.resolve_database(&session, &name, Access::Read).await?.route.route;
     let (content, _reservation) = service.read_body(&session, body).await?;
     let request = serde_json::from_slice::<MetadataExchangeRequest>(&content);
     let client_versions = request.map(|request| request.supported_versions).unwrap_or_default();

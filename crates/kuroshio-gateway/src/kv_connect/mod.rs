@@ -22,7 +22,7 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use denokv_proto::datapath::{KvEntry, ValueEncoding};
-use kuroshio_control::{Access, DatabaseRecord};
+use kuroshio_control::{Access, AuthorizedDatabase};
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
 use kuroshio_proto::{Consistency, Entry, InvalidRequest, RequestError, Value};
@@ -85,7 +85,7 @@ impl IntoResponse for KvError {
 /// A request that has been authorized, admitted and decoded.
 struct AdmittedRequest<M> {
     session: Session,
-    database: Arc<DatabaseRecord>,
+    database: AuthorizedDatabase,
     message: M,
     reservation: Reservation,
 }

@@ -18,7 +18,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use denokv_proto::datapath::{KvEntry, SnapshotReadStatus, Watch, WatchKeyOutput, WatchOutput};
 use futures::{StreamExt, stream};
-use kuroshio_control::{Access, DatabaseRecord};
+use kuroshio_control::{Access, AuthorizedDatabase};
 use kuroshio_proto::{Entry, FeedEvent, InvalidRequest, Key, ReadRequest, RequestError};
 use prost::Message;
 use tokio::time::Instant;
@@ -79,7 +79,7 @@ impl From<Option<Entry>> for KeyState {
 
 struct Watcher {
     service: Arc<Service>,
-    database: Arc<DatabaseRecord>,
+    database: AuthorizedDatabase,
     keys: Vec<Key>,
     /// The state of each of `keys`.
     states: Vec<KeyState>,

@@ -22,7 +22,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use denokv_proto::datapath::{AtomicWrite, AtomicWriteOutput, AtomicWriteStatus};
 use futures::stream;
-use kuroshio_control::{Access, DatabaseRecord};
+use kuroshio_control::{Access, AuthorizedDatabase};
 use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
 };
@@ -105,7 +105,7 @@ fn describe_error_in_body(error: WriteError) -> AtomicWriteOutput {
 async fn perform_write(
     service: &Service,
     session: &Session,
-    database: &DatabaseRecord,
+    database: &AuthorizedDatabase,
     write: KvWrite,
 ) -> Result<AtomicWriteOutput, WriteError> {
     let writer = Writer { service, session, database, deadline: Instant::now() + WRITE_TIMEOUT };
@@ -142,7 +142,7 @@ fn describe_outcome(outcome: Outcome) -> Result<AtomicWriteOutput, WriteError> {
 struct Writer<'a> {
     service: &'a Service,
     session: &'a Session,
-    database: &'a DatabaseRecord,
+    database: &'a AuthorizedDatabase,
     deadline: Instant,
 }
 

@@ -7,7 +7,7 @@ use kuroshio_control::{
     Access, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant, Survive,
     validate_list_limit,
 };
-use kuroshio_proto::{RequestError, UnknownReason};
+use kuroshio_proto::{InvalidRequest, RequestError, UnknownReason};
 
 use super::{Service, Session};
 
@@ -26,7 +26,7 @@ impl Service {
         definitions
             .iter()
             .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
-        self.catalog.create_databases(definitions).await
+        self.catalog.create_databases_as(&session.grant, definitions).await
     }
 
     /// Returns the definition, placement and size of the database `name`.
@@ -36,30 +36,38 @@ impl Service {
         name: &str,
     ) -> Result<DatabaseDescription, RequestError> {
         session.authorize_access(name, Access::Read)?;
-        self.catalog.describe_database(name).await
+        self.catalog.describe_database_as(&session.grant, name).await
     }
 
-    /// Deletes the database `name`, unless it has another `revision`.
+    /// Deletes the database `name`, unless it has another `revision`, which is required. Returns the names of the
+    /// nodes that may still answer eventual reads of it.
     pub async fn delete_database(
         &self,
         session: &Session,
         name: &str,
         revision: Option<u64>,
-    ) -> Result<(), RequestError> {
+    ) -> Result<Vec<String>, RequestError> {
         session.authorize_access(name, Access::Admin)?;
-        self.catalog.delete_database(name, revision).await
+        let revision = revision.ok_or_else(|| {
+            InvalidRequest::new(
+                "revision is missing, expected the revision in the database's description, so that a delayed \
+                 request cannot delete a later database of this name",
+            )
+        })?;
+        self.catalog.delete_database_as(&session.grant, name, revision).await
     }
 
-    /// Starts a move of the database `name`.
+    /// Starts a move of the database `name`, unless it is another database than the one that had `revision`.
     pub async fn move_database(
         &self,
         session: &Session,
         name: &str,
         home_region: &str,
         survive: Option<Survive>,
+        revision: Option<u64>,
     ) -> Result<(), RequestError> {
         session.authorize_access(name, Access::Admin)?;
-        self.catalog.move_database(name, home_region, survive).await
+        self.catalog.move_database_as(&session.grant, name, home_region, survive, revision).await
     }
 
     /// Lists the databases that the token may read. Neither the page nor its continuation names any other.
@@ -76,8 +84,9 @@ impl Service {
         validate_list_limit(limit)?;
         let (mut records, mut has_more) = (BTreeMap::new(), false);
         for scope in token.definition.scopes.iter().filter(|_| token.definition.access >= Access::Read) {
-            let (scope_records, next_after) =
+            let (mut scope_records, next_after) =
                 self.list_scope(scope, after.unwrap_or_default(), limit).await?;
+            scope_records.retain(|record| session.authorize_database(record).is_ok());
             records.extend(scope_records.into_iter().map(|record| (record.name.clone(), record)));
             has_more |= next_after.is_some() || records.len() > limit;
             while records.len() > limit {
@@ -95,13 +104,13 @@ impl Service {
         after: &str,
         limit: usize,
     ) -> Result<DatabasePage, RequestError> {
-        let (DatabaseScope::Name(first_name) | DatabaseScope::Prefix(first_name)) = scope;
+        let first_name = scope.get_first_name();
         let (mut records, mut next_after) = (Vec::new(), None);
         if matches!(scope, DatabaseScope::Prefix(_)) {
             (records, next_after) = self.catalog.list_databases(Some(after.max(first_name)), limit).await?;
             records.retain(|record| scope.contains_name(&record.name));
         }
-        if after < first_name.as_str() {
+        if after < first_name {
             match self.catalog.resolve_database(first_name).await {
                 Ok(record) => records.insert(0, record),
                 Err(RequestError::Unknown(unknown)) if unknown.reason == UnknownReason::DatabaseNotFound => {}

@@ -62,6 +62,7 @@ impl Service {
                 format!("the request body is incomplete after {BODY_TIMEOUT:?}"),
             )
         })??;
+        self.verify_session(session)?;
         Ok((content, reservation))
     }
 }

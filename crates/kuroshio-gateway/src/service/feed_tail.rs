@@ -6,20 +6,21 @@
 //! It also ends if the budget of all tails has no room for its newest page.
 //!
 //! A window is used only while the database has the revision at which the tail started. After that, its events may be
-//! those of a deleted database of the same name.
+//! those of a deleted database of the same name. Its polls are fenced, so it never holds those of a later one.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_control::{AuthorizedDatabase, Incarnation};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{ChangesRequest, FeedEvent};
+use kuroshio_proto::{ChangesRequest, FeedEvent, FencedRoute};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::Service;
+use super::{Service, Session};
 
 /// The size above which a window drops events that precede its newest page.
 const WINDOW_BYTES: usize = 2 * 1024 * 1024;
@@ -129,9 +130,23 @@ impl Service {
         self.catalog.get_cached_database(name).map(|record| record.get_confirmed_revision())
     }
 
-    /// Returns whether the database `name` still has the revision at which `tail` started.
-    pub(super) fn is_tail_current(&self, name: &str, tail: &watch::Receiver<Window>) -> bool {
-        self.get_cached_revision(name).is_some_and(|revision| tail.borrow().revision == Some(revision))
+    /// Returns whether the database `name` still has the revision at which `tail` started, and `session` reaches it.
+    pub(super) fn is_tail_usable(
+        &self,
+        session: &Session,
+        name: &str,
+        tail: &watch::Receiver<Window>,
+    ) -> bool {
+        let database =
+            self.catalog.get_cached_database(name).map(|record| session.authorize_database(&record));
+        matches!(database, Some(Ok(database)) if tail.borrow().revision == Some(database.min_revision))
+    }
+
+    /// Locates the database that had the name `name` at `revision`, for a poll of its tail.
+    fn locate_tail_source(&self, name: &str, revision: Option<u64>) -> Option<AuthorizedDatabase> {
+        let (route, min_revision) = (self.catalog.get_cached_database(name)?.route, revision?);
+        let max_revision = Some(Incarnation::from_revision(min_revision).get_max_revision());
+        Some(AuthorizedDatabase { route: FencedRoute { route, max_revision }, min_revision })
     }
 
     /// Returns the tail of the database `name` if it has one.
@@ -182,7 +197,10 @@ impl Service {
             };
             let mut reservation = self.budget.create_reservation(None);
             let mut can_continue = false;
-            if let Ok(page) = self.fetch_changes(&name, request, &mut reservation).await {
+            let source = self.locate_tail_source(&name, window.borrow().revision);
+            if let Some(database) = source
+                && let Ok(page) = self.fetch_changes(&database, request, &mut reservation).await
+            {
                 window.send_if_modified(|window| {
                     let has_events = !page.events.is_empty();
                     can_continue = (!has_events && wait_ms == 0) || window.append_events(page.events);

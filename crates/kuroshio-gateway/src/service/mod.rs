@@ -18,9 +18,9 @@ use std::time::Duration;
 
 use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
-use kuroshio_control::{Access, Catalog, DatabaseRecord, Grant};
+use kuroshio_control::{Access, AuthorizedDatabase, Catalog, Grant};
 use kuroshio_proto::{
-    Bundle, Operation, Outcome, RequestError, RequestId, Response, Route, Unknown, UnknownReason,
+    Bundle, FencedRoute, Operation, Outcome, RequestError, RequestId, Response, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 use tokio_util::sync::CancellationToken;
@@ -84,15 +84,16 @@ impl Service {
         session: &Session,
         name: &str,
         access: Access,
-    ) -> Result<Arc<DatabaseRecord>, RequestError> {
+    ) -> Result<AuthorizedDatabase, RequestError> {
         session.authorize_access(name, access)?;
-        self.catalog.resolve_database(name).await
+        let record = self.catalog.resolve_database(name).await?;
+        Ok(session.authorize_database(&record)?)
     }
 
     /// Validates and commits `bundle`, or returns the recorded outcome of `request_id`.
     pub async fn commit_bundle(
         &self,
-        route: Route,
+        route: FencedRoute,
         request_id: RequestId,
         bundle: Bundle,
     ) -> Result<Outcome, RequestError> {
@@ -101,7 +102,11 @@ impl Service {
     }
 
     /// Performs an `operation` that an outcome answers: a validated `Commit`, a `Cancel` or a `Lookup`.
-    pub async fn fetch_outcome(&self, route: Route, operation: &Operation) -> Result<Outcome, RequestError> {
+    pub async fn fetch_outcome(
+        &self,
+        route: FencedRoute,
+        operation: &Operation,
+    ) -> Result<Outcome, RequestError> {
         match self.cluster.call_operation(route, operation, self.request_timeout).await? {
             Response::Outcome(outcome) => Ok(outcome),
             _ => Err(describe_unexpected_response("an outcome")),

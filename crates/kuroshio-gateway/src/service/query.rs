@@ -8,11 +8,11 @@
 use std::time::Duration;
 
 use kuroshio_budget::Reservation;
-use kuroshio_control::DatabaseRecord;
+use kuroshio_control::AuthorizedDatabase;
 use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, Operation, OperationResult, ReadRequest, ReadResponse, RequestError,
-    Response, Route, Unknown, codec,
+    ChangesRequest, ChangesResponse, FencedRoute, Operation, OperationResult, ReadRequest, ReadResponse,
+    RequestError, Response, Unknown, codec,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -62,15 +62,15 @@ pub fn can_be_large(request: &ReadRequest) -> bool {
 }
 
 /// Returns `request` in a form that no replica answers from a database that was deleted before `database` was created.
-pub fn bind_read(database: &DatabaseRecord, request: ReadRequest) -> ReadRequest {
-    ReadRequest { min_revision: database.get_confirmed_revision(), ..request }
+pub fn bind_read(database: &AuthorizedDatabase, request: ReadRequest) -> ReadRequest {
+    ReadRequest { min_revision: database.min_revision, ..request }
 }
 
 impl Service {
     /// Validates and performs a read. Afterwards `reservation` has the size of the result.
     pub async fn read_entries(
         &self,
-        database: &DatabaseRecord,
+        database: &AuthorizedDatabase,
         request: ReadRequest,
         reservation: &mut Reservation,
     ) -> Result<ReadResponse, RequestError> {
@@ -87,12 +87,11 @@ impl Service {
     /// Reads one page of the change feed from the shard itself. Afterwards `reservation` has the size of the page.
     pub(super) async fn fetch_changes(
         &self,
-        name: &str,
+        database: &AuthorizedDatabase,
         request: ChangesRequest,
         reservation: &mut Reservation,
     ) -> Result<ChangesResponse, RequestError> {
-        let database = self.catalog.resolve_database(name).await?;
-        let request = ChangesRequest { min_revision: database.get_confirmed_revision(), ..request };
+        let request = ChangesRequest { min_revision: database.min_revision, ..request };
         match self.run_query(database.route, Operation::SmallChanges(request), reservation).await? {
             Response::Changes(response) => Ok(response),
             _ => Err(describe_unexpected_response("a page of changes")),
@@ -101,7 +100,7 @@ impl Service {
 
     async fn run_query(
         &self,
-        route: Route,
+        route: FencedRoute,
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
@@ -128,7 +127,7 @@ impl Service {
     /// Repeats an `operation` that was answered with `ResultTooLarge`, once `reservation` covers its result.
     pub async fn fetch_large_result(
         &self,
-        route: Route,
+        route: FencedRoute,
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
@@ -150,7 +149,7 @@ impl Service {
 
     async fn fetch_reserved_result(
         &self,
-        route: Route,
+        route: FencedRoute,
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{Extensions, HeaderMap};
-use kuroshio_control::{Access, Grant};
+use kuroshio_control::{Access, AuthorizedDatabase, DatabaseRecord, Grant};
 use kuroshio_proto::{Unknown, UnknownReason};
 
 use super::Service;
@@ -54,6 +54,14 @@ impl Service {
         Ok(())
     }
 
+    /// Refuses if the token of a request has become invalid while the request waited.
+    pub fn verify_session(&self, session: &Session) -> Result<(), Unknown> {
+        if self.catalog.get_token_revision() != session.token_revision {
+            self.catalog.authenticate_token(&session.token)?;
+        }
+        Ok(())
+    }
+
     fn authenticate_token(&self, token: &str) -> Result<Session, Unknown> {
         let token_revision = self.catalog.get_token_revision();
         Ok(Session { grant: self.catalog.authenticate_token(token)?, token: token.into(), token_revision })
@@ -74,6 +82,12 @@ impl Session {
         let access = format!("{access:?}").to_lowercase();
         let message = format!("the token does not permit {access} access to the database `{name:.128}`");
         Err(Unknown::new(UnknownReason::PermissionDenied, message))
+    }
+
+    /// Refuses with `PermissionDenied` if the token is bound to another database of the name of `record`. It follows
+    /// [`Self::authorize_access`].
+    pub fn authorize_database(&self, record: &DatabaseRecord) -> Result<AuthorizedDatabase, Unknown> {
+        AuthorizedDatabase::new(&self.grant, record)
     }
 
     /// Refuses with `PermissionDenied` unless the token is the admin token.

@@ -69,7 +69,9 @@ impl Service {
         session.authorize_access(name, Access::Read)?;
         request.validate_limits()?;
         let Some(after) = request.after.filter(|_| request.wait_ms >= MIN_SHARED_WAIT_MS) else {
-            return self.fetch_page(&session, name, request).await;
+            let page = self.fetch_page(&session, name, request).await;
+            self.verify_session(&session)?;
+            return page;
         };
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
         let mut subscription = Subscription::new(self, session, name, after, request.limit, request.prefix);
@@ -83,9 +85,10 @@ impl Service {
         name: &str,
         request: ChangesRequest,
     ) -> Result<FeedPage, RequestError> {
+        let database = self.resolve_database(session, name, Access::Read).await?;
         let mut reservation = self.create_reservation(session);
         let ChangesResponse { events, next_after } =
-            self.fetch_changes(name, request, &mut reservation).await?;
+            self.fetch_changes(&database, request, &mut reservation).await?;
         Ok(FeedPage { events: events.into_iter().map(SharedEvent::new).collect(), next_after, reservation })
     }
 
@@ -155,7 +158,8 @@ impl Subscription {
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let after = self.after;
-        let tail = self.tail.take().filter(|tail| self.service.is_tail_current(&self.name, tail));
+        let tail =
+            self.tail.take().filter(|tail| self.service.is_tail_usable(&self.session, &self.name, tail));
         let mut tail = match tail.filter(|tail| tail.borrow().can_deliver_after(after)) {
             Some(tail) => tail,
             None => {
@@ -175,7 +179,7 @@ impl Subscription {
         // After a timeout, the window yields an empty page.
         drop(timeout_at(deadline, tail.wait_for(has_news)).await);
         let page = self.copy_page(&tail.borrow());
-        let page = page.filter(|_| self.service.is_tail_current(&self.name, &tail));
+        let page = page.filter(|_| self.service.is_tail_usable(&self.session, &self.name, &tail));
         self.tail = Some(tail);
         match page {
             Some(mut page) => {

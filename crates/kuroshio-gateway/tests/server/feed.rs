@@ -175,7 +175,10 @@ async fn revocation_and_deletion_end_open_streams() {
     assert_eq!(fetch_json(gateway.build_request(Method::DELETE, &token_path)).await.0, 200);
     gateway.set_key(json!(["secret"]), "x").await;
     admin_stream.read_event(1).await;
-    assert_eq!(fetch_json(gateway.build_request(Method::DELETE, "/v1/databases/game")).await.0, 200);
+    assert_eq!(
+        fetch_json(gateway.build_request(Method::DELETE, "/v1/databases/game?revision=1")).await.0,
+        200
+    );
     for (stream, reason) in
         [(&mut tenant_stream, "unauthenticated"), (&mut admin_stream, "database_not_found")]
     {

@@ -366,5 +366,5 @@ async fn queries_of_every_protocol_carry_the_revision_of_the_database() {
     };
     let min_revisions: Vec<_> =
         gateway.cluster.state.lock().operations.iter().filter_map(get_min_revision).collect();
-    assert_eq!(min_revisions, [3; 7]);
+    assert_eq!(min_revisions, [1_000_000_001; 7]);
 }

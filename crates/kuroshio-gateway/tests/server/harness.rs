@@ -38,6 +38,8 @@ pub struct TestGateway {
     pub client: Client,
     pub shutdown: CancellationToken,
     pub server: JoinHandle<()>,
+    /// Aborting it makes the copy of the catalog stale.
+    pub replication: JoinHandle<()>,
 }
 
 impl TestGateway {
@@ -61,9 +63,11 @@ impl TestGateway {
         let spec = Arc::new(ClusterSpec::plan_cluster(vec![region], vec![node], 1, ADMIN_TOKEN).unwrap());
         let cluster = LocalCluster::start();
         let catalog = Catalog::new(spec.clone(), cluster.clone(), Arc::new(MemoryControlStorage::default()));
-        tokio::spawn({
+        let replication = tokio::spawn({
             let catalog = catalog.clone();
-            async move { catalog.run_replication().await }
+            async move {
+                tokio::join!(catalog.run_replication(), catalog.run_confirmation(NODE));
+            }
         });
         wait_until("the catalog is ready", async || catalog.is_ready()).await;
         catalog.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
@@ -82,7 +86,7 @@ impl TestGateway {
         let shutdown = CancellationToken::new();
         let server = tokio::spawn(serve_clients(listener, context, shutdown.clone().cancelled_owned()));
         let client = Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap();
-        Self { address, cluster, spec, client, shutdown, server }
+        Self { address, cluster, spec, client, shutdown, server, replication }
     }
 
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
@@ -106,10 +110,10 @@ impl TestGateway {
         assert_eq!(outcome["status"], "committed", "outcome {outcome}");
     }
 
-    /// Deletes `game`, and creates it again with revision 3.
+    /// Deletes `game`, and creates it again.
     pub async fn recreate_database(&self) {
         let build_request = |method| self.build_request(method, "/v1/databases/game");
-        assert_eq!(fetch_json(build_request(Method::DELETE)).await.0, 200);
+        assert_eq!(fetch_json(build_request(Method::DELETE).query(&[("revision", 1)])).await.0, 200);
         let (_, database) =
             fetch_json(build_request(Method::PUT).json(&json!({"home_region": "home"}))).await;
         assert_eq!(database["created"], true, "database {database}");

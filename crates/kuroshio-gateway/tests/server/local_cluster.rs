@@ -139,10 +139,11 @@ impl ClusterClient for LocalCluster {
                 (pipeline, Applier::new(shard), store)
             });
             pipeline.set_quorum_time(now.wall_ms);
-            pipeline.handle_request(
+            pipeline.handle_fenced_request(
                 now,
                 ReplyAddress { node: NODE, token: state.next_token },
                 database,
+                request.max_revision,
                 operation,
             );
         }

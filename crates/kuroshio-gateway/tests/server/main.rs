@@ -4,6 +4,7 @@ mod connection;
 mod feed;
 mod grpc;
 mod harness;
+mod incarnations;
 mod kv_connect;
 mod local_cluster;
 mod memory;

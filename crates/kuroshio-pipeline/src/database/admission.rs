@@ -194,12 +194,15 @@ impl Database {
 
     pub(super) fn refuse_request(&mut self, index: RequestIndex, refusal: Refusal, context: &mut Context) {
         let reply = match refusal {
+            // A newer leader may have created the database.
             Refusal::DatabaseNotFound => {
-                // A newer leader may have created the database.
-                for (waiter, _) in self.remove_request(index, context).waiters {
-                    context.gate.hold_reply(self.id, waiter, encode_database_not_found());
-                }
-                return;
+                return self.hold_refusal(index, &encode_database_not_found(), context);
+            }
+            // Once the revision is committed, `answer_query` replaces this reply for each copy that is itself fenced.
+            Refusal::Fenced => {
+                let message = "a copy of the request was addressed to a deleted database of this name";
+                let reply = encode_unknown(UnknownReason::Unavailable, message.to_owned());
+                return self.hold_refusal(index, &reply, context);
             }
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
             Refusal::DiskFull => encode_unknown(
@@ -220,6 +223,13 @@ impl Database {
         };
         context.metrics.refused_count += 1;
         self.fail_request(index, &reply, context);
+    }
+
+    /// Like [`Self::fail_request`], after a read barrier.
+    fn hold_refusal(&mut self, index: RequestIndex, reply: &Bytes, context: &mut Context) {
+        for (waiter, _) in self.remove_request(index, context).waiters {
+            context.gate.hold_reply(self.id, waiter, reply.clone());
+        }
     }
 
     /// Removes a request that has no record, and sends `reply` to all its waiters.

@@ -13,8 +13,8 @@ use super::Database;
 use crate::context::{Context, PollKey};
 use crate::feed::{FeedRead, Selection};
 use crate::gate::{
-    Query, QueryKind, encode_database_not_found, encode_load_mismatch, encode_request_id_expired,
-    encode_result, encode_unknown,
+    Query, QueryKind, encode_database_not_found, encode_load_mismatch, encode_permission_denied,
+    encode_request_id_expired, encode_result, encode_unknown,
 };
 use crate::job::Task;
 use crate::read::{CapturedRead, ReadOutput};
@@ -52,7 +52,9 @@ impl Database {
 
     pub(super) fn answer_query(&mut self, query: Query, reply: Bytes, context: &mut Context) {
         self.release_memory(query.cost_bytes, context);
-        context.gate.send_reply(query.waiter, reply);
+        // The committed state is at least as new as the state from which `reply` was computed.
+        let is_fenced = context.gate.is_fenced(&query.waiter, self.committed.header.revision);
+        context.gate.send_reply(query.waiter, if is_fenced { encode_permission_denied() } else { reply });
     }
 
     pub(super) fn complete_read(

@@ -242,8 +242,9 @@ impl<C> Router<C> {
             Header::Request { relay, route, .. }
                 if !self.knows_removed_nodes && (relay.is_some() || route.shard != ShardId::CATALOG) => {}
             Header::Ping if !self.knows_removed_nodes => {}
-            Header::Request { token, relay, route, allows_follower, wait_ms } => {
-                let request = ShardRequest { route, allows_follower, wait_ms, operation: payload };
+            Header::Request { token, relay, route, max_revision, allows_follower, wait_ms } => {
+                let request =
+                    ShardRequest { route, max_revision, allows_follower, wait_ms, operation: payload };
                 self.handle_request(now_us, ReplyAddress { node: sender, token }, relay, request);
             }
             Header::Done { token, leader } => self.handle_result(now_us, sender, token, leader, payload),

@@ -14,6 +14,7 @@ use kuroshio_proto::{NodeId, Operation, Route, ShardId, UnknownReason};
 use rand::Rng;
 
 use super::database::get_unknown_reason;
+use super::tokens::{TENANT_NAME, TokenWorkload};
 use crate::random::{Draw, Random};
 use crate::{ClusterHandle, Simulation};
 
@@ -31,6 +32,7 @@ struct Observations {
     /// The first route of each name that has resolved. It remains usable forever.
     routes: RefCell<BTreeMap<&'static str, Route>>,
     created_names: RefCell<Vec<&'static str>>,
+    tokens: TokenWorkload,
     is_stopped: Cell<bool>,
 }
 
@@ -47,7 +49,7 @@ impl CatalogWorkload {
 
     /// Waits until all copies of the catalog agree with the shards, which liveness requires.
     pub fn check_convergence(self, simulation: &mut Simulation) {
-        for name in PERMANENT_NAMES.into_iter().chain(DELETED_NAMES) {
+        for name in PERMANENT_NAMES.into_iter().chain(DELETED_NAMES).chain([TENANT_NAME]) {
             simulation.poll_until(|simulation| {
                 let get_catalog = |node| Some((node, simulation.get_catalog(node)?));
                 let catalogs: Option<Vec<_>> = simulation.list_nodes().into_iter().map(get_catalog).collect();
@@ -115,8 +117,30 @@ impl CatalogWorkload {
                 workload.resolve_name(name, &catalog, node, &handle).await;
             });
         }
+        self.clone().start_token_operation(simulation, &mut random);
         let gap = Duration::from_micros(random.random_range(0..=MAX_GAP_US));
         simulation.schedule_action(gap, |simulation| self.start_operation(simulation, random));
+    }
+
+    fn start_token_operation(self, simulation: &mut Simulation, random: &mut Random) {
+        let node = random.choose_value(&simulation.list_nodes());
+        let Some(catalog) = simulation.get_catalog(node) else { return };
+        let spec = &simulation.environment.spec;
+        let shard =
+            spec.shards.iter().find(|shard| shard.id != ShardId::CATALOG).expect("a tenant shard exists");
+        let home_region = &spec.regions[usize::from(shard.id.get_region().0)].name;
+        let definition = DatabaseDefinition {
+            survive: Some(shard.survive),
+            ..DatabaseDefinition::new(TENANT_NAME, home_region)
+        };
+        let (handle, replaces_tenant) = (simulation.get_handle(), random.random_bool(0.2));
+        simulation.spawn_task(Some(node), async move {
+            let result = match replaces_tenant {
+                true => self.0.tokens.replace_tenant(&catalog, definition).await,
+                false => self.0.tokens.use_token(&catalog, node, &handle, &self.0.is_stopped).await,
+            };
+            tracing::debug!(replaces_tenant, ?result, "a token operation ended");
+        });
     }
 
     async fn resolve_name(

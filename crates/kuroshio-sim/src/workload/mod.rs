@@ -5,6 +5,7 @@ mod database;
 mod lifecycle;
 mod load;
 mod moves;
+mod tokens;
 
 pub(crate) use self::catalog::CatalogWorkload;
 pub use self::database::DatabaseClient;

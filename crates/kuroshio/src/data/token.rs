@@ -38,10 +38,12 @@ enum TokenCommand {
     },
     /// List the tokens, without their secrets.
     List,
-    /// Replace the secret of a token. The old secret becomes invalid.
+    /// Replace the secret of a token. The old secret becomes invalid. Fails unless every node confirms that.
     Rotate { id: String },
-    /// Invalidate a token.
+    /// Invalidate a token. Fails unless every node confirms that, and can then be repeated.
     Revoke { id: String },
+    /// Verify that every node has all earlier rotations and revocations.
+    Confirm,
 }
 
 fn parse_access(text: &str) -> Result<Access, &'static str> {
@@ -60,29 +62,40 @@ fn convert_record(TokenRecord { id, definition, issued_at_ms }: TokenRecord) -> 
     ]
 }
 
-fn convert_issued_token(IssuedToken { token, record }: IssuedToken) -> Record {
+fn convert_issued_token(IssuedToken { token, record, .. }: IssuedToken) -> Record {
     [convert_record(record), vec![("token", json!(token))]].concat()
 }
 
 pub async fn run_token(TokenArguments { command, common }: TokenArguments) -> Result<()> {
     let client = common.connect_client().await?;
     let describe_absence = |id: &str| format!("no token has the id {id:?}");
-    let record = match command {
-        TokenCommand::Create { databases, access, description } => convert_issued_token(
-            client.create_token(TokenDefinition { databases, access, description }).await?,
-        ),
+    let (mut record, unconfirmed_nodes) = match command {
+        TokenCommand::Create { databases, access, description } => {
+            let issued = client.create_token(TokenDefinition { databases, access, description }).await?;
+            return print_record(&convert_issued_token(issued), common.json);
+        }
         TokenCommand::List => {
             let records: Vec<_> = client.list_tokens().await?.into_iter().map(convert_record).collect();
             let fields = ["id", "databases", "access", "issued_at_ms", "description"];
             return print_records(&records, &fields, common.json);
         }
         TokenCommand::Rotate { id } => {
-            convert_issued_token(client.rotate_token(&id).await?.with_context(|| describe_absence(&id))?)
+            let issued = client.rotate_token(&id).await?.with_context(|| describe_absence(&id))?;
+            (convert_issued_token(issued.clone()), issued.unconfirmed_nodes)
         }
         TokenCommand::Revoke { id } => {
-            ensure!(client.revoke_token(&id).await?, describe_absence(&id));
-            vec![("id", json!(id)), ("revoked", json!(true))]
+            let nodes = client.request_revocation(&id).await?.with_context(|| describe_absence(&id))?;
+            (vec![("id", json!(id)), ("revoked", json!(nodes.is_empty()))], nodes)
         }
+        TokenCommand::Confirm => (Vec::new(), client.confirm_tokens().await?),
     };
-    print_record(&record, common.json)
+    record.push(("unconfirmed_nodes", json!(unconfirmed_nodes)));
+    print_record(&record, common.json)?;
+    ensure!(
+        unconfirmed_nodes.is_empty(),
+        "these nodes have not confirmed, and may still accept a revoked or replaced token: {}; run `kuroshio token \
+         confirm` once they are reachable",
+        unconfirmed_nodes.join(", ")
+    );
+    Ok(())
 }

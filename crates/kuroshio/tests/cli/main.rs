@@ -9,3 +9,4 @@ mod daily;
 mod import;
 mod model;
 mod program;
+mod revocation;

@@ -100,7 +100,7 @@ async fn write_fixture() {
     for path in [GAME, "/v1/databases/deleted"] {
         call_node("PUT", path, Some(settings.clone())).await;
     }
-    call_node("DELETE", "/v1/databases/deleted", None).await;
+    call_node("DELETE", "/v1/databases/deleted?revision=1", None).await;
     let issued =
         call_node("POST", "/v1/tokens", Some(json!({"databases": ["game"], "access": "write"}))).await;
     let (admin_token, tenant_token) = (cluster.file.admin_token.as_str(), issued["token"].as_str().unwrap());

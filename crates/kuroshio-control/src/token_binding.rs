@@ -1,0 +1,132 @@
+//! Binds each exact name in a token's scopes to one incarnation of that name.
+//!
+//! A new token is bound to the database that has the name, or else to the next one. The binding changes in one case:
+//! a token that deleted its database, and then creates the name again, is bound to the new database in the
+//! transaction that creates it. So a token never reaches a later database that anyone else created.
+
+use std::sync::Arc;
+
+use kuroshio_proto::{RegionId, RequestError, Unknown};
+
+use crate::authentication::build_invalid_token_error;
+use crate::database::PlannedChange;
+use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
+use crate::record::{Record, Table};
+use crate::{Catalog, DatabaseDefinition, DatabaseScope, DatabaseState, Grant, Incarnation, TokenRecord};
+
+impl TokenRecord {
+    fn rebind_name(&self, name: &str, incarnation: Incarnation, may_recreate: bool) -> Arc<Self> {
+        let mut record = self.clone();
+        for scope in &mut record.definition.scopes {
+            if scope.get_incarnation().is_some() && scope.contains_name(name) {
+                *scope = DatabaseScope::BoundName { name: name.into(), incarnation, may_recreate };
+            }
+        }
+        Arc::new(record)
+    }
+
+    fn permits_recreation(&self, name: &str, incarnation: Incarnation) -> bool {
+        self.definition.scopes.contains(&DatabaseScope::BoundName {
+            name: name.into(),
+            incarnation,
+            may_recreate: true,
+        })
+    }
+}
+
+impl Catalog {
+    /// Binds the exact names in the `scopes` of a new token.
+    pub(crate) async fn bind_scopes(&self, scopes: &mut [DatabaseScope]) -> Result<(), Unknown> {
+        let scopes: Vec<_> = scopes.iter_mut().filter(|scope| scope.get_incarnation().is_some()).collect();
+        let keys: Vec<_> =
+            scopes.iter().map(|scope| Table::Database.build_key(scope.get_first_name())).collect();
+        for (scope, stored) in scopes.into_iter().zip(self.client.read_records(&keys).await?) {
+            let record = stored.and_then(|stored| stored.record.into_database());
+            *scope = DatabaseScope::BoundName {
+                name: scope.get_first_name().into(),
+                incarnation: record
+                    .map(|record| record.get_current_or_next_incarnation())
+                    .unwrap_or_default(),
+                may_recreate: false,
+            };
+        }
+        Ok(())
+    }
+
+    /// If `grant` is bound to `name` and is about to delete it at `revision`, lets it create the name again.
+    pub(crate) async fn record_own_deletion(
+        &self,
+        grant: &Grant,
+        name: &str,
+        revision: Option<u64>,
+    ) -> Result<(), RequestError> {
+        let (Grant::Scoped(token), Some(incarnation)) = (grant, grant.get_incarnation(name)) else {
+            return Ok(());
+        };
+        let database = self.read_database(name).await?.record;
+        if !database.state.is_visible()
+            || database.get_incarnation() != incarnation
+            || revision.is_some_and(|revision| revision != database.revision)
+        {
+            return Ok(());
+        }
+        for _ in 0..MAX_ROUND_COUNT {
+            let stored = self.read_token(&token.id).await?.ok_or_else(build_invalid_token_error)?;
+            let is_rebound = Grant::Scoped(stored.record.clone()).get_incarnation(name) != Some(incarnation);
+            let record = Record::Token(stored.record.rebind_name(name, incarnation, true));
+            // The token is not suspended, because no node's copy is consulted for `may_recreate`.
+            if is_rebound
+                || self.client.swap_records(&[(Some(stored.versionstamp), record)]).await.remove(0)?.is_some()
+            {
+                return Ok(());
+            }
+        }
+        Err(build_contention_error().into())
+    }
+
+    /// If `grant` has deleted the database of `definition`, begins to create it again and returns true. It also
+    /// updates `grant`, because an earlier attempt through another node may have changed the binding.
+    pub(crate) async fn begin_own_recreation(
+        &self,
+        grant: &mut Grant,
+        definition: &DatabaseDefinition,
+        home_region: RegionId,
+    ) -> Result<bool, RequestError> {
+        let name = definition.name.as_str();
+        let (Grant::Scoped(token), Some(incarnation)) = (grant.clone(), grant.get_incarnation(name)) else {
+            return Ok(false);
+        };
+        for _ in 0..MAX_ROUND_COUNT {
+            let stored = self.read_token(&token.id).await?.filter(|stored| stored.record.hash == token.hash);
+            let stored = stored.ok_or_else(build_invalid_token_error)?;
+            *grant = Grant::Scoped(stored.record.clone());
+            if !stored.record.permits_recreation(name, incarnation) {
+                return Ok(false);
+            }
+            self.lifecycle.finish_changes(&[name]).await?;
+            let tombstone = self.read_database(name).await?;
+            if (tombstone.record.state, tombstone.record.get_incarnation())
+                != (DatabaseState::Deleted, incarnation)
+            {
+                return Ok(false);
+            }
+            let PlannedChange::Replace(database) =
+                definition.plan_change(home_region, Some(&tombstone.record))?
+            else {
+                self.move_tombstone(name, home_region, definition.survive.unwrap_or_default()).await?;
+                continue;
+            };
+            let token = stored.record.rebind_name(name, database.get_incarnation(), false);
+            // Both records fit in one bundle, so they are written atomically.
+            let writes = [
+                (Some(stored.versionstamp), Record::Token(token.clone())),
+                (Some(tombstone.versionstamp), Record::Database(Arc::new(database))),
+            ];
+            if self.client.swap_records(&writes).await.remove(0)?.is_some() {
+                *grant = Grant::Scoped(token);
+                return Ok(true);
+            }
+        }
+        Err(build_contention_error().into())
+    }
+}
