@@ -35,3 +35,15 @@ float `1e23` are one stored value.
 The few bigints that this rule would read as floats are refused when written. The SDK now serializes documents itself: its
 earlier fast path relied on `JSON.stringify` throwing for a bigint, which it does not once an application defines
 `BigInt.prototype.toJSON`.
+
+## Cost
+
+The time to build and serialize one bundle on Node.js 20, in four alternating runs on a loaded 32-core virtual machine:
+
+| Bundle | Before | With validation |
+|---|---|---|
+| A purchase: one check and two mutations | 5-10 µs | 13-15 µs |
+| One document of 1 KB | 12-20 µs | 12-27 µs |
+
+The first serializer took 67-74 µs for that document. It sorted every object, which only the cache of `transact` needs, built
+intermediate arrays, and called `JSON.stringify` for every string. The three were changed together.

@@ -15,6 +15,8 @@ export type JsonValue =
 
 const POSSIBLE_LARGE_INTEGER = /[:,[]\s*-?(?:\d{16}|[\d.]+[eE])/;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** Printable ASCII without a quote or backslash. */
+const UNESCAPED_STRING = /^[ !#-[\]-~]*$/;
 const NUMBER_PARTS = /^(-?\d+)(?:\.(\d+))?(?:[eE]([+-]?\d+))?$/;
 /** The server writes an integer with more trailing zeros in exponential notation. */
 const MAX_PLAIN_ZERO_COUNT = 20;
@@ -60,16 +62,17 @@ export function parseJson(text: string): unknown {
 }
 
 /**
- * Returns the JSON text of `document` with sorted fields, as the server stores it. Like `JSON.stringify`, it calls the
- * `toJSON` of an object and omits an `undefined` field. It throws for every other part that would not be read back.
+ * Returns the JSON text of `document`. Like `JSON.stringify`, it calls the `toJSON` of an object and omits an
+ * `undefined` field. It throws for every other part that would not be read back. The server stores sorted fields.
  */
-export function formatDocument(parameter: string, document: unknown): string {
+export function formatDocument(parameter: string, document: unknown, shouldSortFields: boolean): string {
   const ancestors: object[] = [];
   const path: (string | number)[] = [];
   const describeInvalidPart = (description: string, expected: string) =>
     `${parameter} contains ${description} at the path ${JSON.stringify(path)}, expected ${expected}`;
 
   const formatString = (text: string): string => {
+    if (UNESCAPED_STRING.test(text)) return `"${text}"`;
     if (!text.isWellFormed()) throw new TypeError(describeInvalidPart("a lone surrogate", "well-formed strings"));
     return JSON.stringify(text);
   };
@@ -80,19 +83,26 @@ export function formatDocument(parameter: string, document: unknown): string {
     return text;
   };
   const formatContainer = (container: object): string => {
+    let text = "";
     if (Array.isArray(container)) {
-      return `[${[...(container as unknown[])].map((element, index) => formatChild(index, element)).join()}]`;
+      for (let index = 0; index < container.length; index++)
+        text += (text && ",") + formatChild(index, container[index]);
+      return `[${text}]`;
     }
     if (!isOrdinaryObject(container)) {
       throw new TypeError(describeInvalidPart(Object.prototype.toString.call(container), "plain objects and arrays"));
     }
-    const fields = Object.entries(container).filter(([, value]) => value !== undefined);
-    fields.sort(([left], [right]) => compareText(left, right));
-    return `{${fields.map(([name, value]) => `${formatString(name)}:${formatChild(name, value)}`).join()}}`;
+    const names = Object.keys(container);
+    for (const name of shouldSortFields ? names.sort(compareText) : names) {
+      const value = container[name];
+      if (value !== undefined) text += `${text && ","}${formatString(name)}:${formatChild(name, value)}`;
+    }
+    return `{${text}}`;
   };
   const formatPrimitive = (part: unknown): string => {
     if (typeof part === "string") return formatString(part);
-    if (part === null || typeof part === "boolean" || Number.isFinite(part)) return JSON.stringify(part);
+    if (part === null || typeof part === "boolean" || (typeof part === "number" && Number.isFinite(part)))
+      return String(part);
     if (typeof part !== "bigint") {
       throw new TypeError(describeInvalidPart(typeof part === "number" ? String(part) : typeof part, "a JSON value"));
     }

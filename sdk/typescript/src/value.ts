@@ -47,7 +47,7 @@ function formatBytes(parameter: string, bytes: unknown): string {
 }
 
 /** Validates `value`, and returns the JSON text of its `WireValue`. */
-export function formatValue(value: Value): string {
+export function formatValue(value: Value, { shouldSortFields = false } = {}): string {
   if (typeof value === "bigint") return formatCounter(parseSigned("value", value));
   if (typeof value === "string") return JSON.stringify({ string: parseString("value", value) });
   if (value instanceof Uint8Array) return `{"bytes":${formatBytes("value", value)}}`;
@@ -55,7 +55,8 @@ export function formatValue(value: Value): string {
     const type = value === null ? "null" : typeof value;
     throw new TypeError(`value has the type ${type}, expected a bigint, string, Uint8Array, { json } or { v8 }`);
   }
-  const fields = Object.entries(parseFields("value", value, {}, { json: formatDocument, v8: formatBytes }));
+  const formatJson = (parameter: string, document: unknown) => formatDocument(parameter, document, shouldSortFields);
+  const fields = Object.entries(parseFields("value", value, {}, { json: formatJson, v8: formatBytes }));
   if (fields.length !== 1) throw new TypeError(`value has ${fields.length} fields, expected either json or v8`);
   const [name, text] = fields[0]!;
   return `{"${name}":${text}}`;

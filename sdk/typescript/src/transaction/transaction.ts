@@ -114,7 +114,7 @@ export class TransactionRun implements Transaction {
   setValue(key: Key, value: Value, options?: TtlOptions): void {
     checkArgumentCount("setValue", arguments.length, 3);
     // A getter or `toJSON` is evaluated once, so the cache cannot hold another value than the one that commits.
-    const valueText = formatValue(value);
+    const valueText = formatValue(value, { shouldSortFields: true });
     this.#appendMutation((bundle) => bundle.setValue(key, parseValue(valueText), options));
     this.#writes.replaceValue(formatKey(key), valueText);
   }
