@@ -1,5 +1,6 @@
 /** Databases and tokens as the administration calls describe them, and their JSON forms. */
 
+import { RequestError } from "./errors.js";
 import {
   allowUndefined,
   createArrayParser,
@@ -63,6 +64,11 @@ export interface TokenRecord extends Required<TokenDefinition> {
 export interface IssuedToken extends TokenRecord {
   /** The only copy of the bearer token. */
   token: string;
+}
+
+export interface RotatedToken extends IssuedToken {
+  /** The nodes that may still accept the old token. `confirmTokens` asks them again. */
+  unconfirmedNodes: string[];
 }
 
 export interface WireDatabaseRecord {
@@ -169,9 +175,23 @@ export function decodeIssuedToken(reply: WireToken & { token: string }): IssuedT
   return { ...decodeTokenRecord(reply), token: reply.token };
 }
 
-/** Returns a decoder for a reply whose only content is that it has `field`. */
-export function requireField(field: string): (reply: object) => void {
-  return (reply) => {
-    if (!(field in reply)) throw new TypeError(`the reply lacks the field ${field}`);
-  };
+export function decodeUnconfirmedNodes(reply: { unconfirmed_nodes: string[] }): string[] {
+  return [...reply.unconfirmed_nodes];
+}
+
+export function decodeRotatedToken(reply: WireToken & { token: string; unconfirmed_nodes: string[] }): RotatedToken {
+  return { ...decodeIssuedToken(reply), unconfirmedNodes: decodeUnconfirmedNodes(reply) };
+}
+
+/** Throws unless `unconfirmedNodes` is empty. `risk` says what those nodes may still do. */
+export function requireConfirmation(unconfirmedNodes: string[], risk: string): void {
+  if (unconfirmedNodes.length === 0) return;
+  const message =
+    `the change is recorded, but these nodes have not confirmed it and may still ${risk}: ` +
+    `${unconfirmedNodes.join(", ")}; repeat the call once they are reachable`;
+  throw new RequestError("unavailable", message, { retryable: true, unconfirmedNodes });
+}
+
+export function decodeMoveReply(reply: object): void {
+  if (!("moving_to" in reply)) throw new TypeError("the reply lacks the field moving_to");
 }

@@ -4,15 +4,19 @@ import {
   decodeDatabaseRecord,
   decodeDescription,
   decodeIssuedToken,
+  decodeMoveReply,
+  decodeRotatedToken,
   decodeTokenRecord,
+  decodeUnconfirmedNodes,
   encodeDefinition,
   formatTokenDefinition,
   parseSurvive,
-  requireField,
+  requireConfirmation,
   type DatabaseDefinition,
   type DatabaseDescription,
   type DatabaseRecord,
   type IssuedToken,
+  type RotatedToken,
   type TokenDefinition,
   type TokenRecord,
   type WireDatabaseRecord,
@@ -22,7 +26,7 @@ import {
 import { resolveConfig, type ClientConfig } from "./config.js";
 import { Database, formatDatabasePath } from "./database.js";
 import { appendQuery, Dispatcher, type ClientMetrics } from "./dispatcher.js";
-import { RequestError } from "./errors.js";
+import { RequestError, type ErrorReason } from "./errors.js";
 import { FeedPoller } from "./feed.js";
 import type { HttpRequest } from "./http.js";
 import type { DecodeReply } from "./response.js";
@@ -37,10 +41,22 @@ import {
   parseString,
 } from "./validation.js";
 
-/** An administration call takes several round trips to the catalog, which spans regions. */
-const ADMIN_WAIT_MS = 5000;
+/** An administration call takes several round trips to the catalog, and can wait 8 s for the nodes' confirmations. */
+const ADMIN_WAIT_MS = 10_000;
 const CREATION_BATCH_SIZE = 1000;
+const CONCURRENT_DESCRIPTION_COUNT = 64;
+/** No database has this revision, so a request that names it changes no existing database. */
+const ABSENT_REVISION = "0";
 const LIST_FIELDS = { after: allowUndefined(parseString), pageSize: allowUndefined(parsePositive) };
+
+function splitIntoBatches<T>(items: T[], batchSize: number): T[][] {
+  const length = Math.ceil(items.length / batchSize);
+  return Array.from({ length }, (_, index) => items.slice(index * batchSize, (index + 1) * batchSize));
+}
+
+function hasReason(error: unknown, reason: ErrorReason): boolean {
+  return error instanceof RequestError && error.reason === reason;
+}
 
 function formatTokenPath(id: string): string {
   return `/v1/tokens/${encodeURIComponent(parsePathSegment("id", id))}`;
@@ -87,14 +103,37 @@ export class Client {
     return await this.#putDatabases(createArrayParser(encodeDefinition)("definitions", definitions));
   }
 
-  async #putDatabases(databases: WireDefinition[]): Promise<boolean[]> {
-    const decodeReply = (reply: { created: boolean[] }) => [...reply.created];
+  async #putDatabases(definitions: WireDefinition[]): Promise<boolean[]> {
+    const sendBatch = (databases: object[]) => {
+      const request = { method: "POST", path: "/v1/databases", body: JSON.stringify({ databases }) } as const;
+      return this.#sendRequest(request, (reply: { created: boolean[] }) => [...reply.created]);
+    };
     const createdFlags = [];
-    for (let offset = 0; offset < databases.length; offset += CREATION_BATCH_SIZE) {
-      const body = JSON.stringify({ databases: databases.slice(offset, offset + CREATION_BATCH_SIZE) });
-      createdFlags.push(...(await this.#sendRequest({ method: "POST", path: "/v1/databases", body }, decodeReply)));
+    for (const batch of splitIntoBatches(definitions, CREATION_BATCH_SIZE)) {
+      // Every attempt names a revision, so none can change a later database. Only an update needs a description.
+      const databases = batch.map((definition) => ({ ...definition, revision: ABSENT_REVISION }));
+      try {
+        createdFlags.push(...(await sendBatch(databases)));
+      } catch (error) {
+        if (!hasReason(error, "conflict")) throw error;
+        for (const group of splitIntoBatches(databases, CONCURRENT_DESCRIPTION_COUNT)) {
+          await Promise.all(
+            group.map(async (database) => (database.revision = await this.#fetchRevision(database.name))),
+          );
+        }
+        createdFlags.push(...(await sendBatch(databases)));
+      }
     }
     return createdFlags;
+  }
+
+  async #fetchRevision(name: string): Promise<string> {
+    try {
+      return String((await this.describeDatabase(name)).revision);
+    } catch (error) {
+      if (hasReason(error, "database_not_found")) return ABSENT_REVISION;
+      throw error;
+    }
   }
 
   async describeDatabase(name: string): Promise<DatabaseDescription> {
@@ -126,22 +165,19 @@ export class Client {
       home_region: parseString("homeRegion", homeRegion),
       survive: parseSurvive("survive", survive),
     });
-    const path = `${formatDatabasePath(name)}/move`;
-    return await this.#sendRequest({ method: "POST", path, body }, requireField("moving_to"));
+    const path = appendQuery(`${formatDatabasePath(name)}/move`, { revision: await this.#fetchRevision(name) });
+    return await this.#sendRequest({ method: "POST", path, body }, decodeMoveReply);
   }
 
   /**
    * Returns false if no database ever had the name. All attempts name the revision that the database has now, so none
-   * can delete a later one, and a concurrent change is a `conflict`.
+   * can delete a later one, and a concurrent change is a `conflict`. Throws if a replica has not confirmed it.
    */
   async deleteDatabase(name: string): Promise<boolean> {
     checkArgumentCount("deleteDatabase", arguments.length, 1);
-    const { revision } = await this.describeDatabase(name).catch((error: unknown) => {
-      // No database has revision 0. The request still finishes an interrupted deletion.
-      if (error instanceof RequestError && error.reason === "database_not_found") return { revision: 0 };
-      throw error;
-    });
-    return this.#deleteResource(appendQuery(formatDatabasePath(name), { revision }), "deleted", "database_not_found");
+    // With `ABSENT_REVISION`, the request still finishes an interrupted deletion.
+    const path = appendQuery(formatDatabasePath(name), { revision: await this.#fetchRevision(name) });
+    return await this.#deleteResource(path, "database_not_found", "answer eventual reads of the deleted database");
   }
 
   /** Issues a token. The request is never retried, because each copy would issue another token. */
@@ -158,24 +194,34 @@ export class Client {
   }
 
   /** Replaces a token with a new one that has the same id and permissions. The request is never retried. */
-  async rotateToken(id: string): Promise<IssuedToken> {
+  async rotateToken(id: string): Promise<RotatedToken> {
     checkArgumentCount("rotateToken", arguments.length, 1);
     const path = `${formatTokenPath(id)}/rotate`;
-    return await this.#sendRequest({ method: "POST", path }, decodeIssuedToken, true);
+    return await this.#sendRequest({ method: "POST", path }, decodeRotatedToken, true);
   }
 
-  /** Returns false if no token had the id, which a retry also finds after a lost reply. */
+  /**
+   * Returns false if no token had the id, which a retry also finds after a lost reply. Throws an error with
+   * `unconfirmedNodes` if a node may still accept the token.
+   */
   async revokeToken(id: string): Promise<boolean> {
     checkArgumentCount("revokeToken", arguments.length, 1);
-    return await this.#deleteResource(formatTokenPath(id), "revoked", "token_not_found");
+    return await this.#deleteResource(formatTokenPath(id), "token_not_found", "accept the token");
   }
 
-  async #deleteResource(path: string, replyField: string, absenceReason: string): Promise<boolean> {
+  /** Throws an error with `unconfirmedNodes` unless every node has all earlier revocations and rotations. */
+  async confirmTokens(): Promise<void> {
+    checkArgumentCount("confirmTokens", arguments.length, 0);
+    const request = { method: "POST", path: "/v1/tokens/confirm" } as const;
+    requireConfirmation(await this.#sendRequest(request, decodeUnconfirmedNodes), "accept an old token");
+  }
+
+  async #deleteResource(path: string, absenceReason: ErrorReason, risk: string): Promise<boolean> {
     try {
-      await this.#sendRequest({ method: "DELETE", path }, requireField(replyField));
+      requireConfirmation(await this.#sendRequest({ method: "DELETE", path }, decodeUnconfirmedNodes), risk);
       return true;
     } catch (error) {
-      if (error instanceof RequestError && error.reason === absenceReason) return false;
+      if (hasReason(error, absenceReason)) return false;
       throw error;
     }
   }

@@ -36,16 +36,19 @@ export class RequestError extends Error {
   readonly status: "unknown" | "not_committed";
   /** With `feed_trimmed`, the first sequence number that the feed still has. */
   readonly oldestSequence?: bigint;
+  /** With `unavailable`, the nodes that have not confirmed a recorded revocation, rotation or deletion. */
+  readonly unconfirmedNodes?: string[];
 
   constructor(
     reason: ErrorReason,
     message: string,
-    details: Partial<Pick<RequestError, "retryable" | "status" | "oldestSequence">> = {},
+    details: Partial<Pick<RequestError, "retryable" | "status" | "oldestSequence" | "unconfirmedNodes">> = {},
   ) {
     super(message);
     this.reason = reason;
     this.retryable = details.retryable ?? false;
     this.status = details.status ?? "unknown";
     this.oldestSequence = details.oldestSequence;
+    this.unconfirmedNodes = details.unconfirmedNodes;
   }
 }

@@ -6,6 +6,7 @@ export type {
   DatabaseRecord,
   DatabaseSettings,
   IssuedToken,
+  RotatedToken,
   TokenDefinition,
   TokenRecord,
 } from "./admin.js";

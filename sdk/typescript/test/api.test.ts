@@ -68,12 +68,18 @@ test("a pop into an existing key is rejected", async () => {
 test("compareKeys is the server's order, and every key is read as it was written", async () => {
   const { database } = await cluster.createDatabase();
   const parts: KeyPart[] = [new Uint8Array(), Uint8Array.of(0), Uint8Array.of(0, 0), Uint8Array.of(255)];
-  parts.push("", "a", "a\0", "\uffff", "😀", -(2n ** 70n), -1n, 0n, 2n ** 64n, { number: "-Infinity" }, -2, -0.5);
-  parts.push({ number: "-0.0" }, 0, 2 ** 53 - 1, { number: "1e300" }, { number: "NaN" }, false, true);
+  parts.push("", "a", "a\0", "\uffff", "😀", -(2n ** 70n), -1n, 0n, 2n ** 64n);
+  parts.push({ number: "NaN:fff8000000000001" }, { number: "-NaN" }, { number: "-Infinity" }, -2, -0.5);
+  parts.push({ number: "-0.0" }, 0, 2 ** 53 - 1, { number: "1e300" }, { number: "Infinity" });
+  parts.push({ number: "NaN:7ff0000000000001" }, { number: "NaN" }, false, true);
   const keys: Key[] = parts.flatMap((part) => [[part], ...parts.map((secondPart) => [part, secondPart])]);
   const bundle = new BundleBuilder<MutationResult[]>();
   for (const key of keys) bundle.setValue(key, "");
   requireCommitted(await database.commit(bundle));
+  assert.deepEqual(
+    (await database.read({ keys })).entries.map((entry) => entry?.key),
+    keys,
+  );
   assert.deepEqual(
     (await collectItems(database.listEntries({ prefix: [] }))).map(({ key }) => key),
     keys,
@@ -242,11 +248,32 @@ test("a delayed copy of a deletion spares a later database of the name", async (
     },
   });
   await client.createDatabase({ name: "recreated", homeRegion });
+  const oldRevision = (await client.describeDatabase("recreated")).revision;
   assert.equal(await client.deleteDatabase("recreated"), true);
   assert.equal((await sendCopy?.())?.status, 200);
   await client.createDatabase({ name: "recreated", homeRegion });
+  const newRevision = (await client.describeDatabase("recreated")).revision;
+  assert.ok(newRevision > oldRevision);
   assert.equal((await sendCopy?.())?.status, 409);
-  assert.equal((await client.describeDatabase("recreated")).revision, 3);
+  assert.equal((await client.describeDatabase("recreated")).revision, newRevision);
+});
+
+test("a delayed copy of a creation, an update or a move spares a later database of the name", async () => {
+  const copies: [string, RequestInit][] = [];
+  const client = cluster.connectClient({
+    fetch: (url, init) => {
+      if (init.method === "POST") copies.push([url, { ...init, signal: null }]);
+      return fetch(url, init);
+    },
+  });
+  const [name, otherClient] = ["reconfigured", cluster.connectClient()];
+  await client.createDatabase({ name, homeRegion, maxCommitsPerS: 10 });
+  await client.createDatabase({ name, homeRegion, maxCommitsPerS: 20 });
+  await client.moveDatabase(name, homeRegion);
+  await otherClient.deleteDatabase(name);
+  await otherClient.createDatabase({ name, homeRegion, maxCommitsPerS: 30 });
+  for (const [url, init] of copies) assert.equal((await fetch(url, init)).status, 409, url);
+  assert.equal((await client.describeDatabase(name)).maxCommitsPerS, 30);
 });
 
 test("databases are created, configured, listed and deleted", async () => {

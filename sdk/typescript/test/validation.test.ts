@@ -131,6 +131,7 @@ test("every method refuses a surplus argument and an argument of another type", 
     listTokens: [],
     rotateToken: ["id"],
     revokeToken: ["id"],
+    confirmTokens: [],
   };
   for (const [target, makeCall, validArguments] of [
     [new BundleBuilder(), callBuilder, builderArguments],
