@@ -261,6 +261,10 @@ impl Catalog {
             }
             Destination::Placement(region, survive) => {
                 let survive = survive.unwrap_or(record.survive);
+                // A database keeps its mode when it leaves a retired region, even if too few regions remain.
+                if survive != record.survive {
+                    topology.require_enough_regions(survive)?;
+                }
                 let shards = topology.require_open_shards(region, survive)?;
                 MoveTarget {
                     shard: shards[self.client.generate_random_below(shards.len() as u64) as usize],

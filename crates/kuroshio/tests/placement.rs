@@ -469,10 +469,10 @@ async fn destroyed_region_is_replaced_unaided_and_then_retired() {
     assert_eq!(cluster.file.nodes.len(), 6);
     // With 2 regions, no database becomes region-survivable, and the cluster is unhealthy while one is.
     cluster.wait_for_problem("expected at least 3 regions").await;
-    let node_name = &cluster.file.nodes[0].name;
+    let (node_name, other_name) = (&cluster.file.nodes[0].name, other_databases[0].get_name());
     let [deleted_name, moved_name] = [0, 1].map(|index| format!("{home}-region-{index}"));
     client.delete_database(&deleted_name).await.unwrap();
-    for (method, path) in [("PUT", "new"), ("PUT", &deleted_name)] {
+    for (method, path) in [("PUT", "new"), ("PUT", &deleted_name), ("POST", &format!("{other_name}/move"))] {
         let body = Some(json!({"home_region": new_home, "survive": "region"}));
         let (status, reply) =
             cluster.send_request(node_name, method, &format!("/v1/databases/{path}"), body).await;
