@@ -480,9 +480,10 @@ components:
         application/json:
           schema:
             type: object
-            required: [problems, regions, nodes]
+            required: [problems, notices, regions, nodes]
             properties:
               problems: {type: array}
+              notices: {type: array, items: {type: string}}
               regions: {type: array, items: {type: object, required: [name, rtt_ms]}}
               nodes:
                 type: array
