@@ -4,7 +4,8 @@ use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
 use kuroshio_proto::{Bounds, Bundle, Check, CounterOperation, Expiry, InvalidRequest, Mutation, RequestId};
 
 use crate::read::parse_opaque;
-use crate::{Element, FromJson, Object};
+use crate::reader::parse_list;
+use crate::{Element, FromJson};
 
 /// The body of a commit. Parsing leaves `Bundle::validate_limits` to the caller.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -21,8 +22,8 @@ impl FromJson for CommitRequest {
         Ok(Self {
             request_id: object.parse_optional("request_id")?,
             bundle: Bundle {
-                checks: object.parse_list("checks", MAX_CHECK_COUNT)?,
-                mutations: object.parse_list("mutations", MAX_MUTATION_COUNT)?,
+                checks: parse_list(object.find_field("checks"), MAX_CHECK_COUNT)?,
+                mutations: parse_list(object.find_field("mutations"), MAX_MUTATION_COUNT)?,
             },
         })
     }
@@ -46,7 +47,7 @@ impl FromJson for Check {
             "range",
             "count_at_most",
         ])?;
-        let has_field = |name| object.find_nullable(name).is_some();
+        let has_field = |name| object.find_field(name).is_some();
         if has_field("range_token") {
             object.check_field_names(&["range_token"])?;
             return parse_opaque(object.get_field("range_token")?).map(Self::RangeUnchanged);
@@ -60,24 +61,19 @@ impl FromJson for Check {
         match (has_field("versionstamp"), has_field("equals"), has_field("at_least") || has_field("at_most"))
         {
             (true, false, false) => {
-                Ok(Self::Versionstamp { key, expected: object.parse_optional("versionstamp")? })
+                Ok(Self::Versionstamp { key, expected: object.parse_nullable("versionstamp")? })
             }
             (false, true, false) => Ok(Self::Equals { key, expected: object.parse_required("equals")? }),
             (false, false, true) => Ok(Self::Counter {
                 key,
-                at_least: parse_bound(&object, "at_least")?,
-                at_most: parse_bound(&object, "at_most")?,
+                at_least: object.parse_optional("at_least")?,
+                at_most: object.parse_optional("at_most")?,
             }),
             _ => Err(object.describe_error(
                 "needs exactly one of `versionstamp`, `equals`, or `at_least` and/or `at_most`",
             )),
         }
     }
-}
-
-/// Refuses `null`, which is how JavaScript writes NaN: a miscomputed bound must not be ignored.
-fn parse_bound(object: &Object, name: &str) -> Result<Option<i64>, InvalidRequest> {
-    object.find_nullable(name).map(i64::from_json).transpose()
 }
 
 impl FromJson for Mutation {
@@ -123,9 +119,9 @@ impl FromJson for Mutation {
             "add" => {
                 object.check_field_names(&["op", "key", "amount", "min", "max", "clamp", "ttl_ms"])?;
                 let bounds = Bounds {
-                    min: parse_bound(&object, "min")?,
-                    max: parse_bound(&object, "max")?,
-                    clamp: object.parse_optional("clamp")?.unwrap_or(false),
+                    min: object.parse_optional("min")?,
+                    max: object.parse_optional("max")?,
+                    clamp: object.parse_nullable("clamp")?.unwrap_or(false),
                 };
                 build_counter(CounterOperation::Add(object.parse_required("amount")?, bounds))
             }

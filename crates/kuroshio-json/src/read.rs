@@ -13,6 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::key::parse_range_fields;
+use crate::reader::parse_list;
 use crate::{Element, FromJson, ToJson, write_array, write_object};
 
 /// The `limit` of a range that has none. It is lower in a read with more than 10 ranges.
@@ -44,8 +45,8 @@ impl FromJson for RangeForm {
         let object =
             element.parse_object(&["prefix", "start", "end", "limit", "reverse", "cursor", "count"])?;
         let mut range = parse_range_fields(&object)?;
-        let reverse = object.parse_optional("reverse")?.unwrap_or(false);
-        if let Some(cursor) = object.find_field("cursor") {
+        let reverse = object.parse_nullable("reverse")?.unwrap_or(false);
+        if let Some(cursor) = object.find_non_null("cursor") {
             let remainder: KeyRange = parse_opaque(cursor)?;
             let is_remainder = if reverse {
                 remainder.start == range.start && remainder.end <= range.end
@@ -59,7 +60,7 @@ impl FromJson for RangeForm {
             }
             range = remainder;
         }
-        let count_only = object.parse_optional("count")?.unwrap_or(false);
+        let count_only = object.parse_nullable("count")?.unwrap_or(false);
         Ok(Self { range, limit: object.parse_optional("limit")?, reverse, count_only })
     }
 }
@@ -77,16 +78,16 @@ impl FromJson for Consistency {
 impl FromJson for ReadRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
         let object = element.parse_object(&["keys", "ranges", "consistency"])?;
-        let forms: Vec<RangeForm> = object.parse_list("ranges", MAX_READ_RANGE_COUNT)?;
+        let forms: Vec<RangeForm> = parse_list(object.find_non_null("ranges"), MAX_READ_RANGE_COUNT)?;
         let entry_limit = DEFAULT_RANGE_LIMIT.min(MAX_READ_ENTRY_COUNT / forms.len().max(1) as u32);
         let ranges = forms.into_iter().map(|RangeForm { range, limit, reverse, count_only }| {
             let limit = limit.unwrap_or(if count_only { MAX_RANGE_KEY_COUNT } else { entry_limit });
             RangeRead { range, limit, reverse, count_only }
         });
         Ok(Self {
-            keys: object.parse_list("keys", MAX_READ_KEY_COUNT)?,
+            keys: parse_list(object.find_non_null("keys"), MAX_READ_KEY_COUNT)?,
             ranges: ranges.collect(),
-            consistency: object.parse_optional("consistency")?.unwrap_or_default(),
+            consistency: object.parse_nullable("consistency")?.unwrap_or_default(),
             is_unpaged: false,
             min_revision: 0,
         })

@@ -139,7 +139,8 @@ impl<'a> Element<'a> {
     }
 }
 
-/// The fields of a JSON object. A field that is `null` counts as absent, except in [`Object::find_nullable`].
+/// The fields of a JSON object. A field that is `null` is not absent, except in [`Object::parse_nullable`]:
+/// JavaScript writes NaN as `null`, and a miscomputed TTL, bound or limit must not be ignored.
 pub struct Object<'a> {
     fields: Cow<'a, [Member<'a>]>,
     path: Path<'a>,
@@ -150,7 +151,7 @@ impl Object<'_> {
     pub(crate) fn check_field_names(&self, field_names: &[&str]) -> Result<(), InvalidRequest> {
         for (index, Member { name, .. }) in self.fields.iter().enumerate() {
             if !field_names.contains(&&**name) {
-                let expected = field_names.join(", ");
+                let expected = if field_names.is_empty() { "none".into() } else { field_names.join(", ") };
                 return Err(
                     self.describe_error(format!("has the unknown field `{name:.64}`, expected: {expected}"))
                 );
@@ -176,20 +177,14 @@ impl Object<'_> {
     }
 
     /// Returns the field `name`, even if it is `null`.
-    pub fn find_nullable(&self, name: &str) -> Option<Element<'_>> {
+    pub fn find_field(&self, name: &str) -> Option<Element<'_>> {
         let field = self.fields.iter().find(|field| field.name == name)?;
         Some(Element::from_member(field, Path::Field(&self.path, &field.name)))
     }
 
-    /// Returns the field `name`.
-    pub fn find_field(&self, name: &str) -> Option<Element<'_>> {
-        self.find_nullable(name).filter(|element| element.text != "null")
-    }
-
     /// Returns the field `name`, which is required.
     pub fn get_field(&self, name: &str) -> Result<Element<'_>, InvalidRequest> {
-        self.find_nullable(name)
-            .ok_or_else(|| self.describe_error(format!("lacks the required field `{name}`")))
+        self.find_field(name).ok_or_else(|| self.describe_error(format!("lacks the required field `{name}`")))
     }
 
     /// Converts the field `name`, which is required.
@@ -202,10 +197,22 @@ impl Object<'_> {
         self.find_field(name).map(T::from_json).transpose()
     }
 
-    /// Converts the array `name`, which is empty if it is absent.
-    pub fn parse_list<T: FromJson>(&self, name: &str, max_count: usize) -> Result<Vec<T>, InvalidRequest> {
-        self.find_field(name).map_or(Ok(Vec::new()), |element| element.parse_array(max_count))
+    /// Converts the field `name` unless it is absent or `null`.
+    pub fn parse_nullable<T: FromJson>(&self, name: &str) -> Result<Option<T>, InvalidRequest> {
+        self.find_non_null(name).map(T::from_json).transpose()
     }
+
+    pub(crate) fn find_non_null(&self, name: &str) -> Option<Element<'_>> {
+        self.find_field(name).filter(|element| element.text != "null")
+    }
+}
+
+/// Converts an array of at most `max_count` elements, which is empty if it is absent.
+pub(crate) fn parse_list<T: FromJson>(
+    array: Option<Element>,
+    max_count: usize,
+) -> Result<Vec<T>, InvalidRequest> {
+    array.map_or(Ok(Vec::new()), |element| element.parse_array(max_count))
 }
 
 impl FromJson for String {

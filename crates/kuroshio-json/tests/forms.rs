@@ -57,7 +57,7 @@ fn spelling_does_not_change_the_bundle() {
         format!("{reordered:#}"),
         PURCHASE.replace("100}", "1e2}").replace("42", "42.0").replace(": 1,", ": 0.10e1,"),
         PURCHASE.replace("-100", "\"-100\"").replace("60000", "6.0E+4").replace("\"key\"", "\"\\u006bey\""),
-        PURCHASE.replace("\"count\": 4", "\"count\": 4, \"into\": null"),
+        PURCHASE.replace("-100", "-100, \"clamp\": null"),
     ] {
         assert_eq!(parse_text::<CommitRequest>(&variant), parse_text(PURCHASE), "variant {variant}");
     }
@@ -129,7 +129,7 @@ fn oversized_and_deeply_nested_input_is_refused() {
 
 #[test]
 fn keys_and_values_keep_their_canonical_text() {
-    let key_text = r#"["a\n",42,-1.5,true,{"bigint":"-18446744073709551616"},{"bytes":"AP8="},{"number":"1e300"},{"number":"-0.0"},{"number":"NaN"},{"number":"-Infinity"}]"#;
+    let key_text = r#"["a\n",42,-1.5,true,{"bigint":"-18446744073709551616"},{"bytes":"AP8="},{"number":"1e300"},{"number":"-0.0"},{"number":"NaN"},{"number":"-NaN"},{"number":"NaN:7ff0000000000001"},{"number":"-Infinity"}]"#;
     assert_eq!(format_json(&parse_text::<Key>(key_text).unwrap()), key_text.as_bytes());
     assert_eq!(parse_text("[-0]"), Ok(key![0]));
     for text in [
@@ -209,6 +209,8 @@ fn generate_key_part() -> impl Strategy<Value = KeyPart> {
         "(?s).{0,8}".prop_map(KeyPart::from),
         any::<i128>().prop_map(|integer| BigInt::from(integer).into()),
         any::<f64>().prop_map(KeyPart::from),
+        any::<u64>().prop_map(|bits| f64::from_bits(bits | f64::INFINITY.to_bits()).into()),
+        any::<i64>().prop_map(|integer| (integer as f64).into()),
         any::<i32>().prop_map(KeyPart::from),
         any::<bool>().prop_map(KeyPart::from),
     ]
@@ -243,5 +245,70 @@ fn sequence_beyond_the_safe_integers_is_a_string() {
         let event = kuroshio_proto::FeedEvent { versionstamp, time_ms: 0, changes: Vec::new() };
         let text = String::from_utf8(kuroshio_json::format_json(&event)).unwrap();
         assert!(text.starts_with(&format!("{{\"sequence\":{expected},")), "event {text}");
+    }
+}
+
+#[test]
+fn null_never_removes_a_restriction() {
+    let range = json!({"prefix": ["a"], "start": ["a", 1], "end": ["a", 2]});
+    let bundle = json!({"request_id": "a", "checks": [{"range": range, "count_at_most": 1}], "mutations": [
+        {"op": "set", "key": ["a"], "value": {"int": 1}, "ttl_ms": 1},
+        {"op": "add", "key": ["a"], "amount": 1, "min": 0, "max": 9, "ttl_ms": 1},
+        {"op": "max", "key": ["a"], "amount": 1, "ttl_ms": 1},
+        {"op": "push", "prefix": ["a"], "value": {"int": 1}, "ttl_ms": 1},
+        {"op": "pop", "prefix": ["a"], "count": 2, "min_count": 1, "into": ["b"]},
+        {"op": "delete_range", "range": range},
+    ]});
+    assert_null_is_refused_below::<CommitRequest>(&bundle, "");
+    let mut read = json!({"ranges": [range]});
+    read["ranges"][0]["limit"] = 1.into();
+    assert_null_is_refused_below::<ReadRequest>(&read, "/ranges/0");
+}
+
+/// Replaces the value at `pointer`, and then each value within it, with `null`.
+fn assert_null_is_refused_below<T: FromJson>(document: &serde_json::Value, pointer: &str) {
+    assert!(parse_text::<T>(&document.to_string()).is_ok());
+    let mut edited_document = document.clone();
+    let member_names: Vec<String> = match edited_document.pointer_mut(pointer).unwrap().take() {
+        serde_json::Value::Object(fields) => fields.keys().cloned().collect(),
+        serde_json::Value::Array(elements) => (0..elements.len()).map(|index| index.to_string()).collect(),
+        _ => Vec::new(),
+    };
+    let error = parse_text::<T>(&edited_document.to_string()).err();
+    assert!(error.as_ref().is_some_and(|error| error.message.contains("is null")), "{pointer}: {error:?}");
+    for name in member_names {
+        assert_null_is_refused_below::<T>(document, &format!("{pointer}/{name}"));
+    }
+}
+
+#[test]
+fn null_is_absent_in_the_fields_of_a_read_that_restrict_nothing() {
+    let range = json!({"prefix": [], "cursor": null, "reverse": null, "count": null});
+    let read = json!({"keys": null, "ranges": [range], "consistency": null});
+    let expected: ReadRequest = parse_text(r#"{"ranges": [{"prefix": []}]}"#).unwrap();
+    assert_eq!(parse_text(&read.to_string()), Ok(expected));
+}
+
+#[test]
+fn range_of_a_deletion_or_check_has_no_read_options() {
+    for (field, value) in [("limit", json!(2)), ("reverse", json!(true)), ("cursor", json!("AQ"))] {
+        let range = json!({"prefix": ["a"], field: value});
+        for error in [
+            parse_text::<Mutation>(&json!({"op": "delete_range", "range": range}).to_string()).unwrap_err(),
+            parse_text::<Check>(&json!({"range": range, "count_at_most": 1}).to_string()).unwrap_err(),
+        ] {
+            assert!(error.message.contains(&format!("unknown field `{field}`")), "{error}");
+        }
+    }
+}
+
+#[test]
+fn number_key_part_never_rounds_an_integer() {
+    let parse_number = |text: &str| parse_text::<Key>(&json!([{"number": text}]).to_string());
+    for text in ["9007199254740993", "-76561198000000042", "NaN:0000000000000001"] {
+        assert!(parse_number(text).is_err(), "number {text}");
+    }
+    for text in ["1152921504606846976", "1152921504606847000"] {
+        assert_eq!(parse_number(text), Ok(key![(1u64 << 60) as f64]));
     }
 }

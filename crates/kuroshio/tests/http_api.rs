@@ -127,10 +127,23 @@ async fn server_agrees_with_the_openapi_file() {
     check_reads(&client).await;
     check_feed(&client).await;
     check_errors(&client).await;
+    check_unknown_query_parameters(&client).await;
     check_tokens(&client).await;
     check_cluster(&client).await;
     let operations = client.list_operations().map(|(_, _, operation)| operation["operationId"].to_string());
     assert_eq!(client.succeeded_operations.take(), operations.collect());
+}
+
+async fn check_unknown_query_parameters(client: &ValidatingClient) {
+    for (template, method, _) in
+        client.list_operations().filter(|(template, ..)| template.starts_with("/v1/"))
+    {
+        let segments =
+            template.split('/').map(|segment| if segment.starts_with('{') { "game" } else { segment });
+        let path = Vec::from_iter(segments).join("/") + "?dry_run=true";
+        let reply = client.expect_reply(&method.to_uppercase(), &path, Json::Null, 400).await;
+        assert!(reply["message"].as_str().unwrap().contains("`dry_run`"), "{method} {path} returned {reply}");
+    }
 }
 
 async fn check_cluster(client: &ValidatingClient) {
@@ -232,6 +245,7 @@ async fn check_bundles(client: &ValidatingClient) {
         (json!({"op": "add", "key": ["gold", 42], "amount": i64::MAX}), "overflow"),
         (json!({"op": "add", "key": ["gold", 42], "amount": -51, "min": 0}), "out_of_bounds"),
         (json!({"op": "pop", "prefix": ["queue"], "count": 1}), "too_few_entries"),
+        (json!({"op": "pop", "prefix": ["gold"], "count": 1, "into": ["item"]}), "key_exists"),
     ] {
         let outcome = client.commit_bundle(checks.clone(), json!([mutation])).await;
         assert_eq!((&outcome["reason"], &outcome["mutation_index"]), (&json!(reason), &json!(0)));
@@ -318,6 +332,14 @@ async fn check_errors(client: &ValidatingClient) {
         ("GET game/requests/%FF", Json::Null, 400, "unknown", "UTF-8"),
         ("PUT new", json!({"home_region": "atlantis"}), 400, "not_committed", "atlantis"),
         ("PUT game", json!({"home_region": "us-east", "survive": "region"}), 409, "unknown", "conflict"),
+        (
+            "PUT game",
+            json!({"home_region": "us-east", "max_size_bytes": null}),
+            400,
+            "not_committed",
+            "is null",
+        ),
+        ("GET game/changes?after=0&after=1", Json::Null, 400, "not_committed", "duplicate field `after`"),
         ("GET game/commit", Json::Null, 405, "unknown", "method_not_allowed"),
         ("GET game/absent", Json::Null, 404, "unknown", "route_not_found"),
     ] {
@@ -331,6 +353,7 @@ async fn check_errors(client: &ValidatingClient) {
 }
 
 async fn check_tokens(client: &ValidatingClient) {
+    client.expect_reply("POST", "/v1/tokens/a/rotate", json!({"access": "read"}), 400).await;
     let definition = json!({"databases": ["a*", "game"], "access": "read", "description": "dashboard"});
     let issued = client.expect_reply("POST", "/v1/tokens", definition, 201).await;
     let token = issued["token"].as_str().unwrap();

@@ -35,7 +35,7 @@ fn parse_definition(name: String, object: &Object) -> Result<DatabaseDefinition,
         "region" => Ok(Survive::Region),
         _ => Err(element.describe_mismatch("zone or region")),
     };
-    let has_rate_field = object.find_nullable("max_commits_per_s").is_some();
+    let has_rate_field = object.find_field("max_commits_per_s").is_some();
     Ok(DatabaseDefinition {
         name,
         home_region: object.parse_required("home_region")?,
@@ -43,7 +43,7 @@ fn parse_definition(name: String, object: &Object) -> Result<DatabaseDefinition,
         revision: object.parse_optional("revision")?,
         settings: SettingsUpdate {
             max_size_bytes: object.parse_optional("max_size_bytes")?,
-            max_commits_per_s: has_rate_field.then_some(object.parse_optional("max_commits_per_s")?),
+            max_commits_per_s: has_rate_field.then_some(object.parse_nullable("max_commits_per_s")?),
             request_retention_ms: object.parse_optional("request_retention_ms")?,
             feed_retention_ms: object.parse_optional("feed_retention_ms")?,
             max_feed_bytes: object.parse_optional("max_feed_bytes")?,

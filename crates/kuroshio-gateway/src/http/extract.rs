@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::Uri;
 use axum::http::request::Parts;
 use kuroshio_json::{FromJson, parse_json};
 use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
@@ -46,6 +47,15 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for QueryParameters<T> {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
         Ok(Self(Query::try_from_uri(&parts.uri).map_err(|error| InvalidRequest::new(error.body_text()))?.0))
     }
+}
+
+/// Refuses a query string on a route that has no parameters. A copy of the request without it may have committed,
+/// so the status is `unknown`.
+pub fn require_empty_query(uri: &Uri) -> Result<(), HttpError> {
+    let Some(query) = uri.query().filter(|query| !query.is_empty()) else { return Ok(()) };
+    let name = query.split(['=', '&']).next().unwrap_or_default();
+    let message = format!("the query string has the unknown parameter `{name:.64}`, expected none");
+    Err(HttpError::from(InvalidRequest::new(message)).into_unknown())
 }
 
 /// Reads and parses `body`, whatever its content type. The caller holds the reservation until it has answered.

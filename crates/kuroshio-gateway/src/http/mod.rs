@@ -14,13 +14,14 @@ use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method, Uri};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use kuroshio_control::Access;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 
+use self::extract::require_empty_query;
 pub use self::reply::HttpError;
 use self::reply::{HttpResult, reply_with_object};
 use crate::NodeInspector;
@@ -43,21 +44,25 @@ pub fn build_router(
         .route("/readyz", get(get_readiness))
         .with_state(inspector);
     Router::new()
-        .route("/v1/databases", get(databases::list_databases).post(databases::create_databases))
-        .route(
-            "/v1/databases/{name}",
-            get(databases::describe_database).put(databases::put_database).delete(databases::delete_database),
-        )
-        .route("/v1/databases/{name}/move", post(databases::move_database))
+        .route("/v1/databases", post(databases::create_databases))
+        .route("/v1/databases/{name}", get(databases::describe_database))
         .route("/v1/databases/{name}/commit", post(data::commit_bundle))
         .route("/v1/databases/{name}/cancel", post(data::cancel_request))
         .route("/v1/databases/{name}/requests/{*request_id}", get(data::look_up_request))
         .route("/v1/databases/{name}/read", post(data::read_entries))
-        .route("/v1/databases/{name}/changes", get(changes::get_changes))
         .route("/v1/tokens", get(tokens::list_tokens).post(tokens::create_token))
         .route("/v1/tokens/confirm", post(tokens::confirm_tokens))
         .route("/v1/tokens/{id}", delete(tokens::revoke_token))
         .route("/v1/tokens/{id}/rotate", post(tokens::rotate_token))
+        .route_layer(from_fn(async |request: Request, next: Next| {
+            require_empty_query(request.uri())?;
+            HttpResult::Ok(next.run(request).await)
+        }))
+        // The following handlers parse their query string.
+        .route("/v1/databases", get(databases::list_databases))
+        .route("/v1/databases/{name}", put(databases::put_database).delete(databases::delete_database))
+        .route("/v1/databases/{name}/move", post(databases::move_database))
+        .route("/v1/databases/{name}/changes", get(changes::get_changes))
         .with_state(service)
         .merge(probes)
         .merge(metrics)
@@ -76,6 +81,9 @@ pub fn require_cluster_admin(router: Router, service: Arc<Service>) -> Router {
             session.authorize_access("*", Access::Monitor)?;
         } else {
             session.authorize_cluster_admin()?;
+        }
+        if path != METRICS_PATH {
+            require_empty_query(request.uri())?;
         }
         HttpResult::Ok(next.run(request).await)
     }))

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use kuroshio_control::{Access, IssuedToken, MAX_TOKEN_SCOPE_COUNT, TokenDefinition, TokenRecord};
-use kuroshio_json::{Element, ErrorReply, FromJson, ObjectWriter, write_array, write_object};
+use kuroshio_json::{Element, ErrorReply, FromJson, ObjectWriter, parse_json, write_array, write_object};
 use kuroshio_proto::InvalidRequest;
 
 use super::extract::{PathParameters, read_json};
@@ -22,7 +22,7 @@ impl FromJson for TokenRequest {
         let scopes: Vec<String> = object.get_field("databases")?.parse_array(MAX_TOKEN_SCOPE_COUNT)?;
         let access = object.get_field("access")?;
         Ok(Self(TokenDefinition {
-            description: object.parse_optional("description")?.unwrap_or_default(),
+            description: object.parse_nullable("description")?.unwrap_or_default(),
             scopes: scopes.iter().map(|scope| scope.parse()).collect::<Result<_, _>>()?,
             access: match &*access.parse_string()? {
                 "monitor" => Access::Monitor,
@@ -32,6 +32,15 @@ impl FromJson for TokenRequest {
                 _ => return Err(access.describe_mismatch("monitor, read, write or admin")),
             },
         }))
+    }
+}
+
+/// The optional body of a rotation. It has no fields, because a rotation keeps the permissions.
+struct RotationRequest;
+
+impl FromJson for RotationRequest {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        element.parse_object(&[]).map(|_| Self)
     }
 }
 
@@ -78,8 +87,13 @@ pub async fn rotate_token(
     State(service): State<Arc<Service>>,
     session: Session,
     PathParameters(id): PathParameters<String>,
+    body: Body,
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
+    let (content, _reservation) = service.read_body(&session, body).await?;
+    if !content.is_empty() {
+        parse_json::<RotationRequest>(&content)?;
+    }
     let (issued, unconfirmed_nodes) =
         service.catalog.rotate_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?;
     Ok(reply_with_confirmation(unconfirmed_nodes, |object| add_issued_token_fields(object, &issued)))

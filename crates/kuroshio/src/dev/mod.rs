@@ -58,9 +58,9 @@ pub struct DevArguments {
     /// The first of the 2,000 ports that the cluster may use [default: 4500]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..=63536))]
     base_port: Option<u16>,
-    /// The number of shards that each node of a new cluster leads.
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    shards_per_node: usize,
+    /// The number of shards that each node leads [default: 1]
+    #[arg(long, value_name = "N")]
+    shards_per_node: Option<usize>,
     /// A line for every node.toml, such as `memory_mib = 512` or `tuning.speculation = false`.
     #[arg(long = "set", value_name = "TOML")]
     overrides: Vec<toml::Table>,
@@ -115,7 +115,7 @@ impl DevArguments {
                 });
             }
         }
-        Founding::plan_founding(regions, nodes, self.shards_per_node)
+        Founding::plan_founding(regions, nodes, self.shards_per_node.unwrap_or(1))
     }
 
     /// Checks that the flags agree with the existing cluster, and adopts their round-trip times.
@@ -129,10 +129,12 @@ impl DevArguments {
         ensure!(
             list_names(&regions) == names
                 && self.nodes_per_region.is_none_or(|count| usize::from(count) == nodes_per_region)
-                && self.base_port.is_none_or(|port| port == base_port),
-            "{} holds a cluster with the regions {names:?}, --nodes-per-region {nodes_per_region} and --base-port \
-             {base_port}; pass the same values or another --data-dir",
-            self.data_dir.display()
+                && self.base_port.is_none_or(|port| port == base_port)
+                && self.shards_per_node.is_none_or(|count| count == spec.shards_per_node),
+            "{} holds a cluster with the regions {names:?}, --nodes-per-region {nodes_per_region}, --shards-per-node {} \
+             and --base-port {base_port}; pass the same values or another --data-dir",
+            self.data_dir.display(),
+            spec.shards_per_node
         );
         spec.regions = regions;
         Ok(founding)
