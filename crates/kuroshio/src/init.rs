@@ -165,5 +165,11 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
         founding.spec.shards.len(),
         directory.display()
     );
+    if !["no_http_proxy", "allow_proxied_kv_writes"].iter().any(|&field| plan.config.contains_key(field)) {
+        println!(
+            "Deno KV writes will need a request id. If no HTTP proxy is in front, add `no_http_proxy = true` as the \
+             first line of each {CONFIG_FILE}."
+        );
+    }
     Ok(())
 }
