@@ -145,7 +145,7 @@ impl Catalog {
     }
 
     fn generate_token(&self, id: &str, definition: TokenDefinition) -> IssuedToken {
-        let issued_at_ms = self.client.cluster.read_clock().wall_ms;
+        let issued_at_ms = self.estimate_time_ms();
         IssuedToken::new(id, &self.client.generate_random_bytes(), definition, issued_at_ms)
     }
 

@@ -98,7 +98,7 @@ impl Catalog {
         cluster: Arc<dyn ClusterClient>,
         storage: Arc<dyn ControlStorage>,
     ) -> Arc<Self> {
-        let client = CatalogClient { cluster };
+        let client = CatalogClient::new(cluster);
         let cache = Arc::new(CatalogCache::new(Topology::from_spec(&spec)));
         load_stored_copy(&*storage, &cache);
         Arc::new(Self {

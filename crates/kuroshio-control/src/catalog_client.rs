@@ -17,7 +17,9 @@ use kuroshio_proto::{
     UnknownReason, Versionstamp,
 };
 use kuroshio_routing::{ClusterClient, ResultSink, Submission, decode_result};
+use parking_lot::Mutex;
 
+use crate::cluster_clock::ClusterClock;
 use crate::record::Record;
 
 pub(crate) const CATALOG_ROUTE: Route = Route { shard: ShardId::CATALOG, database: DatabaseId::CATALOG };
@@ -52,6 +54,7 @@ pub(crate) struct Page {
 #[derive(Clone)]
 pub(crate) struct CatalogClient {
     pub(crate) cluster: Arc<dyn ClusterClient>,
+    clock: Arc<Mutex<ClusterClock>>,
 }
 
 pub(crate) fn build_catalog_error(cause: impl Display) -> Unknown {
@@ -63,6 +66,21 @@ pub(crate) fn build_response_type_error() -> Unknown {
 }
 
 impl CatalogClient {
+    pub(crate) fn new(cluster: Arc<dyn ClusterClient>) -> Self {
+        let now = cluster.read_clock();
+        Self { cluster, clock: Arc::new(Mutex::new(ClusterClock::new(now.wall_ms, now))) }
+    }
+
+    /// Takes the commit time of a reply that has just arrived.
+    pub(crate) fn observe_commit_time(&self, commit_time_ms: u64) {
+        *self.clock.lock() = ClusterClock::new(commit_time_ms, self.cluster.read_clock());
+    }
+
+    pub(crate) fn estimate_time_ms(&self) -> u64 {
+        let now = self.cluster.read_clock();
+        self.clock.lock().estimate_time_ms(now)
+    }
+
     pub(crate) fn generate_random_bytes<const N: usize>(&self) -> [u8; N] {
         let mut bytes = [0; N];
         self.cluster.fill_random(&mut bytes);
@@ -188,8 +206,10 @@ impl CatalogClient {
 
     /// Returns a commit of `bundle` under a new request id.
     pub(crate) fn build_commit(&self, bundle: Bundle) -> Operation {
-        let wall_ms = self.cluster.read_clock().wall_ms;
-        Operation::new_commit(RequestId::from_time(wall_ms, &self.generate_random_bytes()), bundle)
+        Operation::new_commit(
+            RequestId::from_time(self.estimate_time_ms(), &self.generate_random_bytes()),
+            bundle,
+        )
     }
 
     /// Commits independent bundles. A result is `Ok(None)` if a check failed.

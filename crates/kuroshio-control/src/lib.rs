@@ -10,6 +10,7 @@ mod bootstrap;
 mod cache;
 mod catalog;
 mod catalog_client;
+mod cluster_clock;
 mod coalesced_reader;
 mod confirmation;
 mod database;

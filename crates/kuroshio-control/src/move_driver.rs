@@ -102,7 +102,7 @@ impl MoveDriver {
     pub fn new(cluster: Arc<dyn ClusterClient>, catalog: Option<Arc<Catalog>>, config: MoveConfig) -> Self {
         let (reserved_until_us, transfer_count, metrics) = Default::default();
         Self {
-            client: CatalogClient { cluster },
+            client: CatalogClient::new(cluster),
             config,
             catalog,
             reserved_until_us,

@@ -454,3 +454,23 @@ fn cluster_of_81_nodes_replaces_a_zone() {
 fn cluster_of_1000_nodes_with_60000_databases_replaces_a_zone() {
     run_large_cluster(111, 60_000);
 }
+
+#[test]
+fn node_with_a_wrong_clock_reports_and_estimates_the_commit_time() {
+    for (offset_hours, restarts_node) in [(-2, false), (-2, true), (-48, true), (48, false), (48, true)] {
+        let mut simulation = start_cluster(&[3], build_fast_placement());
+        simulation.wait_until_placed();
+        let (node, correct_node) = (NodeId::new(HOME, 0), NodeId::new(HOME, 1));
+        simulation.set_clock_offset(node, offset_hours * 3_600_000);
+        if restarts_node {
+            simulation.kill_node(node);
+            simulation.start_node(node);
+        }
+        simulation.run_for(20 * SECOND);
+        let case = format!("offset_hours {offset_hours}, restarts_node {restarts_node}");
+        assert!(!simulation.fetch_topology().nodes[&node].is_dead, "{case}");
+        let [time_ms, expected_ms] =
+            [node, correct_node].map(|node| simulation.get_catalog(node).unwrap().estimate_time_ms());
+        assert!(time_ms.abs_diff(expected_ms) < 1000, "{case}: time_ms {time_ms}, expected {expected_ms}");
+    }
+}

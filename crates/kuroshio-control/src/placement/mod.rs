@@ -152,13 +152,8 @@ impl Catalog {
     pub async fn run_placement(&self, node: NodeId, config: PlacementConfig, host: Arc<dyn PlacementHost>) {
         self.relay_region.get_or_init(|| node.get_region());
         let placement = Placement { catalog: self, node, config, host };
+        let reporting = future::join(placement.synchronize_clock(), placement.run_reporting());
         let relay = run_relay(self, node.get_region(), &*placement.host);
-        future::join4(
-            placement.run_reporting(),
-            placement.run_controller(),
-            relay,
-            self.run_confirmation(node),
-        )
-        .await;
+        future::join4(reporting, placement.run_controller(), relay, self.run_confirmation(node)).await;
     }
 }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    Bundle, DatabaseId, DiskId, Expiry, Key, KeyPart, KeyRange, Mutation, NodeId, Operation, RangeRead,
-    ReadRequest, RegionId, RequestError, Response, ShardId, Value, Versionstamp, codec, key,
+    Bundle, DatabaseId, DiskId, Expiry, Key, KeyPart, KeyRange, Mutation, NodeId, Operation, Outcome,
+    RangeRead, ReadRequest, RegionId, RequestError, Response, ShardId, UnknownReason, Value, Versionstamp,
+    codec, key,
 };
 use serde::{Deserialize, Serialize};
 
@@ -117,7 +118,7 @@ pub(super) fn build_report(
 
 impl Placement<'_> {
     pub(super) async fn run_reporting(&self) {
-        let (client, interval) = (&self.catalog.client, self.config.get_interval());
+        let client = &self.catalog.client;
         let key = Key::from_parts(&["node".into(), KeyPart::Bytes(self.node.0.to_be_bytes().into())]);
         let (mut previous_report, mut previous_us) = (None, client.cluster.read_clock().monotonic_us);
         loop {
@@ -132,13 +133,43 @@ impl Placement<'_> {
                 let value = Value::Bytes(codec::encode(&(FORMAT_VERSION, self.node, &report)));
                 let expiry = Some(Expiry::AfterMs(RETENTION_MS));
                 let mutations = vec![Mutation::Set { key: key.clone(), value, expiry }];
-                let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
-                let route = RegionalDatabase::Reports.get_route(self.node.get_region());
-                if let Err(error) = client.cluster.call_operation(route, &commit, 2 * interval).await {
+                if let Err(error) = self.commit_report(mutations).await {
                     tracing::debug!(%error, "cannot write the node's report");
                 }
             }
             previous_report = Some(report);
+        }
+    }
+
+    /// Corrects a clock that is wrong at startup, without waiting for the first report.
+    pub(super) async fn synchronize_clock(&self) {
+        let mut attempt_index = 0u32;
+        while !self.catalog.is_ready() || self.commit_report(Vec::new()).await.is_err() {
+            self.catalog.client.sleep_backoff(attempt_index).await;
+            attempt_index = attempt_index.saturating_add(1);
+        }
+    }
+
+    /// Commits `mutations` to the region's reports, and corrects the node's clock with the commit time.
+    async fn commit_report(&self, mutations: Vec<Mutation>) -> Result<(), RequestError> {
+        let (client, timeout) = (&self.catalog.client, 2 * self.config.get_interval());
+        let route = RegionalDatabase::Reports.get_route(self.node.get_region());
+        let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
+        match client.cluster.call_operation(route, &commit, timeout).await {
+            Ok(Response::Outcome(Outcome::Committed(commit))) => {
+                client.observe_commit_time(commit.time_ms);
+                Ok(())
+            }
+            Ok(_) => Err(build_response_type_error().into()),
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::RequestIdExpired => {
+                let read = Operation::Read(ReadRequest::default());
+                if let Response::Read(response) = client.cluster.call_operation(route, &read, timeout).await?
+                {
+                    client.observe_commit_time(response.time_ms);
+                }
+                Err(error.into())
+            }
+            Err(error) => Err(error),
         }
     }
 

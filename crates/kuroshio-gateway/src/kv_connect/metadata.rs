@@ -42,7 +42,7 @@ pub(super) async fn exchange_metadata(
                 "expected a JSON body whose supportedVersions has one of {SUPPORTED_VERSIONS:?}"
             ))
         })?;
-    let expires_at_s = service.cluster.read_clock().wall_ms / 1000 + METADATA_LIFETIME_S;
+    let expires_at_s = service.catalog.estimate_time_ms() / 1000 + METADATA_LIFETIME_S;
     Ok(Json(DatabaseMetadata {
         version,
         database_id: uuid::Builder::from_random_bytes(u128::from(route.database.0).to_be_bytes()).into_uuid(),

@@ -173,7 +173,7 @@ impl Writer<'_> {
         let request_id = request_id.unwrap_or_else(|| {
             let mut random_bytes = [0; 10];
             self.service.cluster.fill_random(&mut random_bytes);
-            RequestId::from_time(self.service.cluster.read_clock().wall_ms, &random_bytes)
+            RequestId::from_time(self.service.catalog.estimate_time_ms(), &random_bytes)
         });
         let operation = Operation::new_commit(request_id, bundle);
         self.retry_request(|| self.service.fetch_outcome(self.database.route, &operation))

@@ -68,3 +68,22 @@ async fn stock_clients_share_data_with_the_native_api() {
         expect_success(runtime, script).await;
     }
 }
+
+#[tokio::test]
+async fn gateway_with_a_wrong_clock_creates_a_database_and_commits_stock_writes() {
+    let cluster = TestCluster::start(CLUSTER_FLAGS).await;
+    let node = &cluster.file.nodes[0];
+    for offset_hours in [-2, -48, 2, 48i64] {
+        let faults = serde_json::json!({"clock_offset_ms": offset_hours * 3_600_000});
+        let definition = serde_json::json!({"home_region": node.region});
+        for (path, body) in [("/v1/node/faults", faults), ("/v1/databases/game", definition)] {
+            let (status, reply) = cluster.send_request(&node.name, "PUT", path, Some(body)).await;
+            assert!(status < 300, "offset_hours {offset_hours}, reply {reply}");
+        }
+        for runtime in [Runtime::Deno, Runtime::Node] {
+            let mut command = build_script_command(runtime, "write_policy.mjs", &node.url, &cluster);
+            command.env("KEY_PREFIX", format!("{runtime:?} {offset_hours}"));
+            expect_success(runtime, command.spawn().unwrap()).await;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The time that a node puts into its request ids.
+//!
+//! A database refuses an id that is older than its retention, by the commit time of a quorum. If a node used its wall
+//! clock alone, one slow clock would stop its reports, its catalog writes and its KV Connect writes. So the node
+//! corrects that clock with the commit time of its latest report. No safety property depends on the result.
+
+use kuroshio_proto::Now;
+
+use crate::Catalog;
+
+/// A wall clock that leads by less is trusted, because the region's commit time may be standing still, and an id from
+/// the near future is harmless. It is below the day from which an id counts toward a database's size.
+const MAX_TRUSTED_LEAD_MS: u64 = 12 * 3_600_000;
+
+pub(crate) struct ClusterClock {
+    /// A time that the cluster had reached at `observed_at`.
+    commit_time_ms: u64,
+    observed_at: Now,
+}
+
+impl ClusterClock {
+    pub(crate) fn new(commit_time_ms: u64, observed_at: Now) -> Self {
+        Self { commit_time_ms, observed_at }
+    }
+
+    /// Returns `now.wall_ms` if that clock is correct.
+    pub(crate) fn estimate_time_ms(&self, now: Now) -> u64 {
+        let elapsed_ms = now.monotonic_us.saturating_sub(self.observed_at.monotonic_us) / 1000;
+        let lead_ms = self.observed_at.wall_ms.saturating_sub(self.commit_time_ms);
+        let correction_ms = if lead_ms > MAX_TRUSTED_LEAD_MS { lead_ms } else { 0 };
+        // The wall clock can step back, and the monotonic clock stops while the machine is suspended.
+        now.wall_ms.saturating_sub(correction_ms).max(self.commit_time_ms + elapsed_ms)
+    }
+}
+
+impl Catalog {
+    /// Returns the Unix time by this node's clock, corrected if it disagrees with the commit time of its region.
+    pub fn estimate_time_ms(&self) -> u64 {
+        self.client.estimate_time_ms()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: i64 = 3_600_000;
+    const COMMIT_TIME_MS: u64 = 1_800_000_000_000;
+
+    #[test]
+    fn estimate_is_correct_if_one_local_clock_is_wrong() {
+        let build_now = |wall_hours: i64, monotonic_hours: u64| Now {
+            wall_ms: COMMIT_TIME_MS.saturating_add_signed(wall_hours * HOUR_MS),
+            monotonic_us: monotonic_hours * 3_600_000_000,
+        };
+        // The clocks, in hours from the commit time, at the observation and 20 hours later.
+        for (case, observed_wall_hours, wall_hours, monotonic_hours) in [
+            ("correct", 0, 20, 20),
+            ("behind", -2, 18, 20),
+            ("stepped back", 0, -1000, 20),
+            ("far ahead", 48, 68, 20),
+            ("far ahead and then corrected", 48, 20, 20),
+            ("suspended", 0, 20, 0),
+        ] {
+            let clock = ClusterClock::new(COMMIT_TIME_MS, build_now(observed_wall_hours, 0));
+            let time_ms = clock.estimate_time_ms(build_now(wall_hours, monotonic_hours));
+            assert_eq!(time_ms, build_now(20, 0).wall_ms, "{case}");
+        }
+    }
+}
