@@ -91,7 +91,8 @@ pub async fn rotate_token(
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
     let (content, _reservation) = service.read_body(&session, body).await?;
-    if !content.is_empty() {
+    // A client that encodes every body writes an absent one as `null`.
+    if !matches!(content.trim_ascii(), b"" | b"null") {
         parse_json::<RotationRequest>(&content)?;
     }
     let (issued, unconfirmed_nodes) =
