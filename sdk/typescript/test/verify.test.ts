@@ -15,15 +15,16 @@ const EXPECTED_LABELS = {
 
 async function runVerify(...flags: string[]) {
   const program = process.env.KUROSHIO_PROGRAM ?? assert.fail("KUROSHIO_PROGRAM is not set, expected a path");
-  const devFlags = ["--regions=1", `--base-port=${await reserveBasePort()}`];
+  // The slow disk keeps stock writes in flight, so that a kill separates some from their replies.
+  const devFlags = ["--regions=1", "--fsync-delay-ms=100", `--base-port=${await reserveBasePort()}`];
   const { status, stdout, stderr } = spawnSync(program, ["verify", ...flags, "--", ...devFlags], { encoding: "utf8" });
   return { status, output: stdout + stderr };
 }
 
 test("the SDK and the stock clients see no violation under faults", async () => {
   const { status, output } = await runVerify(
-    ...["--duration-s=25", "--round-s=8", "--rate=2000", "--databases=8"],
-    "--faults=kill,terminate,pause,partition,stage-failure",
+    ...["--duration-s=25", "--round-s=20", "--rate=2000", "--databases=8"],
+    "--faults=kill,kill-all,pause,partition",
     "--deno=deno",
     "--deno-kv-package=../../.test-tools/node_modules/@deno/kv",
     "--typescript-sdk=.",

@@ -1,0 +1,41 @@
+# Recording JavaScript clients under faults
+
+## Problem
+
+No recorded run included a stock Deno KV client or the TypeScript SDK. Two wrong results passed their scripted tests: Deno showed the
+unchanged key of a watch as deleted, and `transact` ignored a counter's bounds. In both cases every message on the wire was valid.
+
+The checker verified the sequence numbers that answers name. A stock client shows none for a read, a frame or `ok: false`, and the
+outcome of a write without an id cannot be looked up.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Send KV Connect requests from Rust | Not built. It omits the libraries' re-sends and decoding, so it misses both defects |
+| Separate databases with invariants, such as a sum | The scripted tests do this. It cannot judge a read or a frame |
+| A general search for a linearization | Not built. It is exponential in the concurrency, and needs a second model |
+| **Real processes, and the existing replay** | The feed fixes the order of writes. A write without an outcome joins the existing matching. A read gets the lowest number that agrees with it and follows its predecessors, which needs no backtracking |
+
+Times are taken in the Rust process, around the pipe. That widens each interval, so it can hide a violation but cannot invent one.
+
+## Can it fail?
+
+One run each, with faults. The first three defects were real, and the others were planted.
+
+| Defect | Result |
+|---|---|
+| Deno shows an unchanged watched key as absent | `WrongRead` in 10 databases, after the first round of 7 s |
+| A frame shows an expired key beside a later write | `WrongRead` in 3 databases, after the first round |
+| `transact` ignores bounds | `WrongOutcome`, after the first round |
+| `$request_id` is ignored | `UnstableOutcome` after 10 s |
+| Strong KV Connect reads are eventual | `WrongRead` after 13 s |
+| A write commits before the PING; one region, 8 ms fsync | **Not found** in 40 s with 5 kills. An estimated 0.15 such writes were in flight per node |
+| The same, with a 100 ms fsync, or with 3 regions | `UnexplainedEffect` after 26 s in both. The test suite therefore uses the slow disk |
+
+## Findings in the libraries
+
+- `@deno/kv` 0.14.2 reads a watch in a promise that nothing awaits. When its node was killed, Node.js exited, although the
+  application's loop was inside `try`. With `raw: true` the loop gets the error, but a run still had an unhandled rejection, which
+  the source attributes to `close`.
+- The workload's `v8` values were arbitrary bytes, which a stock client cannot decode. They are now serialized strings.
