@@ -25,9 +25,16 @@ const DAY_S: i64 = 24 * 3600;
 /// The remaining validity of a certificate below which the status has a warning.
 const EXPIRY_WARNING_S: i64 = 30 * DAY_S;
 
-/// Identifies a node's peer certificates, so that a rotation can tell whether the node has loaded them.
-pub fn compute_credentials_digest(authority_pem: &str, certificate_pem: &str) -> String {
-    hex::encode(Sha256::new().chain_update(authority_pem).chain_update(certificate_pem).finalize())
+/// Identifies a node's peer certificates and admin tokens, so that a rotation can tell whether the node has loaded them.
+pub fn compute_credentials_digest(authority_pem: &str, certificate_pem: &str, spec: &ClusterSpec) -> String {
+    let token_hashes = kuroshio_proto::codec::encode(&(spec.admin_token_hash, spec.standby_admin_token_hash));
+    hex::encode(
+        Sha256::new()
+            .chain_update(authority_pem)
+            .chain_update(certificate_pem)
+            .chain_update(token_hashes)
+            .finalize(),
+    )
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; the other algorithms are current")]
@@ -60,13 +67,14 @@ fn load_client_key(config: &ClientTlsConfig) -> Result<(Arc<CertifiedKey>, i64)>
 #[derive(Debug)]
 struct Certificates {
     peer: NodeCredentials,
+    digest: String,
     client_key: Option<Arc<CertifiedKey>>,
     /// The Unix time at which the certificate of each section of the configuration expires.
     expiries_s: Vec<(&'static str, i64)>,
 }
 
 impl Certificates {
-    fn load_files(config: &NodeConfig) -> Result<Self> {
+    fn load_files(config: &NodeConfig, spec: &ClusterSpec) -> Result<Self> {
         let files = &config.peer_tls;
         let load_peer_credentials = || {
             let [authority_pem, certificate_pem, key_pem] =
@@ -84,7 +92,8 @@ impl Certificates {
         let (client_key, client_expiry_s) = client.context("[client_tls] is invalid")?.unzip();
         let mut expiries_s = vec![("peer_tls", peer_expiry_s)];
         expiries_s.extend(client_expiry_s.map(|expiry_s| ("client_tls", expiry_s)));
-        Ok(Self { peer, client_key, expiries_s })
+        let digest = compute_credentials_digest(&peer.authority_pem, &peer.certificate_pem, spec);
+        Ok(Self { peer, digest, client_key, expiries_s })
     }
 }
 
@@ -96,9 +105,9 @@ pub(crate) struct Credentials {
 }
 
 impl Credentials {
-    pub fn load_files(config: &NodeConfig) -> Result<Arc<Self>> {
+    pub fn load_files(config: &NodeConfig, spec: &ClusterSpec) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            certificates: RwLock::new(Certificates::load_files(config)?),
+            certificates: RwLock::new(Certificates::load_files(config, spec)?),
             reload_error: None.into(),
         }))
     }
@@ -116,8 +125,7 @@ impl Credentials {
     }
 
     pub fn get_digest(&self) -> String {
-        let peer = &self.certificates.read().peer;
-        compute_credentials_digest(&peer.authority_pem, &peer.certificate_pem)
+        self.certificates.read().digest.clone()
     }
 
     pub fn list_expiries(&self) -> Vec<(&'static str, i64)> {
@@ -160,8 +168,8 @@ impl Node {
     }
 
     fn replace_credentials(&self) -> Result<()> {
-        let certificates = Certificates::load_files(&self.config)?;
         let spec: ClusterSpec = read_versioned_file(&self.config.spec_file)?;
+        let certificates = Certificates::load_files(&self.config, &spec)?;
         let transport = self.get_transport();
         transport
             .set_credentials(certificates.peer.clone())

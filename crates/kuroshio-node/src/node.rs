@@ -93,7 +93,7 @@ impl Node {
             .with_context(|| format!("name {:?} is not in {}", config.name, config.spec_file.display()))?
             .spec
             .id;
-        let credentials = Credentials::load_files(&config)?;
+        let credentials = Credentials::load_files(&config, &spec)?;
         let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
         let mut directory = DataDirectory::open(&config.data_directory, owner)?;
         // RocksDB's threads and the log writers inherit the class of this thread.

@@ -147,7 +147,8 @@ fn build_trust_bundle(authority: &RotatingSecret) -> Result<String> {
 /// Returns the digest that a node reports once it has loaded the peer certificates in its directory.
 pub fn read_credentials_digest(directory: &Path, node_name: &str) -> Result<String> {
     let read_file = |name| read_text_file(&get_node_directory(directory, node_name).join(name));
-    Ok(compute_credentials_digest(&read_file(AUTHORITY_FILE)?, &read_file(NODE_CERTIFICATE_FILE)?))
+    let spec = read_versioned_file(&get_node_directory(directory, node_name).join("spec.json"))?;
+    Ok(compute_credentials_digest(&read_file(AUTHORITY_FILE)?, &read_file(NODE_CERTIFICATE_FILE)?, &spec))
 }
 
 pub fn get_node_directory(directory: &Path, node_name: &str) -> PathBuf {

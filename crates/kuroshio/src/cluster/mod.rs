@@ -55,7 +55,7 @@ enum ClusterCommand {
         /// The node's name.
         name: String,
     },
-    /// Remove a drained node, and revoke its certificate.
+    /// Remove a drained node, and revoke its certificate. Fails unless every other node confirms that.
     Remove {
         /// The node's name.
         name: String,
@@ -64,6 +64,8 @@ enum ClusterCommand {
     RetireRegion(retirement::RetirementArguments),
     /// Replace the certificates, their authorities or the admin token, without downtime.
     Rotate(rotation::RotationArguments),
+    /// Verify that every node has all removals of nodes, revocations of tokens and rotated files.
+    Confirm,
 }
 
 fn print_topology(topology: &Topology) {
@@ -148,6 +150,12 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             ensure!(is_known, "name is {name:?}, expected the name of a node");
             session.change_membership(&MembershipChange::RemoveNode(name.clone())).await?;
             println!("Removed node {name}. Stop its process, and delete its directory.");
+            session.confirm_catalog().await?;
+        }
+        ClusterCommand::Confirm => {
+            rotation::verify_nodes(&session, &[]).await?;
+            session.confirm_catalog().await?;
+            println!("All {} nodes have confirmed.", session.cluster.nodes.len());
         }
     }
     Ok(())

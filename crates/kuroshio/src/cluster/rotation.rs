@@ -78,14 +78,14 @@ impl Subject {
                 "cluster.json has the new token. Give it to its users, then run `rotate admin-token finish`."
             }
             Self::Certificates | Self::Authority { step: Finish, .. } | Self::AdminToken { step: Finish } => {
-                "That completes the rotation."
+                "A node accepts the old secret until it has reloaded. The rotation is complete once `cluster confirm` succeeds."
             }
         }
     }
 }
 
-/// Calls each node as clients will after the step, and compares its certificates with those in its directory.
-async fn verify_nodes(session: &Session, absent_names: &[String]) -> Result<()> {
+/// Calls each node as clients will after the step, and compares its credentials with those in its directory.
+pub async fn verify_nodes(session: &Session, absent_names: &[String]) -> Result<()> {
     let cluster = session.founding.build_cluster_file()?;
     let mut causes = Vec::new();
     for node in AdminClient::new(&cluster)?.fetch_cluster_status().await.nodes {
@@ -101,7 +101,11 @@ async fn verify_nodes(session: &Session, absent_names: &[String]) -> Result<()> 
             _ => {}
         }
     }
-    ensure!(causes.is_empty(), "the previous step has not reached every node:\n  {}", causes.join("\n  "));
+    ensure!(
+        causes.is_empty(),
+        "the latest step of the rotation has not reached every node:\n  {}",
+        causes.join("\n  ")
+    );
     Ok(())
 }
 

@@ -3,10 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use kuroshio_client::ClusterFile;
 use kuroshio_control::{MembershipChange, Topology};
 use kuroshio_node::files::write_json_file;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use crate::admin_client::{ErrorBody, build_http_client};
 use crate::founding::{CLUSTER_FILE, Founding};
@@ -15,6 +17,13 @@ use crate::founding::{CLUSTER_FILE, Founding};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The number of nodes that answer with a retryable error before the command fails.
 const MAX_REFUSAL_COUNT: usize = 3;
+
+const CLUSTER_PATH: &str = "/v1/cluster";
+
+#[derive(Deserialize)]
+struct Confirmation {
+    unconfirmed_nodes: Vec<String>,
+}
 
 pub struct Session {
     pub directory: PathBuf,
@@ -37,17 +46,31 @@ impl Session {
     }
 
     pub async fn fetch_topology(&self) -> Result<Topology> {
-        self.call_any_node(None, |url| self.http.get(url)).await
+        self.call_any_node(CLUSTER_PATH, None, |url| self.http.get(url)).await
     }
 
     /// Makes `change`, and records the resulting regions and nodes in the directory.
     pub async fn change_membership(&mut self, change: &MembershipChange) -> Result<Topology> {
         // A node is cut off by its own removal, so it would answer only with a timeout.
         let removed_name = if let MembershipChange::RemoveNode(name) = change { Some(name) } else { None };
-        let topology = self.call_any_node(removed_name, |url| self.http.post(url).json(change)).await?;
+        let topology: Topology =
+            self.call_any_node(CLUSTER_PATH, removed_name, |url| self.http.post(url).json(change)).await?;
         self.founding.spec.later_topology = Some(topology.clone());
         self.save_files()?;
         Ok(topology)
+    }
+
+    /// Fails unless every node has stored all earlier changes to the catalog.
+    pub async fn confirm_catalog(&self) -> Result<()> {
+        let Confirmation { unconfirmed_nodes } =
+            self.call_any_node("/v1/tokens/confirm", None, |url| self.http.post(url)).await?;
+        ensure!(
+            unconfirmed_nodes.is_empty(),
+            "these nodes have not confirmed, and may still accept a removed node or a revoked token: {}; run \
+             `kuroshio cluster confirm` once they are reachable or removed",
+            unconfirmed_nodes.join(", ")
+        );
+        Ok(())
     }
 
     /// Writes the founding file, and the cluster file that follows from it.
@@ -67,15 +90,15 @@ impl Session {
         Ok(())
     }
 
-    async fn call_any_node(
+    async fn call_any_node<T: DeserializeOwned>(
         &self,
+        path: &str,
         excluded_name: Option<&String>,
         build_request: impl Fn(String) -> reqwest::RequestBuilder,
-    ) -> Result<Topology> {
+    ) -> Result<T> {
         let (mut last_error, mut refusal_count) = (anyhow!("{CLUSTER_FILE} lists no node"), 0);
         for node in self.cluster.nodes.iter().filter(|node| Some(&node.name) != excluded_name) {
-            let request =
-                build_request(format!("{}/v1/cluster", node.url)).bearer_auth(&self.cluster.admin_token);
+            let request = build_request(format!("{}{path}", node.url)).bearer_auth(&self.cluster.admin_token);
             match request.send().await {
                 Ok(response) if response.status().is_success() => return Ok(response.json().await?),
                 Ok(response) => {

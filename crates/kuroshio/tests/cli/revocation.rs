@@ -39,7 +39,13 @@ async fn commands_name_the_nodes_that_have_not_confirmed() {
     block_peers(&[&home.name, &cluster.file.nodes[1].name]).await;
     // The reply to a poll that is already waiting still reaches the node, so this change consumes it.
     expect_record("token create --database other --access read", 0).await;
-    let deletion = run_at_home("db delete global --yes").await;
+    let run_cluster_command = async |arguments: &str| {
+        let mut command = build_command(&cluster, &format!("cluster {arguments} --directory"));
+        wait_for_output(command.arg(cluster.directory.path()).spawn().unwrap()).await
+    };
+    let (deletion, survey) =
+        tokio::join!(run_at_home("db delete global --yes"), run_cluster_command("confirm"));
+    assert_failure(&survey, &format!("a removed node or a revoked token: {};", remote.name));
     assert_failure(&deletion, &format!("deleted database: {};", remote.name));
     let revoke_line = format!("token revoke {}", revoked["id"].as_str().unwrap());
     let rotate_line = format!("token rotate {}", replaced["id"].as_str().unwrap());
@@ -60,4 +66,5 @@ async fn commands_name_the_nodes_that_have_not_confirmed() {
     assert_eq!(expect_record("token confirm", 0).await["unconfirmed_nodes"], json!([]));
     assert_eq!(fetch_remote_status(&rotation).await, 200);
     assert_eq!(expect_record("db delete global --yes", 0).await["deleted"], true);
+    assert!(run_cluster_command("confirm").await.status.success());
 }

@@ -147,7 +147,19 @@ async fn admin_token_rotates_with_an_overlap() {
     assert_eq!([fetch_status_code(&old_cluster).await, fetch_status_code(&new_cluster).await], [200, 200]);
 
     assert_success(&deployment.run_rotation(&["admin-token", "finish"]));
+    let run_confirmation =
+        || run_program(&["cluster", "--directory", &deployment.resolve_path("cluster"), "confirm"]);
+    assert_failure(&run_confirmation(), "n0: it has not loaded the files");
+    // With the new certificates and the previous spec.json, the node still accepts the old token.
+    let spec_path = deployment.get_machine_directory(0).join("spec.json");
+    let previous_spec = fs::read(&spec_path).unwrap();
     deployment.reload_nodes().await;
+    fs::write(&spec_path, previous_spec).unwrap();
+    deployment.signal_node(0, Signal::HUP);
+    wait_until("the old token is accepted", async || fetch_status_code(&old_cluster).await == 200).await;
+    assert_failure(&run_confirmation(), "n0: it has not loaded the files");
+    deployment.reload_nodes().await;
+    assert_success(&run_confirmation());
     assert_eq!([fetch_status_code(&old_cluster).await, fetch_status_code(&new_cluster).await], [401, 200]);
     deployment.stop_node(0).await;
     deployment.start_cluster().await;
