@@ -55,7 +55,7 @@ enum ClusterCommand {
         /// The node's name.
         name: String,
     },
-    /// Remove a drained node, and revoke its certificate. Fails unless every other node confirms that.
+    /// Remove a drained node, and revoke its certificate. Fails unless every node that is not dead confirms that.
     Remove {
         /// The node's name.
         name: String,
@@ -148,13 +148,14 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             let is_known = session.cluster.nodes.iter().any(|node| node.name == name)
                 || session.fetch_topology().await?.find_node(&name).is_some();
             ensure!(is_known, "name is {name:?}, expected the name of a node");
-            session.change_membership(&MembershipChange::RemoveNode(name.clone())).await?;
+            let topology = session.change_membership(&MembershipChange::RemoveNode(name.clone())).await?;
             println!("Removed node {name}. Stop its process, and delete its directory.");
-            session.confirm_catalog().await?;
+            // Otherwise removing several dead nodes would fail for all but the last.
+            session.confirm_catalog(|name| topology.find_node(name).is_some_and(|node| node.is_dead)).await?;
         }
         ClusterCommand::Confirm => {
             rotation::verify_nodes(&session, &[]).await?;
-            session.confirm_catalog().await?;
+            session.confirm_catalog(|_| false).await?;
             println!("All {} nodes have confirmed.", session.cluster.nodes.len());
         }
     }

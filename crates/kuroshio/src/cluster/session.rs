@@ -60,16 +60,19 @@ impl Session {
         Ok(topology)
     }
 
-    /// Fails unless every node has stored all earlier changes to the catalog.
-    pub async fn confirm_catalog(&self) -> Result<()> {
+    /// Names the nodes that have not stored all earlier changes to the catalog, and fails unless `is_exempt` accepts each.
+    pub async fn confirm_catalog(&self, is_exempt: impl Fn(&String) -> bool) -> Result<()> {
         let Confirmation { unconfirmed_nodes } =
             self.call_any_node("/v1/tokens/confirm", None, |url| self.http.post(url)).await?;
-        ensure!(
-            unconfirmed_nodes.is_empty(),
-            "these nodes have not confirmed, and may still accept a removed node or a revoked token: {}; run \
-             `kuroshio cluster confirm` once they are reachable or removed",
-            unconfirmed_nodes.join(", ")
-        );
+        if !unconfirmed_nodes.is_empty() {
+            let message = format!(
+                "these nodes have not confirmed, and may still accept a removed node or a revoked token: {}; run \
+                 `kuroshio cluster confirm` once they are reachable or removed",
+                unconfirmed_nodes.join(", ")
+            );
+            ensure!(unconfirmed_nodes.iter().all(is_exempt), message);
+            eprintln!("warning: {message}");
+        }
         Ok(())
     }
 
