@@ -63,3 +63,16 @@ idle store uses less than 0.1 ms of CPU per second in most runs.
 - The memtable is the default skip list. The vector memtable cannot serve reads cheaply, and the hash memtables support
   neither concurrent writers nor cheap ordered scans.
 - Crash atomicity is tested with `SIGKILL`, not with power loss.
+
+## Newer formats and corruption
+
+RocksDB reports a table file with a newer `format_version` as corruption, so after a downgrade all three replicas quarantined their data.
+
+| Option | Result |
+|---|---|
+| Never quarantine on RocksDB's errors | Real corruption would need an operator |
+| Classify by message only | Used for the `MANIFEST`, whose checksum is verified first. It is not enough for table files: they open lazily, and one message covers a newer version and a flipped bit |
+| Read every footer before opening | Chosen. It reads 53 bytes a file. An unknown value counts as corruption only if inverting one bit gives a footer with a valid checksum |
+
+Wider damage to just those five bytes refuses the start, which loses nothing. Refusing a newer `OPTIONS` file was rejected: opening
+never reads it, and the refusal would prevent the downgrade that the pinned table format permits.

@@ -10,6 +10,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_proto::{DiskId, codec};
+use kuroshio_storage::{create_directory, sync_directory};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,8 +39,7 @@ struct Identity {
     format_version: u32,
     owner: DiskOwner,
     disk: DiskId,
-    /// Tells a damaged file from one that belongs to another node or format version. Its computation is the
-    /// same in every format version.
+    /// Tells a damaged file from one that belongs to another node or format version.
     checksum: u32,
 }
 
@@ -47,6 +47,16 @@ impl Identity {
     fn new(format_version: u32, owner: DiskOwner, disk: DiskId) -> Self {
         let checksum = xxh3_64(&codec::encode(&(format_version, &owner, disk))) as u32;
         Self { format_version, owner, disk, checksum }
+    }
+
+    /// Returns the version that the file states, whatever its other fields are, unless its checksum proves that it
+    /// was written with the current version.
+    fn read_format_version(path: &Path) -> Option<u32> {
+        let json: serde_json::Value = read_json_file(path).ok()?;
+        let is_current = Self::deserialize(&json).is_ok_and(|stored| {
+            stored.checksum == Self::new(FORMAT_VERSION, stored.owner, stored.disk).checksum
+        });
+        u32::deserialize(json.get("format_version")?).ok().filter(|_| !is_current)
     }
 
     fn read_file(path: &Path) -> Result<Self> {
@@ -81,7 +91,7 @@ impl DataDirectory {
     }
 
     pub(crate) fn open(path: &Path, owner: DiskOwner) -> Result<Self> {
-        let lock_file = fs::create_dir_all(path)
+        let lock_file = create_directory(path)
             .and_then(|()| File::create(path.join(LOCK_FILE)))
             .with_context(|| format!("cannot open data_directory {}", path.display()))?;
         lock_file
@@ -89,13 +99,15 @@ impl DataDirectory {
             .with_context(|| format!("another process uses data_directory {}", path.display()))?;
         let identity = Identity::new(FORMAT_VERSION, owner, DiskId(0));
         let mut directory = Self { path: path.to_owned(), identity, _lock_file: lock_file };
+        if let Some(format_version) = Identity::read_format_version(&path.join(IDENTITY_FILE)) {
+            ensure!(
+                format_version == FORMAT_VERSION,
+                "data_directory {} has format_version {format_version}, expected {FORMAT_VERSION}",
+                path.display()
+            );
+        }
         match Identity::read_file(&path.join(IDENTITY_FILE)) {
             Ok(Identity { format_version, owner, disk, .. }) => {
-                ensure!(
-                    format_version == FORMAT_VERSION,
-                    "data_directory {} has format_version {format_version}, expected {FORMAT_VERSION}",
-                    path.display()
-                );
                 let expected_owner = &directory.identity.owner;
                 ensure!(
                     owner == *expected_owner,
@@ -126,10 +138,11 @@ impl DataDirectory {
         let quarantine_path =
             self.path.join(format!("corrupt-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis()));
         for name in [IDENTITY_FILE, LOG_DIRECTORY, STORE_DIRECTORY, CATALOG_FILE, CORRUPTION_FILE] {
-            if self.path.join(name).exists() {
-                fs::create_dir_all(&quarantine_path)
+            if self.path.join(name).try_exists()? {
+                create_directory(&quarantine_path)
                     .and_then(|()| fs::rename(self.path.join(name), quarantine_path.join(name)))
-                    .and_then(|()| File::open(&self.path)?.sync_all())
+                    .and_then(|()| sync_directory(&quarantine_path))
+                    .and_then(|()| sync_directory(&self.path))
                     .with_context(|| format!("cannot move {name} to {}", quarantine_path.display()))?;
             }
         }

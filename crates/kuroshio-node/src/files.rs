@@ -1,12 +1,15 @@
 //! Reading and durably writing the small files that configure a node.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use kuroshio_storage::sync_directory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+pub use kuroshio_storage::create_directory;
 
 /// The format version of `spec.json` and `founding.json`.
 const JSON_FORMAT_VERSION: u64 = 1;
@@ -17,12 +20,12 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
     let write_file = || -> std::io::Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(&path);
-        fs::create_dir_all(directory)?;
+        create_directory(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(content)?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
-        File::open(directory)?.sync_all()
+        sync_directory(directory)
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -81,7 +81,7 @@ pub(crate) fn decode_record<T: DeserializeOwned>(input: Option<Bytes>) -> Result
         None => Ok(None),
         Some([FORMAT_VERSION, content @ ..]) => match codec::decode(content) {
             Ok(record) => Ok(Some(record)),
-            Err(error) => Err(StorageError::Corruption(format!("{name}: {error}"))),
+            Err(error) => Err(StorageError::UnsupportedFormat(format!("{name}: {error}"))),
         },
         Some([version, ..]) => Err(StorageError::UnsupportedFormat(format!(
             "{name} has version {version}, expected {FORMAT_VERSION}"

@@ -198,7 +198,9 @@ fn load_log(
         let entry = Entry(payload);
         let summarized_bytes = entry.get_summarized_bytes();
         if summarized_bytes.is_none() && !entry.is_valid() {
-            return Err(StorageError::Corruption(format!("the log entry at index {index} is malformed")));
+            return Err(StorageError::UnsupportedFormat(format!(
+                "cannot decode the log entry at index {index}"
+            )));
         }
         if index != log.get_last().index + 1 {
             return Ok((log, false));

@@ -5,6 +5,7 @@
 //! batches, each one whole.
 
 mod error;
+mod file_format;
 mod options;
 mod reclamation;
 mod snapshot;

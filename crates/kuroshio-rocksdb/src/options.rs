@@ -14,6 +14,7 @@ use rocksdb::{
 };
 
 use crate::error::convert_error;
+use crate::file_format::{CHECKSUM_TYPE, TABLE_FORMAT_VERSION};
 
 const MIN_MEMORY_BYTES: usize = 8 << 20;
 const MAX_BACKGROUND_THREAD_COUNT: usize = 256;
@@ -176,7 +177,7 @@ fn supports_direct_io(path: &Path) -> bool {
     let probe_path = path.join("direct-io-probe");
     let mut options = OpenOptions::new();
     options.write(true).create(true).custom_flags(libc::O_DIRECT);
-    let is_supported = std::fs::create_dir_all(path).and_then(|()| options.open(&probe_path)).is_ok();
+    let is_supported = options.open(&probe_path).is_ok();
     // A failed open may have created the file. A file that remains is harmless.
     let _ = std::fs::remove_file(probe_path);
     is_supported
@@ -184,6 +185,8 @@ fn supports_direct_io(path: &Path) -> bool {
 
 fn build_block_options(table: Table, cache: &Cache) -> BlockBasedOptions {
     let mut options = BlockBasedOptions::default();
+    options.set_format_version(TABLE_FORMAT_VERSION as i32);
+    options.set_checksum_type(CHECKSUM_TYPE);
     options.set_block_cache(cache);
     options.set_cache_index_and_filter_blocks(true);
     // With partitions, a cache miss loads 4 KiB of a file's index or filter instead of all of it.

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kuroshio_storage::{StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation};
+use kuroshio_storage::{
+    StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation, create_directory,
+};
 use parking_lot::Mutex;
 use rocksdb::{Cache, ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteOptions};
 
 use crate::RocksOptions;
 use crate::error::convert_error;
+use crate::file_format::check_directory;
 use crate::options::get_family_name;
 use crate::reclamation::DeletedSpan;
 use crate::snapshot::RocksSnapshot;
@@ -46,7 +49,10 @@ impl RocksStore {
     /// Opens the store in the directory `path`, or creates it.
     pub fn open(path: impl AsRef<Path>, options: RocksOptions) -> Result<Self, StorageError> {
         options.validate_limits()?;
-        check_current_file(path.as_ref())?;
+        create_directory(path.as_ref()).map_err(|error| {
+            StorageError::Io(format!("cannot create {}: {error}", path.as_ref().display()))
+        })?;
+        check_directory(path.as_ref())?;
         options.start_compaction_threads()?;
         let cache = Cache::new_hyper_clock_cache(options.memory_bytes, 0);
         let (database_options, families) =
@@ -85,19 +91,6 @@ fn build_write_options(has_range_deletion: bool) -> WriteOptions {
     // with both would link entries into the wrong list (`MemTable::Add`, when writers insert in parallel).
     options.set_memtable_insert_hint_per_batch(!has_range_deletion);
     options
-}
-
-/// Without its `CURRENT` file, RocksDB would take a directory with data for a new database.
-fn check_current_file(path: &Path) -> Result<(), StorageError> {
-    let mut entries = path.read_dir().into_iter().flatten().flatten();
-    if !path.join("CURRENT").exists() && entries.any(|entry| entry.path().extension() == Some("sst".as_ref()))
-    {
-        return Err(StorageError::Corruption(format!(
-            "{} has table files but no CURRENT file",
-            path.display()
-        )));
-    }
-    Ok(())
 }
 
 impl StateStore for RocksStore {

@@ -200,3 +200,112 @@ fn bulk_scans_and_feed_scans_leave_the_cache_alone() {
     });
     assert_eq!(is_cached, [false, false, true]);
 }
+
+/// The distances of two fields of the footer from the end of a table file.
+const CHECKSUM_TYPE_DISTANCE: usize = 53;
+const TABLE_VERSION_DISTANCE: usize = 12;
+
+/// Returns the error of opening the store while the file at `path` is changed by `edit_content`, and asserts that the
+/// data is whole once the change is undone.
+fn open_with_edited_file(path: &Path, edit_content: impl FnOnce(&mut Vec<u8>)) -> Option<StorageError> {
+    let (directory, original) = (path.parent().unwrap(), fs::read(path).unwrap());
+    let mut content = original.clone();
+    edit_content(&mut content);
+    fs::write(path, content).unwrap();
+    let error = RocksStore::open(directory, OPTIONS).err();
+    fs::write(path, original).unwrap();
+    assert_eq!(read_counter(&*RocksStore::open(directory, OPTIONS).unwrap().take_snapshot(), 0), 1);
+    error
+}
+
+fn find_newest_file(directory: &Path, prefix: &str) -> PathBuf {
+    let names = directory.read_dir().unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    directory.join(names.filter(|name| name.starts_with(prefix)).max().unwrap())
+}
+
+#[track_caller]
+fn assert_unsupported_format(error: Option<StorageError>, expected_text: &str) {
+    let is_expected =
+        matches!(&error, Some(StorageError::UnsupportedFormat(text)) if text.contains(expected_text));
+    assert!(is_expected, "error is {error:?}, expected an unsupported format with {expected_text:?}");
+}
+
+#[test]
+fn table_format_is_pinned_and_a_newer_one_is_refused() {
+    let directory = create_flushed_store();
+    for (distance, pinned_value, value, expected_text) in [
+        (TABLE_VERSION_DISTANCE, 7, 8, "table format_version 8, expected at most 7"),
+        (TABLE_VERSION_DISTANCE, 7, 99, "table format_version 99"),
+        (CHECKSUM_TYPE_DISTANCE, 4, 9, "checksum type 9, expected at most 4"),
+    ] {
+        let error = open_with_edited_file(&find_largest_table_file(directory.path()), |content| {
+            let offset = content.len() - distance;
+            assert_eq!(std::mem::replace(&mut content[offset], value), pinned_value);
+        });
+        assert_unsupported_format(error, expected_text);
+    }
+}
+
+#[test]
+fn flipped_bit_in_a_footer_is_reported_as_corruption() {
+    let directory = create_flushed_store();
+    for distance in [1, TABLE_VERSION_DISTANCE - 1, TABLE_VERSION_DISTANCE, 30, CHECKSUM_TYPE_DISTANCE] {
+        let error = open_with_edited_file(&find_largest_table_file(directory.path()), |content| {
+            let offset = content.len() - distance;
+            content[offset] ^= 8;
+        });
+        assert!(matches!(error, Some(StorageError::Corruption(_))), "error at {distance} is {error:?}");
+    }
+}
+
+#[test]
+fn unknown_manifest_record_is_corruption_only_with_a_wrong_checksum() {
+    const UNKNOWN_TAG: u8 = 99;
+    for (record_type, expected_text) in [(1, "unknown tag"), (99, "unknown record type")] {
+        for checksum_error in [0, 1] {
+            let directory = create_flushed_store();
+            let error = open_with_edited_file(&find_newest_file(directory.path(), "MANIFEST-"), |content| {
+                let record = [record_type, UNKNOWN_TAG];
+                let checksum = crc32c::crc32c(&record).rotate_right(15).wrapping_add(0xa282_ead8);
+                content.extend([&(checksum ^ checksum_error).to_le_bytes()[..], &[1, 0], &record].concat());
+            });
+            match checksum_error {
+                0 => assert_unsupported_format(error, expected_text),
+                _ => assert!(matches!(error, Some(StorageError::Corruption(_))), "error is {error:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn unknown_column_family_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    rocksdb::DB::open_default(directory.path()).unwrap().create_cf("ranks", &Default::default()).unwrap();
+    assert_unsupported_format(RocksStore::open(directory.path(), OPTIONS).err(), "ranks");
+}
+
+#[test]
+fn options_file_of_a_newer_version_has_no_effect() {
+    let directory = create_flushed_store();
+    let error = open_with_edited_file(&find_newest_file(directory.path(), "OPTIONS-"), |content| {
+        *content =
+            b"[Version]\nrocksdb_version=99.0.0\noptions_file_version=9.0\n[DBOptions]\nnew=1\n".into();
+    });
+    assert_eq!(error, None);
+}
+
+#[test]
+fn inaccessible_file_is_not_reported_as_corruption() {
+    for prefix in ["CURRENT", "MANIFEST-", "table"] {
+        let directory = create_flushed_store();
+        let path = match prefix {
+            "table" => find_largest_table_file(directory.path()),
+            _ => find_newest_file(directory.path(), prefix),
+        };
+        // A link to itself fails with ELOOP, also for a user whom no permission restricts.
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        let error = RocksStore::open(directory.path(), OPTIONS).err();
+        assert!(matches!(error, Some(StorageError::Io(_))), "error of {prefix} is {error:?}");
+    }
+}

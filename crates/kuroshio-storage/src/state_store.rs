@@ -34,10 +34,10 @@ impl Table {
 /// A local storage failure. It stops the process, because the replica can no longer trust its disk.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
-    /// Stored bytes failed a checksum or could not be decoded.
+    /// Stored bytes are missing, fail a checksum or contradict each other. The node discards its data.
     #[error("storage is corrupt: {0}")]
     Corruption(String),
-    /// A file has a format version that this program does not know.
+    /// Intact bytes have a version or an encoding that this program does not know. The node keeps its data.
     #[error("unsupported storage format: {0}")]
     UnsupportedFormat(String),
     /// The operating system reported an error.

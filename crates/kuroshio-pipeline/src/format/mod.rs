@@ -1,7 +1,8 @@
 //! The encodings of Raft entries and stored records.
 //!
 //! A record is a sequence of `postcard` values. Byte strings decode as slices of the input, so that a
-//! follower applies an entry without copying it. Malformed input is a [`StorageError::Corruption`].
+//! follower applies an entry without copying it. Input has passed the checksum of the log or the store, so what does
+//! not decode was written by another version, and is a [`StorageError::UnsupportedFormat`].
 
 pub(crate) mod descriptor;
 pub(crate) mod entry;
@@ -29,7 +30,7 @@ struct Reader<'a>(&'a [u8]);
 impl<'a> Reader<'a> {
     fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, StorageError> {
         let (value, remainder) = codec::decode_prefix(self.0).map_err(|error| {
-            StorageError::Corruption(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
+            StorageError::UnsupportedFormat(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
         })?;
         self.0 = remainder;
         Ok(value)

@@ -14,6 +14,34 @@ fn describe_error<'a>(operation: &'a str, path: &'a Path) -> impl FnOnce(io::Err
     move |error| StorageError::Io(format!("cannot {operation} {}: {error}", path.display()))
 }
 
+/// Makes every earlier creation, rename and removal in the directory `path` durable.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+/// Durably creates the directory `path` and its missing ancestors.
+///
+/// Each directory is synced into its parent before the next is created. So only the deepest existing one can be left
+/// unsynced by an interrupted call, and it is synced again.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent() else { return Ok(()) };
+    if path.is_dir() {
+        use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        return match sync_directory(parent) {
+            // The parent of a mount point or of a home directory may be unreadable, or may not support fsync.
+            Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => {
+                Ok(())
+            }
+            result => result,
+        };
+    }
+    create_directory(parent)?;
+    // Unlike `create_dir`, it accepts a concurrent creation.
+    fs::create_dir_all(&path)?;
+    sync_directory(parent)
+}
+
 /// A directory on a real disk, locked against use by another process.
 #[derive(Debug)]
 pub struct OsFileSystem {
@@ -25,13 +53,7 @@ impl OsFileSystem {
     /// Locks the directory `path`. If it does not exist, durably creates it and its missing ancestors.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
         let path = std::path::absolute(&path).map_err(describe_error("resolve", path.as_ref()))?;
-        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        fs::create_dir_all(&path).map_err(describe_error("create", &path))?;
-        for parent in path.ancestors().skip(1).take(missing_count) {
-            fs::File::open(parent)
-                .and_then(|file| file.sync_all())
-                .map_err(describe_error("sync", parent))?;
-        }
+        create_directory(&path).map_err(describe_error("create", &path))?;
         let directory = fs::File::open(&path).map_err(describe_error("open", &path))?;
         directory.try_lock().map_err(|error| match error {
             fs::TryLockError::WouldBlock => {

@@ -66,8 +66,8 @@ impl Frame<'_> {
         while !remainder.is_empty() {
             let record;
             (record, remainder) = codec::decode_prefix(remainder).map_err(|error| {
-                StorageError::Corruption(format!(
-                    "the frame at {} has an invalid record: {error}",
+                StorageError::UnsupportedFormat(format!(
+                    "the frame at {} has a valid checksum and an unknown record: {error}",
                     self.position
                 ))
             })?;
@@ -184,7 +184,7 @@ mod tests {
             for frame in frames {
                 match frame.decode_records() {
                     Ok(records) => prop_assert!(records.len() * 2 <= payload.len()),
-                    Err(error) => prop_assert!(matches!(error, StorageError::Corruption(_))),
+                    Err(error) => prop_assert!(matches!(error, StorageError::UnsupportedFormat(_))),
                 }
             }
         }

@@ -204,7 +204,7 @@ impl DevArguments {
 
 pub fn run_dev(arguments: DevArguments) -> Result<()> {
     let directory = std::path::absolute(&arguments.data_dir)?;
-    let lock_file = fs::create_dir_all(&directory)
+    let lock_file = kuroshio_node::files::create_directory(&directory)
         .and_then(|()| File::create(directory.join("dev.lock")))
         .with_context(|| format!("cannot open --data-dir {}", directory.display()))?;
     lock_file.try_lock().with_context(|| format!("another `kuroshio dev` uses {}", directory.display()))?;

@@ -231,6 +231,11 @@ async fn unknown_format_version_stops_the_start_and_loses_nothing() {
     for (name, raise_version, expected_text) in [
         ("spec.json", raise_spec_version, "spec.json has format_version 99, expected 1"),
         ("data/identity.json", raise_identity_version, "data has format_version 99, expected 1"),
+        (
+            "data/identity.json",
+            |_| br#"{"format_version": 2}"#.into(),
+            "data has format_version 2, expected 1",
+        ),
         ("data/log/manifest", raise_manifest_version, "the log has format version 99, expected 1"),
     ] {
         let path = deployment.get_machine_directory(0).join(name);
