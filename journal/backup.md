@@ -34,7 +34,16 @@ close a live database that appeared after its existence check.
 
 Keeping each key's versionstamp would need a new mutation, and a client's check would only save one read. New ones are simpler.
 Starting right after the backup is wrong: the source usually committed further, and a client that holds such a versionstamp could
-match a different value. The gap is 2^40, which leaves 8,191 successive restores below 2^53.
+match a different value. The first design started 2^40 above the backup. Two restores of one backup then started at the same
+number, and a write to each got one versionstamp. The sequencer prevents that only for one name on one cluster.
+
+| First sequence number | Result |
+|---|---|
+| A counter in the backup's location | A restore would need write access, and a copied location has its own counter |
+| A counter in the catalog | A new cluster has a new catalog |
+| Random | Not ordered, so an old feed position can lie ahead. Below 2^53 there are only 8,192 ranges of 2^40 |
+| The higher of the clock and the source plus 2^40 | 2^40 microseconds are 12.7 days, so two restores of a restored database's backup collide again |
+| The clock in microseconds, plus multiples of 2^48 if the source is ahead of it | Chosen. Ordered across clusters, and below 2^53 until the year 2255. A wrong clock collides only if it falls among the numbers that another copy issued |
 
 ## Request ids
 
@@ -49,6 +58,17 @@ The first plan was only to raise the horizon, which covers UUIDv7s. String ids h
 
 The id scan reads the applied state, which trails the committed state. A page counts only if it is at or after the start of the
 feed copy; otherwise an id between the two would be in neither.
+
+A restore under the same name met the deleted database's record of a UUIDv7, took `request_id_expired` for success, and wrote no
+record. The next backup omitted the id, so an id dated in the future ran again in the next restore. Exporting the deleted database's
+records would report lost commits as committed, and show another tenant's ids. So a load writes its own record, and a lookup takes
+the newest in its bucket.
+
+## Outages
+
+The S3 library's 10 retries ended after about 2 s. Raising them is not enough, because it does not repeat a conditional write after
+a timeout. One loop in `Location` replaces them, and a write that meets its own content counts as done. Retries alone still lose the
+position if the outage outlasts the feed's retention, so the feed is read into a queue of 256 MiB, independently of the writes.
 
 ## Import
 

@@ -4,54 +4,44 @@
 //! overwritten: a process that finds one, left by an interrupted or concurrent process, adopts it. So the process
 //! may be killed at any time.
 
-use std::pin::pin;
+use std::future::ready;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
 use kuroshio_client::{Database, DatabaseDescription};
-use kuroshio_progress::start_byte_progress;
-use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
-use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
-use kuroshio_proto::{ChangesRequest, FeedEvent, ReadRequest, RequestError, UnknownReason};
+use kuroshio_progress::{ProgressBar, start_byte_progress};
+use kuroshio_proto::{FeedEvent, UnknownReason};
 use object_store::PutMode;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use crate::feed_reader::{
+    FeedQueue, FeedReader, fetch_events, get_unknown_reason, read_latest_point, validate_succession,
+};
 use crate::object::ObjectDirectory;
 use crate::snapshot::write_snapshot;
-use crate::{Location, Manifest, ObjectSeries, Point, read_clock_ms};
+use crate::{Location, Manifest, ObjectSeries};
 
+/// The time after the stop signal within which a followed backup must have stored its last extension.
+const STOP_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often a source that does not answer is reported.
+const SILENCE_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const SCAN_FEED_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the manifest of an idle database is written, only to record that the backup is still current.
 const IDLE_MANIFEST_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+enum Phase<'a> {
+    /// The snapshot is unfinished, so no manifest may be stored.
+    Scan,
+    Extension(&'a ProgressBar),
+}
 
 /// A complete backup, with its source.
 pub struct Backup {
     database: Database,
     directory: ObjectDirectory,
     manifest: Manifest,
-}
-
-async fn read_latest_point(database: &Database) -> Result<Point> {
-    let response = database.read(ReadRequest::default()).await?;
-    Ok(Point { sequence: response.sequence, time_ms: response.time_ms })
-}
-
-fn get_unknown_reason(error: &anyhow::Error) -> Option<UnknownReason> {
-    match error.downcast_ref()? {
-        RequestError::Unknown(cause) => Some(cause.reason),
-        RequestError::Invalid(_) => None,
-    }
-}
-
-/// Returns the point of the last of `events`, which must directly follow `previous_sequence` without a gap.
-pub(crate) fn validate_succession(events: &[FeedEvent], previous_sequence: u64) -> Result<Point> {
-    for (event, expected) in events.iter().zip(previous_sequence + 1..) {
-        let sequence = event.versionstamp.sequence;
-        ensure!(sequence == expected, "a feed page has the event {sequence}, expected {expected}");
-    }
-    let event = events.last().with_context(|| format!("the feed has no event after {previous_sequence}"))?;
-    Ok(Point { sequence: event.versionstamp.sequence, time_ms: event.time_ms })
 }
 
 impl Backup {
@@ -67,11 +57,12 @@ impl Backup {
             return Self::create_backup(database, source, location).await;
         };
         let directory = ObjectDirectory { location, backup_id: manifest.backup_id.clone() };
+        let initial_sequence = source.record.settings.initial_sequence;
         let manifest = Manifest { settings: source.record.into(), ..manifest };
         let mut backup = Self { database, directory, manifest };
-        let _progress = start_byte_progress("extending", None);
-        backup.validate_source().await?;
-        backup.extend_backup().await?;
+        let progress = start_byte_progress("extending", None);
+        backup.validate_source(initial_sequence).await?;
+        backup.copy_feed(Duration::ZERO, ready(()), Phase::Extension(&progress)).await?;
         Ok(backup)
     }
 
@@ -87,27 +78,13 @@ impl Backup {
         interval: Duration,
         stop_signal: impl Future<Output = ()>,
     ) -> Result<()> {
-        let (progress, mut stop_signal) = (start_byte_progress("following", None), pin!(stop_signal));
-        let (mut stored_point, mut stored_time) = (self.manifest.last_point, Instant::now());
-        loop {
-            progress.set_position(self.manifest.feed.size_bytes);
-            progress.set_message(format!("up to sequence {}", stored_point.sequence));
-            tokio::select! {
-                () = &mut stop_signal => return self.extend_backup().await,
-                () = sleep(interval) => {}
-            }
-            let result = self.copy_feed().await;
-            if self.manifest.last_point != stored_point || stored_time.elapsed() >= IDLE_MANIFEST_INTERVAL {
-                self.store_manifest().await?;
-                (stored_point, stored_time) = (self.manifest.last_point, Instant::now());
-            }
-            match result {
-                Err(error) if get_unknown_reason(&error).is_some_and(UnknownReason::is_retryable) => {
-                    progress
-                        .suspend(|| eprintln!("retrying after sequence {}: {error}", stored_point.sequence));
-                }
-                result => result?,
-            }
+        let (progress, stop_signal) = (start_byte_progress("following", None), stop_signal.shared());
+        tokio::select! {
+            result = self.copy_feed(interval, stop_signal.clone(), Phase::Extension(&progress)) => result,
+            () = stop_signal.clone().then(|()| sleep(STOP_TIMEOUT)) => bail!(
+                "the last extension has not finished within {STOP_TIMEOUT:?}; the backup is valid, but may lack \
+                 the latest commits"
+            ),
         }
     }
 
@@ -133,16 +110,7 @@ impl Backup {
         let (end_sender, end_receiver) = tokio::sync::oneshot::channel::<()>();
         let scan = write_snapshot(database.clone(), directory.clone(), start, progress.clone());
         let mut backup = Self { database, directory, manifest };
-        let copy_during_scan = async {
-            let mut scan_end = end_receiver;
-            loop {
-                let has_scan_ended = tokio::time::timeout(SCAN_FEED_INTERVAL, &mut scan_end).await.is_ok();
-                backup.copy_feed().await?;
-                if has_scan_ended {
-                    return Ok(());
-                }
-            }
-        };
+        let copy_during_scan = backup.copy_feed(SCAN_FEED_INTERVAL, end_receiver.map(drop), Phase::Scan);
         let ((snapshot, first_point), ()) =
             tokio::try_join!(scan.inspect(|_| drop(end_sender)), copy_during_scan)?;
         (backup.manifest.snapshot, backup.manifest.first_point) = (snapshot, first_point);
@@ -153,14 +121,15 @@ impl Backup {
     }
 
     /// Refuses a database whose history is not the backup's.
-    async fn validate_source(&self) -> Result<()> {
+    async fn validate_source(&self, initial_sequence: u64) -> Result<()> {
         let Manifest { database: name, last_point, .. } = &self.manifest;
         let latest_point = read_latest_point(&self.database).await?;
-        let mut is_same = name == self.database.get_name() && latest_point.sequence >= last_point.sequence;
+        let mut is_same = name == self.database.get_name()
+            && (initial_sequence..=latest_point.sequence).contains(&last_point.sequence);
         if latest_point.sequence == last_point.sequence {
             is_same &= latest_point == *last_point;
         } else if is_same && let Some(after) = last_point.sequence.checked_sub(1) {
-            match self.fetch_events(after, 1).await {
+            match fetch_events(&self.database, after, 1).await {
                 Ok(events) => is_same = validate_succession(&events, after)? == *last_point,
                 Err(error) if get_unknown_reason(&error) == Some(UnknownReason::FeedTrimmed) => {}
                 Err(error) => return Err(error),
@@ -171,23 +140,66 @@ impl Backup {
         Ok(())
     }
 
-    async fn extend_backup(&mut self) -> Result<()> {
-        let result = self.copy_feed().await;
-        self.store_manifest().await.and(result)
+    /// Stores the source's new events after each `interval`, and once more after `stop_signal`. The events that were
+    /// read before an error of the source are stored too.
+    async fn copy_feed(
+        &mut self,
+        interval: Duration,
+        stop_signal: impl Future<Output = ()>,
+        phase: Phase<'_>,
+    ) -> Result<()> {
+        let (reader, queue) = FeedReader::new(self.database.clone(), self.manifest.last_point.sequence);
+        let read_feed = async { Ok(reader.read_until(interval, stop_signal).await) };
+        match tokio::try_join!(read_feed, self.store_pages(queue, interval, phase))?.0 {
+            Err(error) if get_unknown_reason(&error) == Some(UnknownReason::FeedTrimmed) => {
+                Err(error.context(format!(
+                    "the feed was trimmed, or the database was deleted, so the backup in {} cannot continue after \
+                     sequence {}; back up to a new location, and consider a higher feed_retention_ms or \
+                     max_feed_bytes",
+                    self.directory.location, self.manifest.last_point.sequence
+                )))
+            }
+            result => result,
+        }
     }
 
-    async fn store_manifest(&self) -> Result<()> {
-        self.manifest.store_manifest(&self.directory.location, PutMode::Overwrite).await.map(drop)
+    async fn store_pages(
+        &mut self,
+        mut queue: FeedQueue,
+        interval: Duration,
+        phase: Phase<'_>,
+    ) -> Result<()> {
+        let (mut stored_time, mut is_manifest_stale) = (Instant::now(), false);
+        loop {
+            let sequence = self.manifest.last_point.sequence;
+            let page = match timeout(interval + SILENCE_WARNING_INTERVAL, queue.take_page()).await {
+                Ok(Some(page)) => page,
+                Ok(None) if is_manifest_stale => return self.store_manifest(phase).await,
+                Ok(None) => return Ok(()),
+                Err(_) => {
+                    eprintln!("retrying after sequence {sequence}: the cluster does not serve the feed");
+                    continue;
+                }
+            };
+            self.store_events(&page.events).await?;
+            self.manifest.current_at_ms = page.current_at_ms.unwrap_or(self.manifest.current_at_ms);
+            is_manifest_stale = page.events.is_empty() && stored_time.elapsed() < IDLE_MANIFEST_INTERVAL;
+            if !is_manifest_stale {
+                self.store_manifest(phase).await?;
+                stored_time = Instant::now();
+            }
+        }
     }
 
-    /// Stores the events up to the source's latest sequence number.
-    async fn copy_feed(&mut self) -> Result<()> {
-        let start_time_ms = read_clock_ms();
-        let latest_point = read_latest_point(&self.database).await?;
-        while self.manifest.last_point.sequence < latest_point.sequence {
+    /// Appends those of `events` that the backup lacks. An adopted object may end before or after the last of them.
+    async fn store_events(&mut self, events: &[FeedEvent]) -> Result<()> {
+        loop {
             let (after, index) = (self.manifest.last_point.sequence, self.manifest.feed.object_count);
-            let events = self.fetch_events(after, MAX_FEED_EVENT_COUNT).await?;
-            let point = validate_succession(&events, after)?;
+            let events = &events[events.partition_point(|event| event.versionstamp.sequence <= after)..];
+            if events.is_empty() {
+                return Ok(());
+            }
+            let point = validate_succession(events, after)?;
             let (point, size_bytes) =
                 match self.directory.write_object(index, events, PutMode::Create).await? {
                     Some(size_bytes) => (point, size_bytes),
@@ -199,26 +211,14 @@ impl Backup {
             self.manifest.feed.add_object(size_bytes);
             self.manifest.last_point = point;
         }
-        self.manifest.current_at_ms = start_time_ms;
-        Ok(())
     }
 
-    async fn fetch_events(&self, after: u64, limit: u32) -> Result<Vec<FeedEvent>> {
-        let request = ChangesRequest {
-            after: Some(after),
-            limit,
-            wait_ms: 0,
-            prefix: Some(EXPORT_FEED_PREFIX),
-            min_revision: 0,
-        };
-        match self.database.get_changes(request).await.map_err(anyhow::Error::from) {
-            Err(error) if get_unknown_reason(&error) == Some(UnknownReason::FeedTrimmed) => Err(error
-                .context(format!(
-                    "the feed was trimmed, so the backup in {} cannot continue after sequence {after}; \
-                 back up to a new location, and consider a higher feed_retention_ms or max_feed_bytes",
-                    self.directory.location
-                ))),
-            result => Ok(result?.events),
+    async fn store_manifest(&self, phase: Phase<'_>) -> Result<()> {
+        if let Phase::Extension(progress) = phase {
+            self.manifest.store_manifest(&self.directory.location, PutMode::Overwrite).await?;
+            progress.set_position(self.manifest.feed.size_bytes);
+            progress.set_message(format!("up to sequence {}", self.manifest.last_point.sequence));
         }
+        Ok(())
     }
 }

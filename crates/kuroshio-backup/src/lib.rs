@@ -6,6 +6,7 @@
 //! until they have finished.
 
 mod backup;
+mod feed_reader;
 mod import;
 mod load;
 mod location;
@@ -23,7 +24,11 @@ pub use manifest::{Manifest, ObjectSeries, Point};
 pub use restore::{RestorePoint, restore_database};
 
 fn read_clock_ms() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    read_clock_us() / 1000
+}
+
+fn read_clock_us() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 /// The HTTP client takes its cryptography from the process-wide default.

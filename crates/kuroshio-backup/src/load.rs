@@ -5,7 +5,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use kuroshio_client::{
-    BundleBuilder, Client, CommitOutcome, Database, DatabaseDefinition, NotCommitted, SettingsUpdate,
+    BundleBuilder, Client, CommitOutcome, Database, DatabaseDefinition, DatabaseDescription, NotCommitted,
+    SettingsUpdate,
 };
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::transfer::build_load_key;
@@ -15,9 +16,10 @@ use kuroshio_proto::{
 };
 use tokio::task::JoinSet;
 
-/// The distance from the source's last known sequence number to the new database's first. It also covers what the
-/// source issued later, for 25 days at 500,000 commits/s.
-const SEQUENCE_GAP: u64 = 1 << 40;
+use crate::read_clock_us;
+
+/// The unit by which sequence numbers lead the clock if the source's do: 8.9 years in microseconds.
+const SEQUENCE_LEAD_UNIT: u64 = 1 << 48;
 /// With one more mutation, a bundle stays below the protocol's limit.
 const BUNDLE_COST_BYTES: usize = 512 << 10;
 const MAX_IN_FLIGHT_BYTES: usize = 16 << 20;
@@ -42,11 +44,40 @@ pub(crate) struct Load {
 }
 
 async fn find_settings(client: &Client, name: &str) -> Result<Option<DatabaseSettings>> {
+    Ok(find_description(client, name).await?.map(|description| description.record.settings))
+}
+
+async fn find_description(client: &Client, name: &str) -> Result<Option<DatabaseDescription>> {
     match client.describe_database(name).await {
-        Ok(description) => Ok(Some(description.record.settings)),
+        Ok(description) => Ok(Some(description)),
         Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => Ok(None),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Deletes the database `name` if it has an unfinished load whose id `is_selected`. The deletion names the inspected
+/// revision, so it spares a database whose load finishes meanwhile.
+async fn delete_incomplete_database(
+    client: &Client,
+    name: &str,
+    is_selected: impl Fn(u64) -> bool,
+) -> Result<()> {
+    if let Some(description) = find_description(client, name).await?
+        && description.record.settings.load_id.is_some_and(is_selected)
+    {
+        client.delete_database_at_revision(name, description.revision).await?;
+    }
+    Ok(())
+}
+
+/// Returns the Unix time in microseconds, plus as many [`SEQUENCE_LEAD_UNIT`]s as it takes to reach `source_sequence`.
+///
+/// The numbers that the source issued after its backup, and those of earlier restores, may be on a lost cluster, so
+/// only the clock orders them. A database issues less than one number per microsecond, and so never overtakes the
+/// start of a later load with the same lead.
+fn compute_initial_sequence(source_sequence: u64, time_us: u64) -> u64 {
+    let unit_count = source_sequence.saturating_sub(time_us).div_ceil(SEQUENCE_LEAD_UNIT);
+    time_us.saturating_add(unit_count.saturating_mul(SEQUENCE_LEAD_UNIT))
 }
 
 fn require_commit(outcome: CommitOutcome) -> Result<Commit> {
@@ -80,7 +111,7 @@ impl Load {
         }))
     }
 
-    /// Creates the database, in place of an incomplete one. Its sequence numbers lie far above `source_sequence`.
+    /// Creates the database, in place of an incomplete one. Its sequence numbers lie above `source_sequence`.
     pub async fn begin_load(
         client: &Client,
         definition: &DatabaseDefinition,
@@ -88,13 +119,11 @@ impl Load {
         source_sequence: u64,
     ) -> Result<Self> {
         let name = &definition.name;
-        if find_settings(client, name).await?.is_some_and(|settings| settings.load_id.is_some()) {
-            client.delete_database(name).await?;
-        }
+        delete_incomplete_database(client, name, |_| true).await?;
         // The request does not change a database that exists with another load or none.
         let settings = SettingsUpdate {
             load_id: Some(load_id),
-            initial_sequence: Some(source_sequence.saturating_add(SEQUENCE_GAP)),
+            initial_sequence: Some(compute_initial_sequence(source_sequence, read_clock_us())),
             max_size_bytes: Some(u64::MAX),
             max_feed_bytes: Some(LOAD_FEED_BYTES),
             ..SettingsUpdate::default()
@@ -141,7 +170,7 @@ impl Load {
                 {
                     Ok(())
                 }
-                // The UUIDv7 is behind the horizon or belongs to a deleted database, so it is never executed.
+                // The UUIDv7 is behind the horizon, so it is never executed.
                 CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::RequestIdExpired => {
                     Ok(())
                 }
@@ -225,13 +254,29 @@ impl Load {
     /// Deletes the incomplete database, unless another process has replaced it.
     pub async fn abort_load(mut self) -> Result<()> {
         self.commits.shutdown().await;
-        let name = self.database.get_name();
-        if find_settings(&self.client, name)
-            .await?
-            .is_some_and(|settings| settings.load_id == Some(self.load_id))
-        {
-            self.client.delete_database(name).await?;
+        delete_incomplete_database(&self.client, self.database.get_name(), |load_id| load_id == self.load_id)
+            .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_load_starts_above_every_number_of_earlier_loads_from_any_generation() {
+        const START_US: u64 = 1_800_000_000_000_000;
+        const ISSUED_COUNT: u64 = 900_000;
+        for first_sequence in [0, 3 << 40, START_US - 1, START_US + (1 << 40), 1 << 52] {
+            let mut last_sequences = vec![first_sequence];
+            for time_us in (0..200).map(|second| START_US + second * 1_000_000) {
+                let initial_sequence = compute_initial_sequence(first_sequence, time_us);
+                for &sequence in &last_sequences {
+                    assert_eq!(compute_initial_sequence(sequence, time_us), initial_sequence);
+                    assert!((sequence..1 << 53).contains(&initial_sequence));
+                }
+                last_sequences.push(initial_sequence + ISSUED_COUNT);
+            }
         }
-        Ok(())
     }
 }

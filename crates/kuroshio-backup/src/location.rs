@@ -1,22 +1,56 @@
 //! The storage of one backup: a directory, or a prefix in an S3-compatible bucket. Every write is atomic and
-//! durable when it returns.
+//! durable when it returns. A request that fails transiently is repeated, so a transfer keeps its position.
 
 use std::fmt;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use kuroshio_storage::{create_directory, sync_directory};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::HttpError;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
+use tokio::time::{Instant, sleep};
+
+/// The longest retry timeout for a server that has never answered, whose address may be wrong.
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(30);
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(5);
 
 /// A handle to the storage of one backup. It is cheap to clone.
 #[derive(Clone)]
 pub struct Location {
     text: Arc<str>,
     store: Arc<dyn ObjectStore>,
+    retry_timeout: Duration,
+    has_answered: Arc<AtomicBool>,
+}
+
+fn find_status_code(error: &anyhow::Error) -> Option<u16> {
+    error.chain().find_map(|cause| Some(cause.downcast_ref::<RetryError>()?.status()?.as_u16()))
+}
+
+/// Returns whether the same request may succeed later.
+fn is_transient(error: &anyhow::Error) -> bool {
+    use ErrorKind::*;
+    error.chain().any(|cause| {
+        if let Some(error) = cause.downcast_ref::<RetryError>() {
+            // S3 answers a stalled upload with 400, and a conditional write that overlaps another with 409.
+            error.status().is_some_and(|status| matches!(status.as_u16(), 408 | 409 | 429 | 500 | 502..))
+                || error.body().is_some_and(|body| body.contains("<Code>RequestTimeout</Code>"))
+        } else if let Some(error) = cause.downcast_ref::<io::Error>() {
+            matches!(error.kind(), StorageFull | QuotaExceeded | TimedOut | StaleNetworkFileHandle)
+        } else {
+            cause.is::<HttpError>()
+        }
+    })
 }
 
 impl fmt::Display for Location {
@@ -36,30 +70,81 @@ impl Location {
         Ok(Self {
             text: text.into(),
             store: store.with_context(|| format!("cannot open the location {text}"))?,
+            retry_timeout: FIRST_CONTACT_TIMEOUT,
+            has_answered: Arc::default(),
         })
     }
 
     /// Like [`Location::open`], but creates a missing directory.
     pub fn create(text: &str) -> Result<Self> {
         if !text.contains("://") {
-            std::fs::create_dir_all(text).with_context(|| format!("cannot create the directory {text}"))?;
+            create_directory(text.as_ref()).with_context(|| format!("cannot create the directory {text}"))?;
         }
         Self::open(text)
     }
 
+    /// Sets the time for which one request is repeated after transient failures. The default is 30 s.
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self }
+    }
+
     /// Returns `None` if there is no such object.
     pub(crate) async fn read_bytes(&self, name: &str) -> Result<Option<Bytes>> {
+        self.retry_request(format!("cannot read {self}/{name}"), || self.get_object(name)).await
+    }
+
+    /// Returns false, and changes nothing, if `mode` is `Create` and the object exists with another content.
+    pub(crate) async fn write_bytes(&self, name: &str, content: Vec<u8>, mode: PutMode) -> Result<bool> {
+        let content = Bytes::from(content);
+        let send_request = || self.put_object(name, content.clone(), mode.clone());
+        self.retry_request(format!("cannot write {self}/{name}"), send_request).await
+    }
+
+    async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
         match async { self.store.get(&name.into()).await?.bytes().await }.await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
-            result => result.map(Some).with_context(|| format!("cannot read {self}/{name}")),
+            result => Ok(Some(result?)),
         }
     }
 
-    /// Returns false, and changes nothing, if `mode` is `Create` and the object exists.
-    pub(crate) async fn write_bytes(&self, name: &str, content: Vec<u8>, mode: PutMode) -> Result<bool> {
-        match self.store.put_opts(&name.into(), content.into(), mode.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            result => result.map(|_| true).with_context(|| format!("cannot write {self}/{name}")),
+    /// An object that exists may be that of an earlier attempt, which failed or was killed before it could confirm it.
+    async fn put_object(&self, name: &str, content: Bytes, mode: PutMode) -> Result<bool> {
+        match self.store.put_opts(&name.into(), content.clone().into(), mode.into()).await {
+            Err(error @ object_store::Error::AlreadyExists { .. }) => {
+                let stored_content = self.get_object(name).await?.ok_or(error)?;
+                if !self.text.contains("://") {
+                    let directory = PathBuf::from(&*self.text).join(name).with_file_name("");
+                    tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
+                }
+                Ok(stored_content == content)
+            }
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
+    async fn retry_request<T, Attempt: Future<Output = Result<T>>>(
+        &self,
+        failure_message: String,
+        send_request: impl Fn() -> Attempt,
+    ) -> Result<T> {
+        let (start_time, mut backoff) = (Instant::now(), FIRST_BACKOFF);
+        loop {
+            let result = send_request().await;
+            if result.as_ref().err().is_none_or(|error| find_status_code(error).is_some()) {
+                self.has_answered.store(true, Ordering::Relaxed);
+            }
+            let retry_timeout = match self.has_answered.load(Ordering::Relaxed) {
+                true => self.retry_timeout,
+                false => self.retry_timeout.min(FIRST_CONTACT_TIMEOUT),
+            };
+            match result {
+                Err(error) if is_transient(&error) && start_time.elapsed() < retry_timeout => {
+                    eprintln!("retrying: {failure_message}: {}", error.root_cause());
+                }
+                result => return result.context(failure_message),
+            }
+            sleep(rand::random_range(backoff / 2..=backoff)).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }
 }
@@ -71,7 +156,9 @@ fn open_directory(path: &str) -> Result<Arc<dyn ObjectStore>> {
 fn open_bucket(path: &str) -> Result<Arc<dyn ObjectStore>> {
     crate::install_crypto_provider();
     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    // The library's retries exclude a conditional write whose reply was lost.
+    let retry_config = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry_config);
     // Without a key, the library would wait for an instance metadata service that most machines lack.
     let keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey];
     ensure!(

@@ -43,11 +43,11 @@ impl ObjectDirectory {
     pub async fn write_object<T: Element>(
         &self,
         index: u64,
-        elements: Vec<T>,
+        elements: impl AsRef<[T]>,
         mode: PutMode,
     ) -> Result<Option<u64>> {
         let (name, mut content) = (self.build_name::<T>(index), Vec::new());
-        codec::encode_into(&elements, &mut content);
+        codec::encode_into(&elements.as_ref(), &mut content);
         drop(elements);
         content.extend(compute_checksum(&name, &content));
         let size_bytes = content.len() as u64;

@@ -13,7 +13,7 @@ use kuroshio_progress::{ProgressBar, start_byte_progress};
 use kuroshio_proto::transfer::{HORIZON_MARGIN_MS, parse_request_key};
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
 
-use crate::backup::validate_succession;
+use crate::feed_reader::validate_succession;
 use crate::load::Load;
 use crate::object::{Element, ObjectDirectory};
 use crate::{Location, Manifest, ObjectSeries, Point};

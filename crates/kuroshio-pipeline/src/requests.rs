@@ -45,6 +45,11 @@ pub(crate) struct Request {
 }
 
 impl Request {
+    /// Returns the load to which the bundle belongs, until the request is sequenced.
+    pub fn get_load_id(&self) -> Option<u64> {
+        if let Some(Work::Bundle(bundle)) = &self.work { bundle.get_load_id() } else { None }
+    }
+
     /// Adds another copy, whose hash is `None` if it matches any bundle.
     pub fn join_waiter(
         &mut self,
@@ -93,15 +98,27 @@ fn select_reply(request_id: &RequestId, record: &RequestRecord, bundle_hash: Opt
 }
 
 /// Returns `record` unless its outcome is at or below `initial_sequence`. That outcome belongs to a deleted database:
-/// its effects are gone, and its values may be another tenant's. A permanent id is then new, and a UUIDv7 is refused.
+/// its effects are gone, and its values may be another tenant's.
+pub(crate) fn discard_deleted_record(
+    record: Option<RequestRecord>,
+    initial_sequence: u64,
+) -> Result<Option<RequestRecord>, StorageError> {
+    let Some(record) = record else { return Ok(None) };
+    let is_current =
+        initial_sequence == 0 || decode_outcome(&record.reply)?.get_sequence() > initial_sequence;
+    Ok(is_current.then_some(record))
+}
+
+/// Like [`discard_deleted_record`], for clients: a permanent id of a deleted database is new, and a UUIDv7 is refused.
 pub(crate) fn hide_deleted_record(
     request_id: &RequestId,
     record: Option<RequestRecord>,
     initial_sequence: u64,
 ) -> Result<Option<RequestRecord>, StorageError> {
-    let Some(record) = record else { return Ok(None) };
-    if initial_sequence == 0 || decode_outcome(&record.reply)?.get_sequence() > initial_sequence {
-        return Ok(Some(record));
+    let is_recorded = record.is_some();
+    let record = discard_deleted_record(record, initial_sequence)?;
+    if record.is_some() || !is_recorded {
+        return Ok(record);
     }
     Ok(request_id.get_time_ms().map(|_| {
         let message = format!("request_id {request_id} was used in a deleted database of this name");

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use kuroshio_proto::{BundleHash, InvalidRequest, Operation, RequestId, UnknownReason};
+use kuroshio_proto::{BundleHash, DatabaseSettings, InvalidRequest, Operation, RequestId, UnknownReason};
 use kuroshio_storage::StorageError;
 use smallvec::smallvec;
 
@@ -22,7 +22,7 @@ use crate::gate::{
 };
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
-use crate::requests::{Request, RequestIndex, hide_deleted_record};
+use crate::requests::{Request, RequestIndex, discard_deleted_record, hide_deleted_record};
 use crate::sequencer::{Input, Refusal};
 
 /// The bundles that may wait for the fetches of earlier batches. Cold reads are slow, so the memory limit alone
@@ -176,10 +176,21 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         // The database may have been deleted and created again during the lookup.
-        let initial_sequence = self.committed.header.settings.initial_sequence;
+        let DatabaseSettings { initial_sequence, load_id, .. } = self.committed.header.settings;
         let mut new_indexes = Vec::new();
         for (index, record) in indexes.into_iter().zip(records) {
-            match hide_deleted_record(&self.requests[index].id, record, initial_sequence)? {
+            let request = &self.requests[index];
+            let record = if load_id.is_none() || !self.committed.header.is_active() {
+                hide_deleted_record(&request.id, record, initial_sequence)?
+            } else if request.get_load_id() == load_id {
+                // The restored data includes this id, so it needs a record of its own, which later backups export.
+                discard_deleted_record(record, initial_sequence)?
+            } else {
+                // The load's copy of the id may have joined this one, and must not take its answer for final.
+                self.refuse_request(index, Refusal::LoadMismatch { is_loading: true }, context);
+                continue;
+            };
+            match record {
                 Some(record) => {
                     context.metrics.duplicate_count += 1;
                     self.remove_request(index, context).publish_record(self.id, record, &mut context.gate);

@@ -111,7 +111,8 @@ pub(crate) fn share_bucket(first: &RequestId, second: &RequestId) -> bool {
     get_bucket_ms(first).is_some_and(|bucket_ms| get_bucket_ms(second) == Some(bucket_ms))
 }
 
-/// Returns the record of each of `request_ids`, which are sorted and distinct.
+/// Returns the record of each of `request_ids`, which are sorted and distinct. Of the records of a UUIDv7 in a deleted
+/// database and in its restored successor, it returns the newest.
 pub(crate) fn find_records(
     view: StoreView<'_>,
     request_ids: &[RequestId],
@@ -122,15 +123,13 @@ pub(crate) fn find_records(
     let mut first_index = 0;
     for group in request_ids.chunk_by(share_bucket) {
         if let Some(bucket_ms) = get_bucket_ms(&group[0]) {
-            let mut missing_count = group.len();
             scan_timed_records(view, bucket_ms..bucket_ms + BUCKET_MS, |uuid, bundle_hash, reply| {
                 if let Ok(uuid) = uuid.try_into()
                     && let Ok(index) = group.binary_search(&RequestId::Timed(uuid))
                 {
                     records[first_index + index] = Some(build_record(bundle_hash, reply));
-                    missing_count -= 1;
                 }
-                if missing_count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                ControlFlow::Continue(())
             })?;
         } else if let RequestId::Permanent(text) = &group[0]
             && let Some(value) = view.get_record(Section::PermanentRequests, text.as_bytes())?

@@ -8,8 +8,9 @@ use clap::builder::BoolishValueParser;
 use kuroshio_client::{Client, ClientConfig, ClusterFile};
 
 const DEFAULT_CLUSTER_PATH: &str = ".kuroshio/cluster.json";
-/// The time for which a transfer waits for one request, unless `--timeout-s` is given.
-const BULK_TOTAL_TIMEOUT: Duration = Duration::from_secs(120);
+/// The time for which a transfer waits for one request, unless `--timeout-s` is given. It is below the default
+/// `request_retention_ms`, after which the request ids of a load expire.
+const BULK_TOTAL_TIMEOUT: Duration = Duration::from_secs(1800);
 /// A transfer keeps megabytes in flight, which a slow link must not receive twice.
 const BULK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -34,7 +35,7 @@ pub struct CommonArguments {
     /// Send tokens unencrypted to http:// URLs of other machines.
     #[arg(long, global = true, env = "KUROSHIO_ALLOW_PLAINTEXT", value_parser = BoolishValueParser::new())]
     pub allow_plaintext: bool,
-    /// The time for which one request is retried [default: 30; 120 for import, backup and restore]
+    /// The time for which one request is retried [default: 30; 1800 for import, backup and restore]
     #[arg(long, global = true, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
     timeout_s: Option<u32>,
     /// Print one JSON object per line instead of a table.
@@ -45,6 +46,11 @@ pub struct CommonArguments {
 impl CommonArguments {
     pub async fn connect_client(&self) -> Result<Client> {
         self.connect_first_reachable(self.list_configs(None)?).await
+    }
+
+    /// Returns the time for which a transfer retries one request.
+    pub fn get_bulk_timeout(&self) -> Duration {
+        self.timeout_s.map_or(BULK_TOTAL_TIMEOUT, |seconds| Duration::from_secs(seconds.into()))
     }
 
     /// Connects for a transfer, if possible to `home_region`, so that its data stays off the links between nodes.

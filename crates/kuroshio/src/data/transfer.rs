@@ -117,8 +117,9 @@ pub async fn run_backup(
 ) -> Result<()> {
     let source = common.connect_client().await?.describe_database(&name).await?;
     let client = common.connect_bulk_client(Some(&source.record.home_region)).await?;
-    let mut backup =
-        Backup::create_or_extend(client.get_database(name), source, Location::create(&to)?).await?;
+    let retry_timeout = if follow { Duration::MAX } else { common.get_bulk_timeout() };
+    let location = Location::create(&to)?.with_retry_timeout(retry_timeout);
+    let mut backup = Backup::create_or_extend(client.get_database(name), source, location).await?;
     if follow {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -133,7 +134,7 @@ pub async fn run_backup(
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let RestoreArguments { name, from, sequence, time, home_region, survive, common } = arguments;
-    let location = Location::open(&from)?;
+    let location = Location::open(&from)?.with_retry_timeout(common.get_bulk_timeout());
     let manifest =
         Manifest::load(&location).await?.with_context(|| format!("{from} holds no complete backup"))?;
     let mut definition = manifest.build_definition(&name);

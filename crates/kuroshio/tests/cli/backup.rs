@@ -16,7 +16,7 @@ use crate::program::*;
 
 const FIXTURE_PATH: &str = "crates/kuroshio/tests/fixtures/backup-v1";
 
-fn read_last_sequence(location: &str) -> Option<u64> {
+pub fn read_last_sequence(location: &str) -> Option<u64> {
     let manifest = std::fs::read(format!("{location}/manifest.json")).ok()?;
     serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["backup"]["last_point"]["sequence"]
         .as_u64()

@@ -4,7 +4,9 @@
 mod common;
 
 mod backup;
+mod backup_chains;
 mod backup_faults;
+mod backup_outages;
 mod daily;
 mod import;
 mod model;

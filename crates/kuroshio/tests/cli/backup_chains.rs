@@ -1,0 +1,120 @@
+//! Request ids and versionstamps across chains of backups, deletions and restores.
+
+use kuroshio_client::{
+    BundleBuilder, ChangesRequest, CommitOutcome, Database, RequestError, RequestId, UnknownReason, Value,
+    generate_request_id, key,
+};
+
+use crate::common::{assert_failure, expect_commit, resolve_repository_path};
+use crate::model::*;
+use crate::program::*;
+
+/// The backup of a database that was itself restored with sequence numbers from 2^40. Each of `FIXTURE_IDS` added 100
+/// to `["gold"]`: two before that restore, and two in the feed.
+const FIXTURE_PATH: &str = "crates/kuroshio/tests/fixtures/backup-v1-of-restored";
+const FIXTURE_IDS: [&str; 4] =
+    ["snapshot", "0f000000-0000-7000-8000-000000000001", "feed", "0f000000-0000-7000-8000-000000000002"];
+
+async fn deposit_gold(database: &Database, id: &RequestId) -> CommitOutcome {
+    database.commit_with_id(id.clone(), BundleBuilder::new().add_to_counter(key!["gold"], 100)).await
+}
+
+/// Retries the deposit of each of `ids`, which are all that `database` includes.
+async fn assert_deposits_apply_once(database: &Database, ids: &[RequestId]) {
+    for id in ids {
+        let outcome = deposit_gold(database, id).await;
+        let reasons = [UnknownReason::RequestIdConflict, UnknownReason::RequestIdExpired];
+        let is_refused =
+            matches!(&outcome, CommitOutcome::Unknown { cause, .. } if reasons.contains(&cause.reason));
+        assert!(is_refused, "the retry of {id} in {} returned {outcome:?}", database.get_name());
+    }
+    assert_eq!(
+        database.get_entry(key!["gold"]).await.unwrap().unwrap().value,
+        Value::Int(100 * ids.len() as i64)
+    );
+}
+
+#[tokio::test]
+async fn no_request_executes_again_through_a_chain_of_restores() {
+    let cluster = start_cluster().await;
+    let client = cluster.connect_client(REGION).await;
+    let (mut database, mut ids, mut lost_ids) =
+        (cluster.create_database("game", REGION).await, vec![], vec![]);
+    let generate_id = |lead_ms: i64| {
+        let time_ms = generate_request_id().get_time_ms().unwrap().strict_add_signed(lead_ms);
+        RequestId::from_time(time_ms, &rand::random())
+    };
+    for (index, target) in ["game", "game", "copy", "game", "last"].into_iter().enumerate() {
+        // A restored database refuses a new id that is dated before the restore.
+        let past_lead_ms = if index == 0 { -600_000 } else { 0 };
+        let timed_ids = [past_lead_ms, 0, 1500, 2500, 30_000, 1 << 40].map(generate_id);
+        for id in timed_ids.into_iter().chain([format!("quest/{index}").parse().unwrap()]) {
+            expect_commit(deposit_gold(&database, &id).await);
+            ids.push(id);
+        }
+        let (source, location) = (database.get_name(), build_path(&cluster, &format!("backup-{index}")));
+        run_json_command(&cluster, &format!("backup {source} --to {location}")).await;
+        lost_ids.push(generate_id(1 << 40));
+        expect_commit(deposit_gold(&database, &lost_ids[index]).await);
+        client.delete_database(source).await.unwrap();
+        run_json_command(&cluster, &format!("restore {target} --from {location}")).await;
+
+        database = client.get_database(target);
+        assert_deposits_apply_once(&database, &ids).await;
+        expect_commit(database.lookup(ids[5].clone()).await);
+        for id in &lost_ids {
+            assert!(matches!(database.lookup(id.clone()).await, CommitOutcome::Unknown { .. }));
+        }
+        assert_failure(
+            &run_command(&cluster, &format!("backup {target} --to {location}")).await,
+            "another database",
+        );
+    }
+    for id in &lost_ids {
+        expect_commit(deposit_gold(&database, id).await);
+    }
+}
+
+#[tokio::test]
+async fn each_restore_of_a_backup_starts_above_all_earlier_ones_on_any_cluster() {
+    let (cluster, new_cluster) = tokio::join!(start_cluster(), start_cluster());
+    let database = cluster.create_database("game", REGION).await;
+    let set_owner = |owner: &str| BundleBuilder::new().set_value(key!["owner"], owner);
+    let mut stale_versionstamp = commit_bundle(&database, set_owner("source")).await.versionstamp;
+    let [first, second] = ["first", "second"].map(|name| build_path(&cluster, name));
+    run_json_command(&cluster, &format!("backup game --to {first}")).await;
+    run_json_command(&cluster, &format!("restore copy --from {first}")).await;
+    run_json_command(&cluster, &format!("backup copy --to {second}")).await;
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    for (cluster, name, location) in [
+        (&cluster, "game", &first),
+        (&new_cluster, "game", &first),
+        (&cluster, "other", &second),
+        (&new_cluster, "other", &second),
+        (&cluster, "game", &first),
+    ] {
+        run_json_command(cluster, &format!("restore {name} --from {location}")).await;
+        let database = open_database(cluster, name).await;
+        let sequence = database.get_entry(key!["owner"]).await.unwrap().unwrap().versionstamp.sequence;
+        assert!((stale_versionstamp.sequence + 1..1 << 53).contains(&sequence), "{sequence} of {name}");
+        let after = Some(stale_versionstamp.sequence);
+        let page = database
+            .get_changes(ChangesRequest { after, limit: 1, wait_ms: 0, prefix: None, min_revision: 0 })
+            .await;
+        assert!(
+            matches!(page, Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed)
+        );
+        stale_versionstamp = commit_bundle(&database, set_owner(name)).await.versionstamp;
+        cluster.connect_client(REGION).await.delete_database(name).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn backup_of_a_restored_database_in_format_version_1_keeps_its_request_ids() {
+    let cluster = start_cluster().await;
+    let mut command = build_command(&cluster, "restore game --from");
+    command.arg(resolve_repository_path(FIXTURE_PATH));
+    expect_exit_code(&wait_for_output(command.spawn().unwrap()).await, 0);
+    let ids = FIXTURE_IDS.map(|text| text.parse().unwrap());
+    assert_deposits_apply_once(&open_database(&cluster, "game").await, &ids).await;
+}
