@@ -25,6 +25,7 @@ export async function serveCommands(handlers) {
     try {
       sendReply({ result: await handlers[method](parameters, (result) => sendReply({ result }), controller.signal) });
     } catch (error) {
+      console.error(`${method}: ${error}`);
       sendReply({ exception: String(error) });
     }
     controllers.delete(id);
