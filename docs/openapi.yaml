@@ -150,7 +150,7 @@ paths:
               schema:
                 $ref: "#/components/schemas/Definition"
                 unevaluatedProperties: false
-                required: [moving_to, move_count, revision, leader, replicas, sequence, size_bytes]
+                required: [moving_to, move_count, revision, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
@@ -159,6 +159,8 @@ paths:
                   replicas: {type: array, items: {type: string}}
                   sequence: {oneOf: [$ref: "#/components/schemas/Int64", type: "null"]}
                   size_bytes: {type: [integer, "null"]}
+                  request_bytes: {type: [integer, "null"]}
+                  max_request_bytes: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteDatabase

@@ -412,7 +412,8 @@ impl Catalog {
             leader: leader.map(|node| topology.get_node_name(node)),
             replicas: replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
             sequence: database.as_ref().map(|status| status.sequence),
-            size_bytes: database.map(|status| status.size_bytes),
+            size_bytes: database.as_ref().map(|status| status.size_bytes),
+            request_bytes: database.map(|status| status.request_bytes),
         })
     }
 

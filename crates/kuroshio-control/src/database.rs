@@ -339,6 +339,8 @@ pub struct DatabaseDescription {
     pub sequence: Option<u64>,
     /// The size that counts toward the quota, or `None` if no leader answered.
     pub size_bytes: Option<u64>,
+    /// The size of the retained outcomes of UUIDv7s, if a leader answered.
+    pub request_bytes: Option<u64>,
 }
 
 #[cfg(test)]

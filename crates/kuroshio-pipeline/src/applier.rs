@@ -7,13 +7,14 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, ShardId};
-use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, WriteBatch};
+use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, TrimmedRange, WriteBatch};
 
 use crate::export::build_log_suffix;
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchKind, BatchRecord, Position, RecordWrite, decode_entry, iter_writes};
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::format::request_record::decode_first_sequence;
 use crate::job::convert_blocking_error;
 use crate::write_set::WriteSet;
 
@@ -71,7 +72,12 @@ impl Applier {
                 }
                 writes.push_write(batch.database, (Section::Descriptor, &[], Some(batch.descriptor)));
                 let implies_rows = batch.kind != BatchKind::SnapshotPage;
-                visit_writes(batch.writes, implies_rows, |write| writes.push_write(batch.database, write))?;
+                let mut trimmed_spans = TrimmedSpans::default();
+                visit_writes(batch.writes, implies_rows, |write| {
+                    trimmed_spans.observe_write(write, batch.predecessor.sequence);
+                    writes.push_write(batch.database, write);
+                })?;
+                trimmed_spans.report_ranges(key_space, write_batch);
             }
         }
 
@@ -102,6 +108,39 @@ impl Applier {
             )));
         }
         Ok(())
+    }
+}
+
+/// The first and the last suffix of the feed records, and of the request records, that one batch trims or purges.
+#[derive(Default)]
+struct TrimmedSpans<'a>(Vec<(Section, &'a [u8], &'a [u8])>);
+
+impl<'a> TrimmedSpans<'a> {
+    /// Takes the next write of a batch that follows `previous_sequence`.
+    fn observe_write(&mut self, (section, suffix, value): RecordWrite<'a>, previous_sequence: u64) {
+        let is_trimmed = match (section, value) {
+            (Section::Feed | Section::TimedRequests, None) => true,
+            (Section::TimedRequests, Some(_)) => {
+                decode_first_sequence(suffix).is_ok_and(|sequence| sequence <= previous_sequence)
+            }
+            _ => false,
+        };
+        if is_trimmed {
+            match self.0.last_mut().filter(|span| span.0 == section) {
+                Some((_, first, last)) => (*first, *last) = (suffix.min(first), suffix.max(last)),
+                None => self.0.push((section, suffix, suffix)),
+            }
+        }
+    }
+
+    fn report_ranges(self, key_space: KeySpace, write_batch: &mut WriteBatch) {
+        for (section, first, last) in self.0 {
+            write_batch.report_trimmed_range(TrimmedRange {
+                table: section.get_table(),
+                start: key_space.build_key(section, first).to_vec(),
+                end: [&key_space.build_key(section, last)[..], &[0]].concat(),
+            });
+        }
     }
 }
 

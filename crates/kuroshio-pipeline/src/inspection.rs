@@ -1,14 +1,15 @@
-//! Read-only views of entries and stored databases, for tools that audit moves.
+//! Read-only views of entries and stored databases, for tools that audit them.
 
 use std::ops::ControlFlow;
 
-use kuroshio_proto::{DatabaseId, MoveStatus, Route, codec};
+use kuroshio_proto::{DatabaseId, MoveStatus, Route, ShardId, codec};
 use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::format::descriptor::{Contents, Descriptor, Header};
 use crate::format::entry::decode_entry;
 use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::format::request_record::{decode_first_sequence, measure_timed_value};
 use crate::job::convert_blocking_error;
 
 /// A summary of what one shard stores about one database.
@@ -60,4 +61,38 @@ pub fn compute_database_digest(
         .map_err(convert_blocking_error)?;
     }
     Ok(digest)
+}
+
+/// Returns each database of `shard` with its `request_bytes`, and the size of the stored records that count toward it.
+pub fn list_request_sizes(
+    shard: ShardId,
+    snapshot: &dyn StoreSnapshot,
+) -> Result<Vec<(DatabaseId, u64, u64)>, StorageError> {
+    let build_view =
+        |database| StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
+    let mut databases = Vec::new();
+    let scan_result = build_view(DatabaseId(0)).scan_descriptors(|database, record| {
+        databases.push((database, Descriptor::decode_record(record)?));
+        Ok(ControlFlow::Continue(()))
+    });
+    scan_result.map_err(convert_blocking_error)?;
+    // The descriptor of an unfinished import does not describe its records yet.
+    databases.retain(|(_, descriptor)| descriptor.header.get_forwarding().is_none());
+    let measure_records = |(database, descriptor): (DatabaseId, Descriptor)| {
+        let (records, mut stored_bytes) = (descriptor.contents.timed_records, 0);
+        build_view(database).scan_section(
+            Section::TimedRequests,
+            &[],
+            None,
+            Direction::Forward,
+            |suffix, value| {
+                if decode_first_sequence(suffix)? > records.uncounted_sequence {
+                    stored_bytes += measure_timed_value(value);
+                }
+                Ok(ControlFlow::Continue(()))
+            },
+        )?;
+        Ok((database, records.size_bytes, stored_bytes))
+    };
+    databases.into_iter().map(measure_records).collect::<Result<_, _>>().map_err(convert_blocking_error)
 }

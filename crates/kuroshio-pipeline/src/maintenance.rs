@@ -17,7 +17,9 @@ use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{Section, StoreView, split_suffix};
-use crate::format::request_record::{BUCKET_MS, decode_commit_time_ms};
+use crate::format::request_record::{
+    BUCKET_MS, decode_commit_time_ms, decode_first_sequence, measure_timed_value, purge_outcomes,
+};
 
 /// The records of one kind that a run removes. A database with more runs again at once.
 const MAX_RECORD_COUNT: usize = 65_536;
@@ -25,6 +27,8 @@ const MAX_RECORD_COUNT: usize = 65_536;
 const MAX_SCANNED_BYTES: u64 = 256 << 20;
 /// The size of the overdue keys of a run.
 const MAX_OVERDUE_KEY_BYTES: usize = 4 << 20;
+/// The size of the purged records that a run writes.
+const MAX_PURGE_WRITE_BYTES: usize = 1 << 20;
 const DESCRIPTOR_PAGE_COUNT: usize = 4096;
 
 /// Returns the time by which the removal of a key with `ttl_ms` is deferred, to batch it with others.
@@ -60,6 +64,9 @@ impl Descriptor {
     }
 
     fn get_request_trim_time_ms(&self) -> Option<u64> {
+        if self.contents.timed_records.purge_suffix.is_some() {
+            return Some(0);
+        }
         compute_trim_time_ms(self.contents.oldest_request_time_ms, self.header.settings.request_retention_ms)
     }
 }
@@ -71,6 +78,7 @@ pub(crate) struct TrimPlan {
     /// The deletions, encoded for a batch record.
     pub writes: Vec<u8>,
     trimmed_feed_bytes: u64,
+    trimmed_request_bytes: u64,
     /// The floors after the deletions, as far as the snapshot shows them.
     contents: Contents,
 }
@@ -82,6 +90,8 @@ impl TrimPlan {
         contents.feed_bytes -= self.trimmed_feed_bytes;
         contents.feed_trimmed_sequence = planned.feed_trimmed_sequence;
         contents.request_floor_ms = planned.request_floor_ms;
+        contents.timed_records.remove_bytes(self.trimmed_request_bytes);
+        contents.timed_records.purge_suffix = planned.timed_records.purge_suffix;
         contents.oldest_feed_time_ms = select_earliest(planned.oldest_feed_time_ms, later.time_ms);
         contents.oldest_request_time_ms = select_earliest(planned.oldest_request_time_ms, later.time_ms);
         contents.earliest_deadline_ms = select_earliest(planned.earliest_deadline_ms, later.deadline_ms);
@@ -115,7 +125,13 @@ pub(crate) struct MaintenanceScan {
 impl MaintenanceScan {
     pub fn new(applied: Descriptor, time_ms: u64) -> Self {
         let (revision, contents) = (applied.header.revision, applied.contents.clone());
-        let plan = TrimPlan { revision, writes: Vec::new(), trimmed_feed_bytes: 0, contents };
+        let plan = TrimPlan {
+            revision,
+            writes: Vec::new(),
+            trimmed_feed_bytes: 0,
+            trimmed_request_bytes: 0,
+            contents,
+        };
         Self { applied, time_ms, overdue_keys: Vec::new(), plan }
     }
 
@@ -129,7 +145,10 @@ impl MaintenanceScan {
             self.scan_feed(view)?;
         }
         if is_due(self.applied.get_request_trim_time_ms()) {
-            self.scan_requests(view)?;
+            match self.plan.contents.timed_records.purge_suffix.take() {
+                Some(start) => self.scan_deleted_outcomes(view, &start)?,
+                None => self.scan_requests(view)?,
+            }
         }
         Ok(())
     }
@@ -176,6 +195,37 @@ impl MaintenanceScan {
         })
     }
 
+    /// Purges the outcomes of a deleted database, from the key suffix `start`.
+    fn scan_deleted_outcomes(&mut self, view: StoreView<'_>, start: &[u8]) -> Result<(), ReadError> {
+        let TrimPlan { writes, contents, .. } = &mut self.plan;
+        let (floor, records) = (contents.request_floor_ms.to_be_bytes(), &mut contents.timed_records);
+        let max_write_bytes = writes.len() + MAX_PURGE_WRITE_BYTES;
+        let (mut record_count, mut scanned_bytes) = (0, 0);
+        view.scan_section(
+            Section::TimedRequests,
+            start.max(&floor),
+            None,
+            Direction::Forward,
+            |suffix, value| {
+                if record_count == MAX_RECORD_COUNT
+                    || scanned_bytes > MAX_SCANNED_BYTES
+                    || writes.len() > max_write_bytes
+                {
+                    records.purge_suffix = suffix.try_into().ok();
+                    return Ok(Break(()));
+                }
+                record_count += 1;
+                scanned_bytes += value.len() as u64;
+                if decode_first_sequence(suffix)? <= records.uncounted_sequence
+                    && let Some(purged_value) = purge_outcomes(value)?
+                {
+                    append_write((Section::TimedRequests, suffix, Some(&purged_value)), writes);
+                }
+                Ok(Continue(()))
+            },
+        )
+    }
+
     /// The batch that carries these deletions raises the horizon above the ids of every deleted record.
     fn scan_requests(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         let (header, plan) = (&self.applied.header, &mut self.plan);
@@ -195,6 +245,9 @@ impl MaintenanceScan {
             }
             record_count += 1;
             scanned_bytes += value.len() as u64;
+            if decode_first_sequence(suffix)? > plan.contents.timed_records.uncounted_sequence {
+                plan.trimmed_request_bytes += measure_timed_value(value);
+            }
             append_write((Section::TimedRequests, suffix, None), &mut plan.writes);
             Ok(Continue(()))
         })

@@ -83,6 +83,10 @@ impl Page<'_> {
             if self.is_full() && last_text < Some(bucket_text.as_bytes()) {
                 return ControlFlow::Break(());
             }
+            // Only the outcomes of a deleted database are purged.
+            if reply.is_empty() {
+                return ControlFlow::Continue(());
+            }
             let id_text = id.to_string();
             result = decode_outcome(reply).map(|outcome| {
                 if id_text.as_bytes() >= self.first_id

@@ -10,7 +10,7 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use kuroshio_proto::{BundleHash, DatabaseId, RequestId, UnknownReason};
+use kuroshio_proto::{Bundle, BundleHash, DatabaseId, RequestId, UnknownReason};
 use kuroshio_storage::StorageError;
 use slab::Slab;
 use smallvec::SmallVec;
@@ -45,9 +45,14 @@ pub(crate) struct Request {
 }
 
 impl Request {
+    /// Returns the bundle, until the request is sequenced. A cancellation has none.
+    pub fn get_bundle(&self) -> Option<&Bundle> {
+        if let Some(Work::Bundle(bundle)) = &self.work { Some(bundle) } else { None }
+    }
+
     /// Returns the load to which the bundle belongs, until the request is sequenced.
     pub fn get_load_id(&self) -> Option<u64> {
-        if let Some(Work::Bundle(bundle)) = &self.work { bundle.get_load_id() } else { None }
+        self.get_bundle()?.get_load_id()
     }
 
     /// Adds another copy, whose hash is `None` if it matches any bundle.
@@ -103,7 +108,7 @@ pub(crate) fn discard_deleted_record(
     record: Option<RequestRecord>,
     initial_sequence: u64,
 ) -> Result<Option<RequestRecord>, StorageError> {
-    let Some(record) = record else { return Ok(None) };
+    let Some(record) = record.filter(|record| !record.reply.is_empty()) else { return Ok(None) };
     let is_current =
         initial_sequence == 0 || decode_outcome(&record.reply)?.get_sequence() > initial_sequence;
     Ok(is_current.then_some(record))

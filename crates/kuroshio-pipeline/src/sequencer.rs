@@ -11,19 +11,15 @@ use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Mutati
 
 use crate::context::Context;
 use crate::evaluator::Work;
-use crate::format::descriptor::{Contents, DatabaseState, Header};
+use crate::format::descriptor::{DatabaseState, Header};
 use crate::format::entry::BatchKind;
-use crate::format::request_record::get_charged_bytes;
 use crate::gate::Query;
 use crate::maintenance::TrimPlan;
+use crate::record_limit::{RecordUsage, compute_max_record_bytes};
 use crate::requests::{Request, RequestIndex, RequestTable};
 
 /// The rate quota permits a burst of this duration's worth of commits.
 const BURST_NS: u64 = 1_000_000_000;
-/// Request records may exceed the size quota by this fraction of it, and at least by `MIN_RECORD_MARGIN_BYTES`, so that
-/// a bundle at the quota gets a final rejection. Removals and cancellations have a second such margin to themselves.
-const RECORD_MARGIN_DIVISOR: u64 = 16;
-const MIN_RECORD_MARGIN_BYTES: u64 = 1 << 20;
 
 /// An element of the sequencer's queue.
 pub(crate) enum Input {
@@ -84,6 +80,10 @@ pub(crate) enum Refusal {
         growth_bytes: u64,
         max_size_bytes: u64,
     },
+    RequestBytesExceeded {
+        request_bytes: u64,
+        max_request_bytes: u64,
+    },
 }
 
 /// A batch before evaluation.
@@ -94,6 +94,8 @@ pub(crate) struct SequencedBatch {
     pub bundles: Vec<StampedWork>,
     pub final_effect: FinalEffect,
     pub outputs: Vec<GatedOutput>,
+    /// An upper bound of the request records of `bundles`.
+    pub max_record_bytes: u64,
 }
 
 #[derive(Default)]
@@ -149,12 +151,11 @@ impl Sequencer {
         self.queue.is_empty()
     }
 
-    /// Returns the next batch, and adds the requests that it refused to `refusals`. `contents` is the committed
-    /// state, because a refusal leaves at once.
+    /// Returns the next batch, and adds the requests that it refused to `refusals`.
     pub fn cut_batch(
         &mut self,
         database: DatabaseId,
-        contents: &Contents,
+        mut usage: RecordUsage<'_>,
         requests: &mut RequestTable,
         refusals: &mut Vec<(RequestIndex, Refusal)>,
         context: &Context,
@@ -187,11 +188,21 @@ impl Sequencer {
                         refusals.push((index, Refusal::Fenced));
                     } else if self.header.is_active() && self.header.is_behind_horizon(&request.id) {
                         batch.outputs.push(GatedOutput::Expired(index));
-                    } else if let Err(refusal) =
-                        self.admit_request(request, refuses_growth, contents, time_ms, context)
-                    {
-                        refusals.push((index, refusal));
                     } else {
+                        match self.admit_request(request, refuses_growth, &usage, time_ms, context) {
+                            Ok(true) => {}
+                            Ok(false) => {
+                                self.queue.push_front(Input::Request(index));
+                                break;
+                            }
+                            Err(refusal) => {
+                                refusals.push((index, refusal));
+                                continue;
+                            }
+                        }
+                        let max_record_bytes = compute_max_record_bytes(request.get_bundle());
+                        usage.reserved_bytes += max_record_bytes;
+                        batch.max_record_bytes += max_record_bytes;
                         let id_time_limit_ms = request.id.get_time_ms().map_or(0, |time_ms| time_ms + 1);
                         self.header.id_time_limit_ms = self.header.id_time_limit_ms.max(id_time_limit_ms);
                         cost_bytes += request.cost_bytes;
@@ -251,32 +262,27 @@ impl Sequencer {
         (has_effect || !batch.bundles.is_empty() || !batch.outputs.is_empty()).then_some(batch)
     }
 
+    /// Returns `false` if the request has to wait for the evaluation or the commit of earlier ones.
     fn admit_request(
         &mut self,
         request: &Request,
         refuses_growth: bool,
-        contents: &Contents,
+        usage: &RecordUsage<'_>,
         time_ms: u64,
         context: &Context,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
         if !self.header.is_active() {
             return Err(Refusal::DatabaseNotFound);
         }
-        let bundle = if let Some(Work::Bundle(bundle)) = &request.work { Some(bundle) } else { None };
+        let bundle = request.get_bundle();
         let load_id = self.header.settings.load_id;
         if bundle.and_then(|bundle| bundle.get_load_id()) != load_id {
             return Err(Refusal::LoadMismatch { is_loading: load_id.is_some() });
         }
-        let max_size_bytes = self.header.settings.max_size_bytes;
-        let growth_bytes = contents.get_excess_growth_bytes(max_size_bytes);
-        if growth_bytes > 0 && get_charged_bytes(&request.id, time_ms).is_some() {
-            let margin_bytes = (max_size_bytes / RECORD_MARGIN_DIVISOR).max(MIN_RECORD_MARGIN_BYTES);
-            let margin_count = if bundle.is_none_or(has_only_removals) { 2 } else { 1 };
-            if growth_bytes > margin_count * margin_bytes {
-                return Err(Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes });
-            }
+        if !usage.has_capacity(&request.id, bundle, &self.header.settings, time_ms)? {
+            return Ok(false);
         }
-        let Some(bundle) = bundle else { return Ok(()) };
+        let Some(bundle) = bundle else { return Ok(true) };
         if refuses_growth && !has_only_removals(bundle) {
             return Err(Refusal::DiskFull);
         }
@@ -289,7 +295,7 @@ impl Sequencer {
             }
             self.rate_time_ns = rate_time_ns;
         }
-        Ok(())
+        Ok(true)
     }
 
     fn issue_versionstamp(&mut self, time_ms: u64, term: u64) -> Versionstamp {
@@ -334,7 +340,7 @@ impl Sequencer {
     }
 }
 
-fn has_only_removals(bundle: &Bundle) -> bool {
+pub(crate) fn has_only_removals(bundle: &Bundle) -> bool {
     let is_removal = |mutation: &Mutation| {
         matches!(
             mutation,

@@ -10,7 +10,9 @@ use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchKind, BatchRecord, Position, append_entry_header, append_write};
 use crate::format::feed_record::FeedRecordBuilder;
 use crate::format::layout::{Section, join_suffix};
-use crate::format::request_record::{RequestRecord, encode_timed_records, get_bucket_ms};
+use crate::format::request_record::{
+    RequestRecord, encode_timed_records, get_bucket_ms, measure_timed_value,
+};
 use crate::requests::{RequestIndex, RequestTable};
 
 /// Collects the records of one batch. Its buffers are reused for all batches of a pipeline.
@@ -77,8 +79,12 @@ impl BatchBuilder {
         Bytes::copy_from_slice(record)
     }
 
-    /// Adds the writes of the request records, and returns the records in sequence order.
-    pub fn finish_request_records(&mut self, requests: &RequestTable) -> Vec<(RequestIndex, RequestRecord)> {
+    /// Adds the writes of the request records, and returns the records in sequence order, with the stored size of those
+    /// of UUIDv7s.
+    pub fn finish_request_records(
+        &mut self,
+        requests: &RequestTable,
+    ) -> (Vec<(RequestIndex, RequestRecord)>, u64) {
         let mut replies = Bytes::copy_from_slice(&self.replies);
         let build_record = |(index, end): (RequestIndex, usize)| {
             let reply = replies.split_to(end - (self.replies.len() - replies.len()));
@@ -101,15 +107,17 @@ impl BatchBuilder {
             }
         }
         timed_records.sort_by_key(|(bucket_ms, ..)| *bucket_ms);
+        let mut timed_bytes = 0;
         for bucket in timed_records.chunk_by(|first, second| first.0 == second.0) {
             self.value_buffer.clear();
             let bucket_records = bucket.iter().map(|&(_, uuid, record)| (uuid, record));
             encode_timed_records(self.time_ms, bucket_records, &mut self.value_buffer);
+            timed_bytes += measure_timed_value(&self.value_buffer);
             let suffix = join_suffix(bucket[0].0, &self.first_sequence.to_be_bytes());
             append_write((Section::TimedRequests, &suffix, Some(&self.value_buffer)), &mut self.writes);
         }
         drop(timed_records);
-        records
+        (records, timed_bytes)
     }
 }
 

@@ -54,7 +54,7 @@ pub enum UnknownReason {
     FeedTrimmed,
     /// An administrative request contradicts the current state.
     Conflict,
-    /// The request's record would count toward the size of a database that is far above its quota.
+    /// The database's request records have reached a limit that its size quota sets.
     RequestIdQuotaExceeded,
 }
 

@@ -112,6 +112,17 @@ pub struct DatabaseSettings {
     pub load_id: Option<u64>,
 }
 
+impl DatabaseSettings {
+    /// Returns the size of the retained records of UUIDv7s at which further bundles are refused.
+    ///
+    /// A small quota bounds the disk space of a tenant, so its first GiB counts 4 times. The rest counts 32 times, so
+    /// that the default holds an hour of 400,000 commits per second, at over 300 bytes each.
+    pub fn get_max_request_bytes(&self) -> u64 {
+        let small_bytes = self.max_size_bytes.min(1 << 30);
+        (self.max_size_bytes - small_bytes).saturating_mul(32).saturating_add(4 * small_bytes).max(32 << 20)
+    }
+}
+
 impl Default for DatabaseSettings {
     fn default() -> Self {
         Self {
@@ -133,6 +144,8 @@ pub struct DatabaseStatus {
     pub sequence: u64,
     /// The size that counts toward `max_size_bytes`.
     pub size_bytes: u64,
+    /// The size that counts toward [`DatabaseSettings::get_max_request_bytes`].
+    pub request_bytes: u64,
     /// The revision of the latest `Configure` or `Delete`.
     pub revision: u64,
     /// The number of moves begun.

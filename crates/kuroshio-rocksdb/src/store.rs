@@ -15,7 +15,7 @@ use crate::RocksOptions;
 use crate::error::convert_error;
 use crate::file_format::check_directory;
 use crate::options::get_family_name;
-use crate::reclamation::DeletedSpan;
+use crate::reclamation::TableGarbage;
 use crate::snapshot::RocksSnapshot;
 
 /// The key, in the default column family, of the version of the layout of all tables.
@@ -39,7 +39,7 @@ pub(crate) struct Progress {
 pub struct RocksStore {
     pub(crate) database: Arc<DB>,
     pub(crate) progress: Mutex<Progress>,
-    pub(crate) deleted_spans: Mutex<[Option<DeletedSpan>; Table::ALL.len()]>,
+    pub(crate) garbage: Mutex<[TableGarbage; Table::ALL.len()]>,
     /// The `write_count` at the start of the last flush. The lock is held during a flush, so that all
     /// callers that arrive meanwhile share the next one.
     flushed_write_count: Mutex<u64>,
@@ -61,7 +61,7 @@ impl RocksStore {
         let store = Self {
             database: Arc::new(database),
             progress: Mutex::default(),
-            deleted_spans: Mutex::default(),
+            garbage: Mutex::default(),
             flushed_write_count: Mutex::new(0),
         };
         store.check_format_version()?;
@@ -107,10 +107,14 @@ impl StateStore for RocksStore {
         let families = Table::ALL.map(|table| get_family(&self.database, table));
         let mut encoded = rocksdb::WriteBatch::with_capacity_bytes(batch.get_size_bytes() * 5 / 4);
         let mut has_range_deletion = false;
+        let mut written_bytes = [0; Table::ALL.len()];
         for (table, operation) in batch.iter_operations() {
             let family = families[table as usize];
             match operation {
-                WriteOperation::Put(key, value) => encoded.put_cf(family, key, value),
+                WriteOperation::Put(key, value) => {
+                    written_bytes[table as usize] += (key.len() + value.len()) as u64;
+                    encoded.put_cf(family, key, value);
+                }
                 WriteOperation::Delete(key) => encoded.delete_cf(family, key),
                 WriteOperation::DeleteRange(start, end) if start < end => {
                     self.record_deleted_range(table, start, end);
@@ -121,6 +125,7 @@ impl StateStore for RocksStore {
             }
         }
         self.database.write_opt(encoded, &build_write_options(has_range_deletion)).map_err(convert_error)?;
+        self.record_writes(written_bytes, batch.get_trimmed_ranges());
         let mut progress = self.progress.lock();
         progress.write_count += 1;
         progress.write_time += start_time.elapsed();

@@ -63,12 +63,24 @@ enum WriteKind {
     DeleteRange,
 }
 
+/// The keys in `start..end`, whose earlier values point writes have removed or shrunk.
+#[derive(Debug, Clone)]
+pub struct TrimmedRange {
+    /// The table of the keys.
+    pub table: Table,
+    /// The first key.
+    pub start: Vec<u8>,
+    /// The exclusive upper bound.
+    pub end: Vec<u8>,
+}
+
 /// Writes that apply atomically and in order. All keys and values share one buffer.
 #[derive(Debug, Clone, Default)]
 pub struct WriteBatch {
     buffer: Vec<u8>,
     /// The table, the kind and the sizes of the two operands of each operation.
     headers: Vec<(Table, WriteKind, usize, usize)>,
+    trimmed_ranges: Vec<TrimmedRange>,
 }
 
 impl WriteBatch {
@@ -85,6 +97,16 @@ impl WriteBatch {
     /// Removes the keys in `start..end`. Many range deletions slow reads until they are compacted.
     pub fn delete_range(&mut self, table: Table, start: &[u8], end: &[u8]) {
         self.push_operation(table, WriteKind::DeleteRange, start, end);
+    }
+
+    /// Tells the store that it can reclaim the space of `range`. It changes no key.
+    pub fn report_trimmed_range(&mut self, range: TrimmedRange) {
+        self.trimmed_ranges.push(range);
+    }
+
+    /// Returns the ranges of [`Self::report_trimmed_range`].
+    pub fn get_trimmed_ranges(&self) -> &[TrimmedRange] {
+        &self.trimmed_ranges
     }
 
     /// Returns whether the batch holds no operation.

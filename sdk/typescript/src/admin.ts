@@ -35,7 +35,7 @@ export interface DatabaseRecord extends DatabaseSettings {
   homeRegion: string;
 }
 
-/** `leader`, `sequence` and `sizeBytes` are `null` while no leader answers. */
+/** `leader`, `sequence`, `sizeBytes` and `requestBytes` are `null` while no leader answers. */
 export interface DatabaseDescription extends DatabaseRecord {
   /** The target region of a move in progress. */
   movingTo: string | null;
@@ -47,6 +47,10 @@ export interface DatabaseDescription extends DatabaseRecord {
   replicas: string[];
   sequence: bigint | null;
   sizeBytes: Integer | null;
+  /** The size of the retained outcomes of UUIDv7s. */
+  requestBytes: Integer | null;
+  /** The `requestBytes` at which bundles are refused. It follows from `maxSizeBytes`. */
+  maxRequestBytes: Integer;
 }
 
 export interface TokenDefinition {
@@ -90,6 +94,8 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
   replicas: string[];
   sequence: WireInteger | null;
   size_bytes: WireInteger | null;
+  request_bytes: WireInteger | null;
+  max_request_bytes: WireInteger;
 }
 
 export type WireToken = Omit<TokenRecord, "issuedAtMs"> & { issued_at_ms: number };
@@ -164,6 +170,8 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
     replicas: [...reply.replicas],
     sequence: reply.sequence === null ? null : BigInt(reply.sequence),
     sizeBytes: reply.size_bytes === null ? null : decodeInteger(reply.size_bytes),
+    requestBytes: reply.request_bytes === null ? null : decodeInteger(reply.request_bytes),
+    maxRequestBytes: decodeInteger(reply.max_request_bytes),
   };
 }
 

@@ -77,6 +77,7 @@ pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDesc
         moving_to,
         move_count,
         revision,
+        ..
     } = description;
     let definition = Some(build_definition(name, home_region, survive, settings));
     v1::DatabaseDescription {

@@ -159,6 +159,8 @@ pub async fn describe_database(
         object.add_field("replicas", &database.replicas);
         object.add_field("sequence", &database.sequence);
         object.add_field("size_bytes", &database.size_bytes);
+        object.add_field("request_bytes", &database.request_bytes);
+        object.add_field("max_request_bytes", &database.settings.get_max_request_bytes());
     }))
 }
 

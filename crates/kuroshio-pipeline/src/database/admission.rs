@@ -227,6 +227,13 @@ impl Database {
                      maximum; use a current UUIDv7, or raise max_size_bytes"
                 ),
             ),
+            Refusal::RequestBytesExceeded { request_bytes, max_request_bytes } => encode_unknown(
+                UnknownReason::RequestIdQuotaExceeded,
+                format!(
+                    "the retained outcomes have request_bytes {request_bytes}, expected less than max_request_bytes \
+                     {max_request_bytes}; wait until they expire, lower request_retention_ms or raise max_size_bytes"
+                ),
+            ),
             Refusal::RateLimited { max_commits_per_s } => encode_unknown(
                 UnknownReason::RateLimited,
                 format!("the database exceeds max_commits_per_s {max_commits_per_s}"),

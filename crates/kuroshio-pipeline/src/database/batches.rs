@@ -19,13 +19,14 @@ use crate::context::Context;
 use crate::evaluator::{Access, Evaluation, Missing};
 use crate::export::LoggedBatch;
 use crate::fetch::Fetch;
-use crate::format::descriptor::{Contents, Descriptor, Header, select_earliest};
+use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
 use crate::format::entry::{BatchKind, Position};
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::job::Task;
 use crate::maintenance::{Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
+use crate::record_limit::RecordUsage;
 use crate::requests::RequestIndex;
 use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
 
@@ -38,6 +39,7 @@ pub(super) struct UnresolvedBatch {
     bundles: Arc<Vec<StampedWork>>,
     final_effect: FinalEffect,
     outputs: Vec<GatedOutput>,
+    max_record_bytes: u64,
     next_index: usize,
     unfinished_task_count: usize,
     /// The applied sequence number when the unfinished range fetches took their snapshot.
@@ -92,10 +94,16 @@ impl Database {
             return Ok(false);
         }
         let mut refusals = Vec::new();
-        let contents = &self.committed.contents;
-        let batch = self.sequencer.cut_batch(self.id, contents, &mut self.requests, &mut refusals, context);
+        let usage = RecordUsage {
+            committed: &self.committed.contents,
+            evaluated: &self.evaluated.contents,
+            reserved_bytes: self.unresolved_batches.iter().map(|batch| batch.max_record_bytes).sum(),
+        };
+        let batch = self.sequencer.cut_batch(self.id, usage, &mut self.requests, &mut refusals, context);
         refusals.into_iter().for_each(|(index, refusal)| self.refuse_request(index, refusal, context));
-        let Some(SequencedBatch { header, bundles, final_effect, outputs }) = batch else { return Ok(false) };
+        let Some(SequencedBatch { header, bundles, final_effect, outputs, max_record_bytes }) = batch else {
+            return Ok(false);
+        };
 
         self.overlay.prefetch_slots(bundles.iter().flat_map(|bundle| bundle.work.iter_written_keys()));
         let (mut keys, mut ranges) = (Vec::new(), Vec::new());
@@ -119,6 +127,7 @@ impl Database {
             bundles: Arc::new(bundles),
             final_effect,
             outputs,
+            max_record_bytes,
             next_index: 0,
             unfinished_task_count: 0,
             snapshot_sequence: None,
@@ -351,11 +360,23 @@ impl Database {
             contents.feed_bytes += feed_record.len() as u64;
             contents.oldest_feed_time_ms = select_earliest(contents.oldest_feed_time_ms, floors.time_ms);
         }
-        let records = builder.finish_request_records(&self.requests);
+        let (records, timed_bytes) = builder.finish_request_records(&self.requests);
+        if timed_bytes > 0 {
+            contents.timed_records.add_bytes(timed_bytes, header.settings.get_max_request_bytes());
+        }
         self.maintenance_floors = self.maintenance_floors.map(|earlier| earlier.merge_floors(floors));
         match &final_effect {
             FinalEffect::Creation | FinalEffect::Deletion => {
+                let purge_suffix = match final_effect {
+                    FinalEffect::Deletion => contents.oldest_request_time_ms.map(|_| [0; 16]),
+                    _ => contents.timed_records.purge_suffix,
+                };
                 *contents = Contents {
+                    timed_records: TimedRecords {
+                        uncounted_sequence: header.sequence,
+                        purge_suffix,
+                        ..TimedRecords::default()
+                    },
                     feed_trimmed_sequence: header.sequence,
                     request_floor_ms: contents.request_floor_ms,
                     oldest_request_time_ms: contents.oldest_request_time_ms,

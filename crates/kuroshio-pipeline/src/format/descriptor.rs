@@ -6,9 +6,14 @@ use kuroshio_proto::{
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
 
+use super::Reader;
 use super::layout::{Section, StoreView};
-use super::{FORMAT_VERSION, Reader};
 use crate::DatabaseLoad;
+
+/// The first byte of a descriptor, which covers all records of its database.
+const DESCRIPTOR_VERSION: u8 = 2;
+/// The version whose descriptors end before `Contents::timed_records`.
+const UNMETERED_VERSION: u8 = 1;
 
 /// The life cycle of a database on a shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +110,38 @@ pub(crate) struct Contents {
     /// The net growth of `size_bytes` above the quota, which only request records cause. It excludes an excess that
     /// a lowered quota caused.
     pub excess_growth_bytes: u64,
+    pub timed_records: TimedRecords,
+}
+
+/// The accounting of the records of UUIDv7s.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TimedRecords {
+    /// The stored size of the records after `uncounted_sequence`.
+    pub size_bytes: u64,
+    /// The net growth of `size_bytes` above its limit. It excludes an excess that a lowered quota caused.
+    pub excess_growth_bytes: u64,
+    /// The records up to this number are those of a deleted database, or older than the accounting.
+    pub uncounted_sequence: u64,
+    /// The key suffix from which maintenance has yet to remove the outcomes of a deleted database.
+    pub purge_suffix: Option<[u8; 16]>,
+}
+
+impl TimedRecords {
+    /// Returns `size_bytes` without the excess that a lowered quota caused.
+    pub fn get_charged_bytes(&self, max_request_bytes: u64) -> u64 {
+        self.size_bytes.min(max_request_bytes.saturating_add(self.excess_growth_bytes))
+    }
+
+    pub fn add_bytes(&mut self, added_bytes: u64, max_request_bytes: u64) {
+        self.excess_growth_bytes =
+            (self.get_charged_bytes(max_request_bytes) + added_bytes).saturating_sub(max_request_bytes);
+        self.size_bytes += added_bytes;
+    }
+
+    pub fn remove_bytes(&mut self, removed_bytes: u64) {
+        self.size_bytes = self.size_bytes.strict_sub(removed_bytes);
+        self.excess_growth_bytes = self.excess_growth_bytes.saturating_sub(removed_bytes);
+    }
 }
 
 impl Contents {
@@ -133,13 +170,23 @@ pub(crate) struct Descriptor {
 
 impl Descriptor {
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        codec::encode_into(&(FORMAT_VERSION, self), output);
+        codec::encode_into(&(DESCRIPTOR_VERSION, self), output);
     }
 
     pub fn decode_record(record: &[u8]) -> Result<Self, StorageError> {
         let mut reader = Reader(record);
-        reader.read_format_version()?;
-        reader.read_value()
+        match reader.read_value::<u8>()? {
+            DESCRIPTOR_VERSION => reader.read_value(),
+            UNMETERED_VERSION => {
+                let completed = [reader.0, &codec::encode(&TimedRecords::default())].concat();
+                let mut descriptor: Self = Reader(&completed).read_value()?;
+                descriptor.contents.timed_records.uncounted_sequence = descriptor.header.sequence;
+                Ok(descriptor)
+            }
+            version => Err(StorageError::UnsupportedFormat(format!(
+                "descriptor format version is {version}, expected {UNMETERED_VERSION} or {DESCRIPTOR_VERSION}"
+            ))),
+        }
     }
 
     /// Returns the stored descriptor, or that of an absent database.
@@ -174,6 +221,7 @@ impl Descriptor {
         DatabaseStatus {
             sequence: self.header.sequence,
             size_bytes: self.contents.size_bytes,
+            request_bytes: self.contents.timed_records.size_bytes,
             revision: self.header.revision,
             move_count: self.header.move_generation,
         }

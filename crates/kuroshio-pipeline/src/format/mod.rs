@@ -15,7 +15,7 @@ use kuroshio_proto::codec;
 use kuroshio_storage::StorageError;
 use serde::Deserialize;
 
-/// The first byte of every entry and descriptor. A descriptor's version covers all records of its database.
+/// The first byte of every entry.
 const FORMAT_VERSION: u8 = 1;
 
 /// Appends `bytes` in the form that decodes as `&[u8]`.

@@ -3,6 +3,9 @@
 //! A permanent id has a store key of its own, which a Bloom filter can rule out. The UUIDv7s of one batch
 //! that fall in one time bucket share a store key, whose value is the commit time and then one
 //! `(id, hash, reply)` per bundle. A lookup scans the id's bucket.
+//!
+//! The records of UUIDv7s outlast the deletion of their database, so that no id executes twice. Their outcomes are then
+//! never returned, and maintenance purges the large ones: it leaves the id, with an empty reply.
 
 use std::ops::{ControlFlow, Range};
 
@@ -10,7 +13,7 @@ use bytes::Bytes;
 use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, codec};
 use kuroshio_storage::{Direction, ReadError, StorageError};
 
-use super::layout::{Section, StoreView};
+use super::layout::{Section, StoreView, split_suffix};
 use super::{Reader, append_slice};
 
 /// Wider buckets save store keys and lengthen lookups: 8 ms holds 4,000 ids at 500,000 bundles/s.
@@ -21,13 +24,15 @@ pub(crate) const BUCKET_MS: u64 = 8;
 const CHARGED_LEAD_MS: u64 = 24 * 3600 * 1000;
 /// The size that a record adds to its id and outcome in the size quota.
 const RECORD_OVERHEAD_BYTES: usize = 32;
+/// A purge passes through the log, so it rewrites only a value that shrinks by at least this factor.
+const MIN_PURGE_RATIO: usize = 4;
 
 /// The durable answer to a request id.
 #[derive(Debug, Clone)]
 pub(crate) struct RequestRecord {
     /// `None` for a cancellation, which matches every bundle.
     pub bundle_hash: Option<BundleHash>,
-    /// The outcome, encoded as an `OperationResult`.
+    /// The outcome, encoded as an `OperationResult`. Empty if it was purged.
     pub reply: Bytes,
 }
 
@@ -70,6 +75,28 @@ pub(crate) fn encode_timed_records<'a>(
 /// Returns the commit time of a value that [`encode_timed_records`] produced.
 pub(crate) fn decode_commit_time_ms(value: &[u8]) -> Result<u64, StorageError> {
     Reader(value).read_value()
+}
+
+/// Returns the size that a `value` of [`encode_timed_records`] and its key count toward the limit.
+pub(crate) fn measure_timed_value(value: &[u8]) -> u64 {
+    (RECORD_OVERHEAD_BYTES + value.len()) as u64
+}
+
+/// Returns the first sequence number of the batch that wrote the records of UUIDv7s under `suffix`.
+pub(crate) fn decode_first_sequence(suffix: &[u8]) -> Result<u64, StorageError> {
+    Ok(split_suffix(split_suffix(suffix)?.1)?.0)
+}
+
+/// Returns a `value` of [`encode_timed_records`] without its hashes and outcomes, unless that saves too little.
+pub(crate) fn purge_outcomes(value: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+    let mut reader = Reader(value);
+    let mut purged_value = Vec::new();
+    codec::encode_into(&reader.read_value::<u64>()?, &mut purged_value);
+    for record in reader.into_values::<(&[u8], Option<BundleHash>, &[u8])>() {
+        append_slice(record?.0, &mut purged_value);
+        RequestRecord { bundle_hash: None, reply: Bytes::new() }.encode_into(&mut purged_value);
+    }
+    Ok((purged_value.len() * MIN_PURGE_RATIO <= value.len()).then_some(purged_value))
 }
 
 /// Visits the id, hash and reply of each UUIDv7 in the buckets that start in `time_range_ms`.

@@ -8,4 +8,5 @@ mod loads;
 mod model;
 mod oracle;
 mod overwrites;
+mod record_limits;
 pub(crate) mod scenarios;

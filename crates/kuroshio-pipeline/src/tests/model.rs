@@ -371,7 +371,13 @@ impl Model {
                     while !remainder.is_empty() {
                         let (uuid, record): (&[u8], _);
                         ((uuid, record), remainder) = codec::decode_prefix(remainder).unwrap();
-                        add_owner(RequestId::Timed(uuid.try_into().unwrap()), record);
+                        let id = RequestId::Timed(uuid.try_into().unwrap());
+                        if record == (None, &[][..]) {
+                            let is_deleted = self.deleted_records.iter().any(|deleted| deleted.1 == id);
+                            assert!(is_deleted, "the outcome of {id} is purged before a deletion");
+                        } else {
+                            add_owner(id, record);
+                        }
                     }
                 }
                 _ => {}

@@ -25,7 +25,7 @@ fn start_default_host() -> Host {
     start_host(PipelineConfig::default(), DatabaseSettings::default())
 }
 
-fn build_add() -> Mutation {
+pub fn build_add() -> Mutation {
     Mutation::Counter {
         key: key!["total"],
         operation: CounterOperation::Add(1, Bounds::default()),
@@ -37,7 +37,7 @@ fn build_set(key: Key, value_bytes: usize, expiry: Option<Expiry>) -> Mutation {
     Mutation::Set { key, value: Value::Bytes(Bytes::from(vec![7; value_bytes])), expiry }
 }
 
-fn build_pop(count: u32, into: Option<Key>) -> Mutation {
+pub fn build_pop(count: u32, into: Option<Key>) -> Mutation {
     Mutation::Pop { prefix: key!["queue"], count, min_count: count, into }
 }
 
@@ -55,12 +55,12 @@ fn build_changes(after: u64) -> Operation {
     })
 }
 
-fn get_unknown_reason(result: &OperationResult) -> Option<UnknownReason> {
+pub fn get_unknown_reason(result: &OperationResult) -> Option<UnknownReason> {
     if let Err(RequestError::Unknown(unknown)) = result { Some(unknown.reason) } else { None }
 }
 
 impl Host {
-    fn generate_id(&mut self) -> RequestId {
+    pub fn generate_id(&mut self) -> RequestId {
         RequestId::from_time(self.now.wall_ms, &rand::Rng::random(&mut self.random))
     }
 
@@ -87,7 +87,7 @@ impl Host {
         }
     }
 
-    fn fill_queue(&mut self, key_count: u32, value_bytes: usize, expiry: Option<Expiry>) {
+    pub fn fill_queue(&mut self, key_count: u32, value_bytes: usize, expiry: Option<Expiry>) {
         for index in 0..key_count {
             self.send_mutations(DATABASE, vec![build_set(key!["queue", index], value_bytes, expiry)]);
         }
@@ -95,7 +95,7 @@ impl Host {
         self.replies.clear();
     }
 
-    fn count_replies(&self, reason: UnknownReason) -> usize {
+    pub fn count_replies(&self, reason: UnknownReason) -> usize {
         self.replies.values().filter(|result| get_unknown_reason(result) == Some(reason)).count()
     }
 }
@@ -433,11 +433,23 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
         |revision| host.execute_operation(Operation::Configure { revision, settings: Default::default() });
     assert_eq!(
         configure(1),
-        Ok(Response::Database(DatabaseStatus { sequence: 3, size_bytes: 0, revision: 2, move_count: 0 }))
+        Ok(Response::Database(DatabaseStatus {
+            sequence: 3,
+            size_bytes: 0,
+            request_bytes: 0,
+            revision: 2,
+            move_count: 0
+        }))
     );
     assert_eq!(
         configure(3),
-        Ok(Response::Database(DatabaseStatus { sequence: 3, size_bytes: 0, revision: 3, move_count: 0 }))
+        Ok(Response::Database(DatabaseStatus {
+            sequence: 3,
+            size_bytes: 0,
+            request_bytes: 0,
+            revision: 3,
+            move_count: 0
+        }))
     );
     configure(4).unwrap();
     for (operation, expected_reason) in [

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_pipeline::list_move_statuses;
+use kuroshio_pipeline::{list_move_statuses, list_request_sizes};
 use kuroshio_proto::{DatabaseId, NodeId, OperationResult, Response, Route, ShardId};
 use kuroshio_replica::{EntryContent, decode_log_entry};
 use kuroshio_storage::{StateStore, StoreSnapshot};
@@ -179,5 +179,14 @@ impl ShardAudit {
             self.committed_entries[applied_index as usize].checksum,
             "equal state: shard {shard} on node {node} differs from the reference at index {applied_index}"
         );
+        for (database, request_bytes, stored_bytes) in
+            list_request_sizes(shard, state).expect("the state is intact")
+        {
+            assert!(
+                request_bytes == stored_bytes,
+                "record accounting: database {} has request_bytes {request_bytes}, expected {stored_bytes}",
+                database.0
+            );
+        }
     }
 }

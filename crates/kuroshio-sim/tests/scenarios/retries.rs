@@ -1,6 +1,6 @@
 //! Lost replies and repeated requests.
 
-use kuroshio_proto::{Check, Operation, Outcome, Response, UnknownReason, key};
+use kuroshio_proto::{Check, Mutation, Operation, Outcome, Response, UnknownReason, Value, key};
 use kuroshio_replica::JobKind;
 use kuroshio_sim::{JobFault, LinkFault};
 
@@ -94,4 +94,33 @@ fn attempt_that_arrives_after_its_retry_or_after_the_retention_has_no_effect() {
         }
         scenario.finish();
     }
+}
+
+#[test]
+fn limit_on_outcomes_survives_a_failover_and_ends_with_the_retention() {
+    let mut scenario = Scenario::start(|setup| {
+        (setup.settings.max_size_bytes, setup.settings.request_retention_ms) = (1 << 20, 30_000);
+    });
+    let value = Value::Bytes(vec![7; 64 << 10].into());
+    scenario.commit_mutations(vec![Mutation::Set { key: key!["large"], value, expiry: None }]);
+    // Each rejection holds 512 KiB, and the limit is 32 MiB.
+    let checks = vec![Check::Versionstamp { key: key!["large"], expected: None }; 8];
+    let commits: Vec<_> = (0..64).map(|_| scenario.build_commit(checks.clone(), Vec::new())).collect();
+    let outcomes: Vec<_> =
+        commits.iter().map(|commit| scenario.call_operation(GATEWAY, commit).unwrap()).collect();
+
+    scenario.simulation.cut_power(A);
+    let increment = scenario.build_increment();
+    assert_eq!(
+        expect_unknown(scenario.call_operation(GATEWAY, &increment)),
+        UnknownReason::RequestIdQuotaExceeded
+    );
+    scenario.call_operation(GATEWAY, &Operation::Cancel(get_request_id(&increment))).unwrap();
+    scenario.commit_mutations(vec![Mutation::Delete { key: key!["large"] }]);
+    assert_eq!(scenario.call_operation(GATEWAY, &commits[0]).unwrap(), outcomes[0]);
+
+    scenario.simulation.run_for(40 * SECOND);
+    scenario.commit_increments(1);
+    assert_eq!(scenario.read_gold(), 1);
+    scenario.finish();
 }

@@ -1,0 +1,116 @@
+//! The limits on the disk space of request records.
+//!
+//! A record holds a whole outcome, which can be thousands of times larger than its bundle, and whose size is known only
+//! after evaluation. A refusal must precede the stamp. So a stamped bundle counts with the upper bound of its record
+//! until it is evaluated. A request that only this bound or speculative records would exclude waits, and a refusal
+//! depends on committed records alone. A limit is therefore exceeded by one record at most.
+
+use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RESULT_BYTES, MAX_VALUE_BYTES};
+use kuroshio_proto::{Bundle, DatabaseSettings, Mutation, RequestId};
+
+use crate::format::descriptor::Contents;
+use crate::format::request_record::get_charged_bytes;
+use crate::sequencer::{Refusal, has_only_removals};
+
+/// Request records may exceed the size quota by this fraction of it, and at least by `MIN_RECORD_MARGIN_BYTES`, so that
+/// a bundle at the quota gets a final rejection. Removals and cancellations have a second such margin to themselves.
+const RECORD_MARGIN_DIVISOR: u64 = 16;
+const MIN_RECORD_MARGIN_BYTES: u64 = 1 << 20;
+/// An upper bound of a record without results and failed checks.
+const MAX_EMPTY_RECORD_BYTES: usize = 256;
+/// An upper bound of a result or an entry without its key and value.
+const MAX_ELEMENT_BYTES: usize = 48;
+
+/// The space that the records of a database occupy, or soon may.
+pub(crate) struct RecordUsage<'a> {
+    pub committed: &'a Contents,
+    pub evaluated: &'a Contents,
+    /// The sum of [`compute_max_record_bytes`] over the stamped requests that `evaluated` lacks.
+    pub reserved_bytes: u64,
+}
+
+impl RecordUsage<'_> {
+    /// Returns whether a request can be stamped at `time_ms`, or has to wait for earlier ones. `bundle` is `None` for a
+    /// cancellation.
+    pub fn has_capacity(
+        &self,
+        id: &RequestId,
+        bundle: Option<&Bundle>,
+        settings: &DatabaseSettings,
+        time_ms: u64,
+    ) -> Result<bool, Refusal> {
+        let check_limits = |contents, reserved_bytes| {
+            if get_charged_bytes(id, time_ms).is_some() {
+                check_size_margin(bundle, settings.max_size_bytes, contents, reserved_bytes)?;
+            }
+            match id {
+                RequestId::Timed(_) => {
+                    check_timed_limit(bundle, settings.get_max_request_bytes(), contents, reserved_bytes)
+                }
+                RequestId::Permanent(_) => Ok(()),
+            }
+        };
+        if check_limits(self.evaluated, self.reserved_bytes).is_ok() {
+            return Ok(true);
+        }
+        check_limits(self.committed, 0).map(|()| false)
+    }
+}
+
+/// Limits the records that count toward `max_size_bytes`.
+fn check_size_margin(
+    bundle: Option<&Bundle>,
+    max_size_bytes: u64,
+    contents: &Contents,
+    reserved_bytes: u64,
+) -> Result<(), Refusal> {
+    let free_bytes = max_size_bytes.saturating_sub(contents.size_bytes);
+    let growth_bytes =
+        contents.get_excess_growth_bytes(max_size_bytes) + reserved_bytes.saturating_sub(free_bytes);
+    let margin_bytes = (max_size_bytes / RECORD_MARGIN_DIVISOR).max(MIN_RECORD_MARGIN_BYTES);
+    let margin_count = if bundle.is_none_or(has_only_removals) { 2 } else { 1 };
+    if growth_bytes > margin_count * margin_bytes {
+        return Err(Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes });
+    }
+    Ok(())
+}
+
+/// Limits the records of UUIDv7s. Removals have a margin of half the limit. Their outcomes can hold values too, so
+/// cancellations and unconditional deletions have a second margin to themselves.
+fn check_timed_limit(
+    bundle: Option<&Bundle>,
+    max_request_bytes: u64,
+    contents: &Contents,
+    reserved_bytes: u64,
+) -> Result<(), Refusal> {
+    let records = &contents.timed_records;
+    let charged_bytes = records.get_charged_bytes(max_request_bytes) + reserved_bytes;
+    let Some(excess_bytes) = charged_bytes.checked_sub(max_request_bytes) else { return Ok(()) };
+    let is_pop = |mutation: &Mutation| matches!(mutation, Mutation::Pop { .. });
+    let margin_count = match bundle {
+        Some(bundle) if !has_only_removals(bundle) => 0,
+        Some(bundle) if !bundle.checks.is_empty() || bundle.mutations.iter().any(is_pop) => 1,
+        _ => 2,
+    };
+    if excess_bytes >= margin_count * (max_request_bytes / 2) {
+        return Err(Refusal::RequestBytesExceeded { request_bytes: records.size_bytes, max_request_bytes });
+    }
+    Ok(())
+}
+
+/// Returns an upper bound of the record of `bundle`, or of a cancellation.
+pub(crate) fn compute_max_record_bytes(bundle: Option<&Bundle>) -> u64 {
+    const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
+    let measure_result = |mutation: &Mutation| match *mutation {
+        Mutation::Pop { count, .. } => {
+            (count as usize * MAX_ENTRY_BYTES).min(MAX_RESULT_BYTES)
+                + (count as usize + 1) * MAX_ELEMENT_BYTES
+        }
+        Mutation::Push { .. } | Mutation::SetVersionstamped { .. } => MAX_KEY_BYTES + MAX_ELEMENT_BYTES,
+        _ => MAX_ELEMENT_BYTES,
+    };
+    let content_bytes = bundle.map_or(0, |Bundle { checks, mutations }| {
+        (checks.len() * (MAX_ENTRY_BYTES + MAX_ELEMENT_BYTES)).max(mutations.iter().map(measure_result).sum())
+    });
+    (MAX_EMPTY_RECORD_BYTES + content_bytes) as u64
+}

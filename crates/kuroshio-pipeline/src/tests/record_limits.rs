@@ -1,0 +1,187 @@
+//! The limits on request records, and the return of their space.
+
+use kuroshio_proto::*;
+use kuroshio_storage::{StateStore, Table, WriteBatch};
+
+use super::host::Host;
+use super::scenarios::{DATABASE, build_add, build_pop, get_unknown_reason, start_host};
+use crate::PipelineConfig;
+use crate::format::descriptor::Descriptor;
+
+const VALUE_BYTES: u64 = 64 << 10;
+const MAX_RECORD_BYTES: u64 = VALUE_BYTES + 200;
+const MAX_REQUEST_BYTES: u64 = 32 << 20;
+const REFUSAL: Option<UnknownReason> = Some(UnknownReason::RequestIdQuotaExceeded);
+
+fn build_settings(max_size_bytes: u64) -> DatabaseSettings {
+    DatabaseSettings { max_size_bytes, ..DatabaseSettings::default() }
+}
+
+fn start_filled_host(max_size_bytes: u64) -> Host {
+    let mut host = start_host(PipelineConfig::default(), build_settings(max_size_bytes));
+    host.fill_queue(4, VALUE_BYTES as usize, None);
+    host
+}
+
+/// Returns a commit whose rejection holds a whole value.
+fn build_failing_commit(id: RequestId, mutation: Mutation) -> Operation {
+    let checks = vec![Check::Versionstamp { key: key!["queue", 3], expected: None }];
+    Operation::new_commit(id, Bundle { checks, mutations: vec![mutation] })
+}
+
+fn build_delete() -> Mutation {
+    Mutation::Delete { key: key!["queue", 2] }
+}
+
+impl Host {
+    fn describe_database(&mut self) -> DatabaseStatus {
+        match self.execute_operation(Operation::Describe) {
+            Ok(Response::Database(status)) => status,
+            other => panic!("unexpected reply {other:?}"),
+        }
+    }
+
+    /// Sends 2,000 failing commits at once, and returns each with its result.
+    fn execute_failing_commits(&mut self, mutation: &Mutation) -> Vec<(Operation, OperationResult)> {
+        let commits: Vec<_> =
+            (0..2000).map(|_| build_failing_commit(self.generate_id(), mutation.clone())).collect();
+        let tokens: Vec<_> =
+            commits.iter().map(|commit| self.send_request(DATABASE, commit.clone())).collect();
+        self.run_until_idle();
+        commits.into_iter().zip(tokens.iter().map(|token| self.replies.remove(token).unwrap())).collect()
+    }
+
+    fn measure_stored_records(&self) -> usize {
+        self.replica.list_records(Table::Requests).iter().map(|(_, value)| value.len()).sum()
+    }
+
+    fn assert_request_bytes(&mut self, limit_bytes: u64) {
+        let request_bytes = self.describe_database().request_bytes;
+        assert!(
+            (limit_bytes..limit_bytes + MAX_RECORD_BYTES).contains(&request_bytes),
+            "request_bytes is {request_bytes}"
+        );
+    }
+
+    fn assert_deletion_and_cancellation_work(&mut self) {
+        assert_eq!(self.execute_mutations(vec![build_delete()]), Ok(vec![MutationResult::Empty]));
+        let id = self.generate_id();
+        self.execute_operation(Operation::Cancel(id)).unwrap();
+    }
+
+    fn pass_retention(&mut self) {
+        self.advance_time(2 * DatabaseSettings::default().request_retention_ms);
+        self.run_until_idle();
+    }
+}
+
+#[test]
+fn concurrent_outcomes_stop_at_the_limit_and_their_space_returns_after_the_retention() {
+    let mut host = start_filled_host(1 << 20);
+    let results = host.execute_failing_commits(&build_add());
+    let [(first_commit, first_result), .., (last_commit, last_result)] = &results[..] else { panic!() };
+    assert_eq!((get_unknown_reason(first_result), get_unknown_reason(last_result)), (None, REFUSAL));
+    host.change_epoch(0);
+    host.assert_request_bytes(MAX_REQUEST_BYTES);
+
+    host.execute_mutations(vec![build_pop(1, None)]).unwrap();
+    host.execute_failing_commits(&build_delete());
+    host.assert_request_bytes(MAX_REQUEST_BYTES / 2 * 3);
+    host.assert_deletion_and_cancellation_work();
+    assert_eq!(host.execute_operation(first_commit.clone()), *first_result);
+    assert_eq!(get_unknown_reason(&host.execute_operation(last_commit.clone())), REFUSAL);
+
+    host.pass_retention();
+    assert_eq!((host.describe_database().request_bytes, host.measure_stored_records()), (0, 0));
+    assert_eq!(host.execute_mutations(vec![build_add()]), Ok(vec![MutationResult::Value(Value::Int(1))]));
+}
+
+#[test]
+fn concurrent_string_ids_stop_at_the_margin_of_the_size_quota() {
+    let mut host = start_filled_host(1 << 20);
+    for index in 0..2000 {
+        host.send_request(
+            DATABASE,
+            build_failing_commit(format!("id-{index}").parse().unwrap(), build_add()),
+        );
+    }
+    host.run_until_idle();
+    let size_bytes = host.describe_database().size_bytes;
+    assert!((2 << 20..(2 << 20) + MAX_RECORD_BYTES).contains(&size_bytes), "size_bytes is {size_bytes}");
+    assert_eq!(host.count_replies(UnknownReason::RequestIdQuotaExceeded), 2000 - 28);
+}
+
+#[test]
+fn removals_work_far_above_a_lowered_limit_and_a_raised_quota_ends_the_refusals() {
+    let mut host = start_filled_host(1 << 30);
+    host.execute_failing_commits(&build_add());
+    host.execute_operation(Operation::Configure { revision: 2, settings: build_settings(1 << 20) }).unwrap();
+    assert!(host.describe_database().request_bytes > 3 * MAX_REQUEST_BYTES);
+    let commit = build_failing_commit(host.generate_id(), build_add());
+    assert_eq!(get_unknown_reason(&host.execute_operation(commit.clone())), REFUSAL);
+    host.execute_mutations(vec![build_pop(1, None)]).unwrap();
+    host.assert_deletion_and_cancellation_work();
+    host.execute_operation(Operation::Configure { revision: 3, settings: build_settings(1 << 30) }).unwrap();
+    host.execute_operation(commit).unwrap();
+}
+
+#[test]
+fn deletion_purges_the_outcomes_and_keeps_the_ids() {
+    let mut host = start_filled_host(1 << 20);
+    let (old_commit, _) = host.execute_failing_commits(&build_add()).swap_remove(0);
+    // The successor has a large outcome before the purge runs.
+    host.send_request(DATABASE, Operation::Delete { revision: 2 });
+    host.send_request(DATABASE, Operation::Configure { revision: 3, settings: build_settings(1 << 20) });
+    host.advance_time(1000);
+    let value = Value::Bytes(vec![7; 1000].into());
+    host.send_mutations(DATABASE, vec![Mutation::Set { key: key!["queue", 3], value, expiry: None }]);
+    let new_commit = build_failing_commit(host.generate_id(), build_add());
+    let new_outcome = host.execute_operation(new_commit.clone()).unwrap();
+
+    let stored_bytes = host.measure_stored_records();
+    assert!(stored_bytes < 20_000, "stored_bytes is {stored_bytes}");
+    assert!((1000..2000).contains(&host.describe_database().request_bytes));
+    host.change_epoch(0);
+    assert_eq!(
+        get_unknown_reason(&host.execute_operation(old_commit)),
+        Some(UnknownReason::RequestIdExpired)
+    );
+    assert_eq!(host.execute_operation(new_commit), Ok(new_outcome));
+    host.pass_retention();
+    assert_eq!((host.describe_database().request_bytes, host.measure_stored_records()), (0, 0));
+}
+
+#[test]
+fn default_limit_holds_two_retentions_of_400_000_small_commits_per_second() {
+    let settings = DatabaseSettings::default();
+    let mut host = start_host(PipelineConfig::default(), settings.clone());
+    host.execute_mutations(vec![build_add(); 4]).unwrap();
+    let record_count = 400_000 * 2 * settings.request_retention_ms / 1000;
+    let required_bytes = host.describe_database().request_bytes * record_count;
+    assert!(
+        (record_count..settings.get_max_request_bytes()).contains(&required_bytes),
+        "required_bytes is {required_bytes}"
+    );
+}
+
+#[test]
+fn records_under_a_descriptor_of_version_1_are_returned_and_trimmed() {
+    let mut host = start_filled_host(1 << 20);
+    let commit = build_failing_commit(host.generate_id(), build_add());
+    let outcome = host.execute_operation(commit.clone());
+    let mut batch = WriteBatch::default();
+    for (key, mut record) in host.replica.list_records(Table::Metadata) {
+        let timed_records = Descriptor::decode_record(&record).unwrap().contents.timed_records;
+        record.truncate(record.len() - codec::encode(&timed_records).len());
+        record[0] = 1;
+        batch.put_key(Table::Metadata, &key, &record);
+    }
+    host.replica.store.write_batch(&batch).unwrap();
+    host.change_epoch(0);
+
+    assert_eq!(host.execute_operation(commit), outcome);
+    host.execute_mutations(vec![build_add()]).unwrap();
+    assert!((1..200).contains(&host.describe_database().request_bytes));
+    host.pass_retention();
+    assert_eq!((host.describe_database().request_bytes, host.measure_stored_records()), (0, 0));
+}
