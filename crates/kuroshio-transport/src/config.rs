@@ -59,7 +59,8 @@ pub struct RedundancyConfig {
     pub piggyback_window_ms: u64,
     /// Whether the first copy of a message larger than a packet is replaced by Reed-Solomon parity.
     pub fragment_parity: bool,
-    /// The largest UDP payload. Every path between regions must carry it without fragmentation.
+    /// The largest UDP payload. Every path between regions must carry it without fragmentation. The default fits
+    /// the smallest MTU of IPv6 and of common tunnels, 1,280 bytes.
     pub max_packet_bytes: u16,
 }
 
@@ -72,7 +73,7 @@ impl Default for RedundancyConfig {
             copy_delays_ms: [3, 22, 55],
             piggyback_window_ms: 7,
             fragment_parity: true,
-            max_packet_bytes: 1350,
+            max_packet_bytes: 1232,
         }
     }
 }

@@ -9,7 +9,6 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::BytesMut;
 use foldhash::HashMap;
 use kuroshio_proto::NodeId;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, Incoming, Transmit};
@@ -21,7 +20,7 @@ use super::endpoint::{
 };
 use super::link::{Link, LinkEnvironment, MAX_POLL_INTERVAL, convert_quic_error};
 use super::sender::initialize_parity_tables;
-use super::socket::{BatchSocket, Packet};
+use super::socket::{BatchSocket, Packet, ReceivedPacket};
 use super::timer::PreciseTimer;
 use crate::TransportConfig;
 use crate::context::Context;
@@ -70,7 +69,7 @@ pub(crate) struct Driver {
     timer: PreciseTimer,
     waker: Arc<Notify>,
     emulator: Emulator,
-    received_packets: Vec<(SocketAddr, BytesMut)>,
+    received_packets: Vec<ReceivedPacket>,
     outgoing_packets: Vec<Packet>,
 }
 
@@ -132,10 +131,10 @@ impl Driver {
         let has_more_packets =
             (0..MAX_RECEIVE_BATCH_COUNT).all(|_| self.socket.receive_packets(&mut packets));
         let now = Instant::now();
-        for (address, payload) in packets.drain(..) {
+        for ReceivedPacket { source, destination_ip, payload } in packets.drain(..) {
             let buffer = &mut self.environment.packet_buffer;
             buffer.clear();
-            match self.endpoint.handle(now, address, None, None, payload, buffer) {
+            match self.endpoint.handle(now, source, destination_ip, None, payload, buffer) {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                     if let Some(link) = self.links.get_mut(&handle) {
                         link.connection.handle_event(event);
@@ -154,7 +153,11 @@ impl Driver {
     /// Queues a refusal or stateless reset. It is not emulated, because its region is unknown.
     fn queue_response(&mut self, transmit: &Transmit) {
         let payload = self.environment.packet_buffer[..transmit.size].to_vec();
-        self.outgoing_packets.push(Packet { destination: transmit.destination, payload });
+        self.outgoing_packets.push(Packet {
+            destination: transmit.destination,
+            source_ip: transmit.src_ip,
+            payload,
+        });
     }
 
     fn accept_connection(&mut self, now: Instant, incoming: Incoming) {
@@ -164,9 +167,13 @@ impl Driver {
             return self.endpoint.ignore(incoming);
         };
         let address = incoming.remote_address();
+        let default_source_ip = self.socket.find_default_source_ip(address).ok();
+        let source_ip = incoming.local_ip().filter(|&dialed_ip| Some(dialed_ip) != default_source_ip);
         let config = build_server_config(&self.environment.context, &self.transport_config);
         match self.endpoint.accept(incoming, now, &mut self.environment.packet_buffer, Some(config)) {
-            Ok((handle, connection)) => self.insert_link(handle, node, connection, None),
+            Ok((handle, connection)) => {
+                self.insert_link(handle, node, connection, None).source_ip = source_ip
+            }
             Err(error) => {
                 tracing::warn!(%address, "refused a QUIC connection: {}", convert_quic_error(error.cause));
                 if let Some(transmit) = error.response {
@@ -180,7 +187,7 @@ impl Driver {
         let node = request.peer.node;
         let config = build_client_config(&self.environment.context, &self.transport_config);
         match self.endpoint.connect(Instant::now(), config, request.address, &format_certificate_name(node)) {
-            Ok((handle, connection)) => self.insert_link(handle, node, connection, Some(request)),
+            Ok((handle, connection)) => _ = self.insert_link(handle, node, connection, Some(request)),
             Err(error) => request.complete_request(Err(error.into())),
         }
     }
@@ -191,9 +198,10 @@ impl Driver {
         node: NodeId,
         connection: Connection,
         request: Option<ConnectRequest>,
-    ) {
+    ) -> &mut Link {
         let signal = ConnectionSignal::new(self.waker.clone());
-        self.links.insert(handle, Link::new(Instant::now(), node, connection, signal, request));
+        let link = Link::new(Instant::now(), node, connection, signal, request);
+        self.links.entry(handle).insert_entry(link).into_mut()
     }
 
     /// Polls the links that have work, removes the drained ones, and returns the earliest deadline.
@@ -209,7 +217,7 @@ impl Driver {
                     self.outgoing_packets.extend(self.emulator.submit_packet(
                         sent_at,
                         link.node.get_region(),
-                        packet,
+                        Packet { source_ip: link.source_ip, ..packet },
                     ));
                 }
                 while let Some(event) = link.connection.poll_endpoint_events() {

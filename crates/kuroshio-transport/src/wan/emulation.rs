@@ -102,7 +102,11 @@ mod tests {
     use super::*;
 
     fn build_packet() -> Packet {
-        Packet { destination: ([127, 0, 0, 1], 1).into(), payload: vec![0; 1000 - PACKET_OVERHEAD_BYTES] }
+        Packet {
+            destination: ([127, 0, 0, 1], 1).into(),
+            source_ip: None,
+            payload: vec![0; 1000 - PACKET_OVERHEAD_BYTES],
+        }
     }
 
     /// Submits one packet per millisecond, and returns whether each was accepted.

@@ -1,5 +1,6 @@
 //! One QUIC connection: its handshake and closure. `session` handles its messages.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -42,7 +43,7 @@ impl LinkEnvironment {
         self.packet_buffer.clear();
         while let Some(transmit) = connection.poll_transmit(now, 1, &mut self.packet_buffer) {
             let payload = self.packet_buffer[..transmit.size].to_vec();
-            self.packets.push(Packet { destination: transmit.destination, payload });
+            self.packets.push(Packet { destination: transmit.destination, source_ip: None, payload });
             self.packet_buffer.clear();
         }
     }
@@ -64,6 +65,8 @@ pub(super) struct Link {
     pub deadline: Instant,
     /// Whether a packet has arrived since the last poll.
     pub has_input: bool,
+    /// The address that the peer dialed, if the routing table would choose another. A peer ignores replies from that one.
+    pub source_ip: Option<IpAddr>,
     phase: Phase,
     created_at: Instant,
     has_received_packet: bool,
@@ -85,6 +88,7 @@ impl Link {
             signal: Arc::new(signal),
             deadline: now,
             has_input: false,
+            source_ip: None,
             phase,
             created_at: now,
             has_received_packet,

@@ -2,7 +2,7 @@
 //! equally sized packets. A packet that the kernel refuses is dropped, like a packet lost on the path.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 
 use bytes::BytesMut;
@@ -29,7 +29,15 @@ pub(super) fn register_readable(descriptor: OwnedFd) -> io::Result<AsyncFd<Owned
 #[derive(Debug)]
 pub(super) struct Packet {
     pub destination: SocketAddr,
+    /// `None` leaves the choice to the routing table.
+    pub source_ip: Option<IpAddr>,
     pub payload: Vec<u8>,
+}
+
+pub(super) struct ReceivedPacket {
+    pub source: SocketAddr,
+    pub destination_ip: Option<IpAddr>,
+    pub payload: BytesMut,
 }
 
 pub(super) struct BatchSocket {
@@ -64,7 +72,7 @@ impl BatchSocket {
     }
 
     /// Appends one batch of packets to `packets`. Returns whether more may be waiting.
-    pub fn receive_packets(&mut self, packets: &mut Vec<(SocketAddr, BytesMut)>) -> bool {
+    pub fn receive_packets(&mut self, packets: &mut Vec<ReceivedPacket>) -> bool {
         let mut chunks = self.receive_buffer.chunks_mut(RECEIVE_SLOT_BYTES);
         let mut slots: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
@@ -73,7 +81,11 @@ impl BatchSocket {
             Ok(slot_count) => {
                 for (slot, metadata) in slots.iter().zip(&metadata).take(slot_count) {
                     let payloads = slot[..metadata.len].chunks(metadata.stride.max(1));
-                    packets.extend(payloads.map(|payload| (metadata.addr, payload.into())));
+                    packets.extend(payloads.map(|payload| ReceivedPacket {
+                        source: metadata.addr,
+                        destination_ip: metadata.dst_ip,
+                        payload: payload.into(),
+                    }));
                 }
                 slot_count == BATCH_SIZE
             }
@@ -85,18 +97,26 @@ impl BatchSocket {
         }
     }
 
+    /// Returns the source address that the routing table gives a packet to `destination`.
+    pub fn find_default_source_ip(&self, destination: SocketAddr) -> io::Result<IpAddr> {
+        let socket = UdpSocket::bind((self.socket.local_addr()?.ip(), 0))?;
+        socket.connect(destination)?;
+        Ok(socket.local_addr()?.ip())
+    }
+
     /// Sends `packets`, in order for each destination.
     pub fn send_packets(&self, packets: &mut [Packet]) {
         packets.sort_by_key(|packet| packet.destination);
         let max_segment_count = self.state.max_gso_segments().min(MAX_GSO_SEGMENT_COUNT);
         let runs = packets
             .chunk_by(|left, right| {
-                left.destination == right.destination && left.payload.len() == right.payload.len()
+                (left.destination, left.source_ip) == (right.destination, right.source_ip)
+                    && left.payload.len() == right.payload.len()
             })
             .flat_map(|run| run.chunks(max_segment_count));
         let (mut unsent_index, mut run_index) = (0, 0);
         for run in runs {
-            if run.len() >= MIN_GSO_SEGMENT_COUNT {
+            if run.len() >= MIN_GSO_SEGMENT_COUNT || run[0].source_ip.is_some() {
                 self.send_separately(&packets[unsent_index..run_index]);
                 self.send_segmented(run);
                 unsent_index = run_index + run.len();
@@ -112,12 +132,16 @@ impl BatchSocket {
             destination: run[0].destination,
             ecn: None,
             contents: &payloads.concat(),
-            segment_size: Some(run[0].payload.len()),
-            src_ip: None,
+            segment_size: (run.len() > 1).then(|| run[0].payload.len()),
+            src_ip: run[0].source_ip,
         };
         // If the device does not support GSO, the error also sets `max_gso_segments` to 1.
-        if self.state.try_send((&self.socket).into(), &transmit).is_err() {
-            self.send_separately(run);
+        match self.state.try_send((&self.socket).into(), &transmit) {
+            Ok(()) => {}
+            Err(_) if run.len() > 1 => run.chunks(1).for_each(|packet| self.send_segmented(packet)),
+            Err(error) => {
+                tracing::debug!(destination = %transmit.destination, "dropped a UDP packet: {error}")
+            }
         }
     }
 

@@ -3,4 +3,5 @@
 mod authentication;
 mod delivery;
 mod harness;
+mod paths;
 mod reconnection;

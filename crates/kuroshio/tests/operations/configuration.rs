@@ -73,7 +73,7 @@ fn invalid_config_names_the_field() {
         ("worker_thread_count = 4", "worker_thread_count = 0", "worker_thread_count = 0"),
         ("0.0.0.0:4501", "4501", "peer_listen_address"),
         ("ingress_count = 3", "ingress_count = 0", "routing.ingress_count is 0"),
-        ("max_packet_bytes = 1350", "max_packet_bytes = 9000", "max_packet_bytes is 9000"),
+        ("max_packet_bytes = 1232", "max_packet_bytes = 9000", "max_packet_bytes is 9000"),
         ("\ninterval_ms = 2000", "\ninterval_ms = 2", "[placement] is invalid: interval_ms is 2"),
     ] {
         let error = load_config(&full_text.replace(valid_text, invalid_text)).unwrap_err();
