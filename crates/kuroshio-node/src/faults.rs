@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::node::Node;
 use crate::shard_task::ShardInput;
 
-/// The fsync delay of a failed writer, which outlasts any test.
-const FAILED_WRITER_DELAY: Duration = Duration::from_secs(24 * 3600);
+/// A delay that outlasts any test.
+const PERMANENT_DELAY: Duration = Duration::from_secs(24 * 3600);
 
 /// A stage of the commit pipeline that can be made to fail. Its failure ends the epoch of each leader on the node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Faults {
     pub is_writer_paused: bool,
     /// The stage that fails.
     pub failed_stage: Option<Stage>,
+    /// Whether every event loop blocks for good, as in a deadlock. The request may get no reply.
+    pub blocks_event_loops: bool,
 }
 
 impl Node {
@@ -48,7 +50,7 @@ impl Node {
         self.get_transport().set_blocked_peers(blocked_peers.into_iter().collect());
         let Faults { is_writer_paused, failed_stage, .. } = *faults;
         let fsync_stall = match failed_stage {
-            Some(Stage::Writer) => FAILED_WRITER_DELAY,
+            Some(Stage::Writer) => PERMANENT_DELAY,
             _ => Duration::from_millis(faults.fsync_stall_ms.into()),
         };
         self.log_writer.set_fsync_delay(self.config.testing.get_fsync_delay() + fsync_stall);
@@ -61,6 +63,16 @@ impl Node {
             }))
         });
         self.clock.set_wall_offset_ms(faults.clock_offset_ms);
+        if faults.blocks_event_loops {
+            // From another thread, the tasks enter the queue that all event loops share.
+            let (runtime, loop_count) =
+                (tokio::runtime::Handle::current(), self.config.worker_thread_count.get());
+            std::thread::spawn(move || {
+                for _ in 0..loop_count {
+                    runtime.spawn(async { std::thread::sleep(PERMANENT_DELAY) });
+                }
+            });
+        }
         Ok(())
     }
 }

@@ -34,6 +34,7 @@ mod shard_task;
 mod shutdown;
 mod status;
 mod status_survey;
+mod watchdog;
 
 pub use config::*;
 pub use credentials::compute_credentials_digest;

@@ -19,6 +19,7 @@ use crate::config::NodeConfig;
 use crate::node::{Node, exit_process};
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shutdown::listen_for_stop_signal;
+use crate::watchdog::start_watchdog;
 
 /// The threads for jobs. Cold reads wait for the disk, so there are more threads than cores.
 const MAX_JOB_THREAD_COUNT: usize = 64;
@@ -83,6 +84,7 @@ async fn serve_node(config: NodeConfig, release_freed_memory: fn()) -> Result<()
     node.transport.get_or_init(|| transport);
     node.apply_topology(&node.get_catalog().get_topology());
 
+    start_watchdog()?;
     spawn_task(&node, |node| async move { node.run_router_timer().await });
     spawn_task(&node, |node| async move { node.get_catalog().run_replication().await });
     spawn_task(&node, |node| async move {
