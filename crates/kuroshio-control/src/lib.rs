@@ -28,6 +28,7 @@ mod regional;
 mod relay;
 mod replication;
 mod retirement;
+mod shard_probe;
 mod spec;
 mod storage;
 mod token;

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use kuroshio_proto::{
     Bounds, Bundle, CounterOperation, DatabaseId, Mutation, MutationResult, RegionId, RequestError, Route,
     ShardRequest, Unknown, UnknownReason, Value,
@@ -22,6 +23,7 @@ use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, Stored, build_response_type_error};
 use crate::database::PlannedChange;
 use crate::record::{Record, Table, build_placement_key};
+use crate::shard_probe::select_available_shards;
 use crate::{DatabaseRecord, DatabaseState, Survive};
 
 /// The rounds after which a request that keeps losing compare-and-swaps is refused.
@@ -233,10 +235,13 @@ impl Lifecycle {
         };
 
         let mut ids = DatabaseId::FIRST_TENANT.0 + get_first_reserved(0)?..;
-        for (group_index, (indexes, shards)) in groups.into_values().zip(shard_lists).enumerate() {
-            let positions = get_first_reserved(group_index + 1)?..;
-            for ((index, position), id) in indexes.into_iter().zip(positions).zip(&mut ids) {
-                let shard = shards[(position % shards.len() as u64) as usize];
+        let mut selections = Vec::new();
+        for (group_index, (indexes, shards)) in groups.values().zip(&shard_lists).enumerate() {
+            let position = get_first_reserved(group_index + 1)?;
+            selections.push(select_available_shards(&self.client, shards, position, indexes.len()));
+        }
+        for (indexes, shards) in groups.into_values().zip(try_join_all(selections).await?) {
+            for ((index, &shard), id) in indexes.into_iter().zip(shards.iter().cycle()).zip(&mut ids) {
                 progress[index].allocated_route = Some(Route { shard, database: DatabaseId(id) });
             }
         }

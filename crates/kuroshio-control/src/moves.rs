@@ -23,6 +23,7 @@ use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::move_driver::build_step_request;
 use crate::record::{Record, Table};
+use crate::shard_probe::select_available_shards;
 use crate::{Catalog, DatabaseRecord, DatabaseState, Grant, Survive, validate_database_name};
 
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -266,8 +267,9 @@ impl Catalog {
                     topology.require_enough_regions(survive)?;
                 }
                 let shards = topology.require_open_shards(region, survive)?;
+                let position = self.client.generate_random_below(shards.len() as u64);
                 MoveTarget {
-                    shard: shards[self.client.generate_random_below(shards.len() as u64) as usize],
+                    shard: select_available_shards(&self.client, &shards, position, 1).await?[0],
                     survive,
                 }
             }
