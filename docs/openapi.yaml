@@ -371,6 +371,7 @@ paths:
                 clock_offset_ms: {type: integer}
                 is_writer_paused: {type: boolean}
                 failed_stage: {enum: [sequencer, writer, null]}
+                blocks_event_loops: {type: boolean}
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}
