@@ -71,14 +71,23 @@ fn parse_float(element: Element) -> Result<f64, InvalidRequest> {
     }
     let number: f64 = text.parse().map_err(|_| element.describe_mismatch("a float in a string"))?;
     // A float is printed with either all its digits or the fewest that identify it. Any other integer is an id.
-    let digits = text.trim_start_matches(['+', '-', '0']);
-    let is_integer = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
-    if is_integer && digits != number.abs().to_string() && digits != format!("{:.0}", number.abs()) {
+    let is_printed_form = || {
+        let printed_forms = [number.to_string(), format!("{number:.0}")];
+        printed_forms
+            .map(|form| extract_significant_digits(&form))
+            .contains(&extract_significant_digits(&text))
+    };
+    if number.abs() > MAX_SAFE_INTEGER as f64 && !is_printed_form() {
         return Err(
             element.describe_mismatch(r#"an integer that a float holds exactly; use {"bigint": "DIGITS"}"#)
         );
     }
     Ok(number)
+}
+
+fn extract_significant_digits(text: &str) -> String {
+    let mantissa = text.chars().take_while(|character| !matches!(character, 'e' | 'E'));
+    mantissa.filter(char::is_ascii_digit).collect::<String>().trim_matches('0').to_owned()
 }
 
 fn format_float(number: f64) -> String {

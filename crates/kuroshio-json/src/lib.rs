@@ -22,4 +22,4 @@ pub use reader::{Element, FromJson, Object, parse_json};
 pub use writer::{ObjectWriter, ToJson, convert_to_exact_json, format_json, write_array, write_object};
 
 /// The largest integer that every JSON implementation represents exactly: 2^53 - 1.
-const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+pub const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;

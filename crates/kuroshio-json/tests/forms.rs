@@ -305,10 +305,16 @@ fn range_of_a_deletion_or_check_has_no_read_options() {
 #[test]
 fn number_key_part_never_rounds_an_integer() {
     let parse_number = |text: &str| parse_text::<Key>(&json!([{"number": text}]).to_string());
-    for text in ["9007199254740993", "-76561198000000042", "NaN:0000000000000001"] {
+    for text in [
+        "9007199254740993",
+        "9007199254740993.0",
+        "9.007199254740993e15",
+        "-76561198000000042",
+        "NaN:0000000000000001",
+    ] {
         assert!(parse_number(text).is_err(), "number {text}");
     }
-    for text in ["1152921504606846976", "1152921504606847000"] {
+    for text in ["1152921504606846976", "1152921504606847000", "1.152921504606847e18"] {
         assert_eq!(parse_number(text), Ok(key![(1u64 << 60) as f64]));
     }
 }

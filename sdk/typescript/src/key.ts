@@ -38,6 +38,10 @@ function parseNanBits(text: string): bigint | undefined {
   return BigInt.asUintN(63, bits) > INFINITY_BITS ? bits : undefined;
 }
 
+function extractSignificantDigits(text: string): string {
+  return /^[^1-9e]*([1-9](?:\d*[1-9])?)/i.exec(text.replace(".", ""))?.[1] ?? "";
+}
+
 function encodeFloatText(parameter: string, value: unknown): WireKey[number] {
   const text = parseString(parameter, value);
   const nanBits = parseNanBits(text);
@@ -48,7 +52,12 @@ function encodeFloatText(parameter: string, value: unknown): WireKey[number] {
   if (!DECIMAL_FLOAT.test(text)) throw describeMismatch(parameter, text, "a decimal float, Infinity or NaN");
   const number = Number(text);
   if (Object.is(number, -0)) return { number: "-0.0" };
-  return isSafeNumber(number) ? number : { number: String(number) };
+  if (isSafeNumber(number)) return number;
+  // A float is printed with either all its digits or the fewest that identify it. Any other integer is an id.
+  const printedForms = [number, Number.isFinite(number) ? BigInt(number) : number].map(String);
+  if (!printedForms.map(extractSignificantDigits).includes(extractSignificantDigits(text)))
+    throw describeMismatch(parameter, text, "an integer that a float holds exactly; use a bigint");
+  return { number: String(number) };
 }
 
 function encodePart(parameter: string, part: unknown): WireKey[number] {

@@ -214,6 +214,8 @@ test("a key or value that would not be read back is refused", async () => {
     ["deleteKey", [Array(1)], /key\[0\] is undefined/],
     ["deleteKey", [[{ number: "" }]], /key\[0\].number is ""/],
     ["deleteKey", [[{ number: "NaN:7ff0000000000000" }]], /key\[0\].number is/],
+    ["deleteKey", [[{ number: "9007199254740993" }]], /holds exactly/],
+    ["deleteKey", [[{ number: "-7.6561198000000042e16" }]], /holds exactly/],
     ["deleteKey", [[{ number: "1", bigint: "2" }]], /unknown field bigint/],
     ["setValue", [KEY, "\udc00"], /value is .* lone surrogate/],
     ["setValue", [KEY, 2n ** 63n], /value is 9223372036854775808/],

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use kuroshio_json::MAX_SAFE_INTEGER;
 use num_bigint::{BigInt, Sign};
 use prost::encoding::{decode_varint, encode_varint};
 use serde_json::value::RawValue;
@@ -40,7 +41,8 @@ pub fn encode_string(text: &str) -> Vec<u8> {
     output
 }
 
-/// Serializes the value that `JSON.parse` gives for `json_text`, whose depth is at most `MAX_JSON_DEPTH`.
+/// Serializes the value that `JSON.parse` gives for `json_text`, whose depth is at most `MAX_JSON_DEPTH`, except that
+/// an integer beyond 2^53 - 1 without an exponent is a bigint.
 pub fn encode_json(json_text: &[u8]) -> serde_json::Result<Vec<u8>> {
     let mut output = HEADER.to_vec();
     write_json(serde_json::from_slice(json_text)?, &mut output)?;
@@ -73,6 +75,13 @@ fn write_number(number: f64, output: &mut Vec<u8>) {
     }
 }
 
+fn write_bigint(integer: &BigInt, output: &mut Vec<u8>) {
+    let (sign, digits) = integer.to_u64_digits();
+    let length_and_sign = (8 * digits.len()) << 1 | usize::from(sign == Sign::Minus);
+    write_tagged_integer(BIGINT_TAG, length_and_sign, output);
+    output.extend(digits.into_iter().flat_map(u64::to_le_bytes));
+}
+
 fn write_json(value: &RawValue, output: &mut Vec<u8>) -> serde_json::Result<()> {
     let text = value.get();
     match text.as_bytes()[0] {
@@ -97,8 +106,16 @@ fn write_json(value: &RawValue, output: &mut Vec<u8>) -> serde_json::Result<()> 
             }
             write_tagged_integer(END_OBJECT_TAG, fields.len(), output);
         }
-        // Unlike `serde_json`, this rounds a number beyond the range of f64 to infinity, as JavaScript does.
-        _ => write_number(text.parse().map_err(serde::de::Error::custom)?, output),
+        _ => {
+            // Unlike `serde_json`, this rounds a number beyond the range of f64 to infinity, as JavaScript does.
+            let number: f64 = text.parse().map_err(serde::de::Error::custom)?;
+            // A finite integer has at most 309 digits, which bounds the quadratic conversion.
+            let is_large = number.is_finite() && number.abs() > MAX_SAFE_INTEGER as f64;
+            match is_large.then(|| text.parse()) {
+                Some(Ok(integer)) => write_bigint(&integer, output),
+                _ => write_number(number, output),
+            }
+        }
     }
     Ok(())
 }
@@ -135,12 +152,7 @@ impl Numeric {
         let mut output = HEADER.to_vec();
         match self {
             Self::Number(number) => write_number(*number, &mut output),
-            Self::BigInt(integer) => {
-                let (sign, digits) = integer.to_u64_digits();
-                let length_and_sign = (8 * digits.len()) << 1 | usize::from(sign == Sign::Minus);
-                write_tagged_integer(BIGINT_TAG, length_and_sign, &mut output);
-                output.extend(digits.into_iter().flat_map(u64::to_le_bytes));
-            }
+            Self::BigInt(integer) => write_bigint(integer, &mut output),
         }
         output
     }

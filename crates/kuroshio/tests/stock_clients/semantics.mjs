@@ -128,6 +128,13 @@ const cases = {
     }
   },
 
+  async largeIntegers(prefix) {
+    const numbers = [2 ** 53 - 1, 2n ** 53n, 76561198000000042n, -(2n ** 63n) + 1n, 2n ** 64n - 1n, 1e300];
+    const mutation = `{"op":"set","key":${JSON.stringify(prefix)},"value":{"json":[${numbers}]}}`;
+    await callNative("commit", `{"request_id":"${randomUUID()}","mutations":[${mutation}]}`);
+    assert.deepEqual(await readValue(prefix), numbers);
+  },
+
   async nativeValues(prefix) {
     const document = '{"a":[1,-2.5,1e400,4294967296,null,true,{}],"7":"é😀","__proto__":{"x":[]},"":""}';
     const mutations = [`{"json":${document}}`, '{"string":"é😀"}', '{"int":5}'].map(
