@@ -146,6 +146,20 @@ impl Client {
         Ok(created_flags)
     }
 
+    /// Changes the given settings of the database in `description`. If that database has been deleted since, the
+    /// call is a `Conflict`: it neither creates the name again nor changes a later database.
+    pub async fn update_database(
+        &self,
+        description: &DatabaseDescription,
+        settings: SettingsUpdate,
+    ) -> Result<(), RequestError> {
+        let DatabaseRecord { name, home_region, .. } = &description.record;
+        let definition = DatabaseDefinition { settings, ..DatabaseDefinition::new(name, home_region) };
+        let request = v1::DatabaseDefinition { revision: Some(description.revision), ..definition.into() };
+        let send = |mut stub: GatewayStub, request| async move { stub.create_database(request).await };
+        self.call_unary(request, send).await.map(drop)
+    }
+
     /// Returns the revision of a database, or 0, which no database has, if it does not exist.
     async fn fetch_revision(&self, name: &str) -> Result<u64, RequestError> {
         match self.describe_database(name).await {

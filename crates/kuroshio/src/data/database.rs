@@ -124,6 +124,7 @@ fn convert_description(description: DatabaseDescription) -> Record {
     record.extend([
         ("moving_to", json!(description.moving_to)),
         ("move_count", json!(description.move_count)),
+        ("revision", json!(description.revision)),
         ("leader", json!(description.leader)),
         ("replicas", json!(description.replicas)),
         ("sequence", json!(description.sequence)),
@@ -157,9 +158,7 @@ pub async fn run_database(DatabaseArguments { command, common }: DatabaseArgumen
             return print_records(&records, &["name", "home_region", "survive", "state"], common.json);
         }
         DatabaseCommand::Update { name, settings } => {
-            let home_region = client.describe_database(&name).await?.record.home_region;
-            let definition = DatabaseDefinition::new(&name, home_region);
-            client.create_database(DatabaseDefinition { settings: settings.into(), ..definition }).await?;
+            client.update_database(&client.describe_database(&name).await?, settings.into()).await?;
             convert_description(client.describe_database(&name).await?)
         }
         DatabaseCommand::Move { name, placement: PlacementArguments { home_region, survive }, no_wait } => {

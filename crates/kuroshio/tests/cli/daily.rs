@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use kuroshio_client::{BundleBuilder, DatabaseDefinition, key};
+use kuroshio_client::{BundleBuilder, DatabaseDefinition, RequestError, SettingsUpdate, UnknownReason, key};
 use kuroshio_proto::DiskId;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -34,6 +34,28 @@ async fn databases_are_administered() {
     expect_exit_code(&run_command(&cluster, "db delete game").await, 2);
     assert_eq!(run_json_command(&cluster, "db delete game --yes").await["deleted"], true);
     assert_failure(&run_command(&cluster, "db show game").await, "game");
+}
+
+#[tokio::test]
+async fn update_after_a_deletion_neither_creates_nor_changes_a_database() {
+    let cluster = TestCluster::start(&["--regions=1"]).await;
+    let client = cluster.connect_client("us-east").await;
+    cluster.create_database("game", "us-east").await;
+    let description = client.describe_database("game").await.unwrap();
+    assert_eq!(run_json_command(&cluster, "db show game").await["revision"], description.revision);
+    let expect_conflict = async || {
+        let settings = SettingsUpdate { max_size_bytes: Some(1), ..SettingsUpdate::default() };
+        let error = client.update_database(&description, settings).await.unwrap_err();
+        assert!(
+            matches!(&error, RequestError::Unknown(cause) if cause.reason == UnknownReason::Conflict),
+            "{error}"
+        );
+    };
+    client.delete_database("game").await.unwrap();
+    expect_conflict().await;
+    assert!(client.create_database(DatabaseDefinition::new("game", "us-east")).await.unwrap());
+    expect_conflict().await;
+    assert_eq!(client.describe_database("game").await.unwrap().record, description.record);
 }
 
 #[tokio::test]
