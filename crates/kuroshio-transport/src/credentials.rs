@@ -15,7 +15,7 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 
 use crate::TransportError;
-use crate::name_constraints::build_name_constraints;
+use crate::name_constraints::{build_name_constraints, parse_dns_constraints};
 use crate::tls::is_valid_server_certificate;
 
 /// The time by which a server certificate is backdated, for clients whose clock is slow.
@@ -70,9 +70,7 @@ impl ClusterAuthority {
 
     fn generate_with_constraints(name_constraints: Option<NameConstraints>) -> Result<Self, TransportError> {
         let key = KeyPair::generate()?;
-        let mut parameters = build_authority_parameters(&key);
-        parameters.name_constraints = name_constraints;
-        Ok(Self { certificate_pem: parameters.self_signed(&key)?.pem(), key })
+        Ok(Self { certificate_pem: sign_authority_certificate(&key, name_constraints)?, key })
     }
 
     /// Returns whether a client accepts this authority's certificate for `host`.
@@ -106,6 +104,12 @@ impl ClusterAuthority {
     /// Returns the certificate alone.
     pub fn get_certificate_pem(&self) -> &str {
         &self.certificate_pem
+    }
+
+    /// Returns a certificate of this authority that constrains DNS names alone. BoringSSL does not implement constraints
+    /// on IP addresses, and under one it refuses every server certificate that names an address.
+    pub fn build_boringssl_certificate(&self) -> Result<String, TransportError> {
+        sign_authority_certificate(&self.key, parse_dns_constraints(&self.certificate_pem)?)
     }
 
     /// Creates a new key and a certificate that proves the identity `node`.
@@ -149,6 +153,15 @@ impl ClusterAuthority {
 /// Returns the DNS name in the certificate of `node`.
 pub(crate) fn format_certificate_name(node: NodeId) -> String {
     format!("node-{}.region-{}.kuroshio.internal", node.get_index(), node.get_region().0)
+}
+
+fn sign_authority_certificate(
+    key: &KeyPair,
+    name_constraints: Option<NameConstraints>,
+) -> Result<String, TransportError> {
+    let mut parameters = build_authority_parameters(key);
+    parameters.name_constraints = name_constraints;
+    Ok(parameters.self_signed(key)?.pem())
 }
 
 /// The name depends on `key`, so that a verifier that trusts several authorities selects the right one.

@@ -3,7 +3,7 @@
 //! ```text
 //! founding.json      the cluster id, the admin token, the certificate authorities and the specification
 //! cluster.json       the URLs, the admin token and the authority, for clients
-//! client-authority.crt
+//! client-authority.crt  client-authority-boringssl.crt
 //! nodes/NAME/        everything that one node needs
 //!   node.toml  spec.json  authority.crt  node.crt  node.key  gateway.crt  gateway.key  data/
 //! ```
@@ -28,6 +28,7 @@ pub const CONFIG_FILE: &str = "node.toml";
 pub const DATA_DIRECTORY: &str = "data";
 const FOUNDING_FILE: &str = "founding.json";
 const CLIENT_AUTHORITY_FILE: &str = "client-authority.crt";
+pub const BORINGSSL_AUTHORITY_FILE: &str = "client-authority-boringssl.crt";
 const AUTHORITY_FILE: &str = "authority.crt";
 const NODE_CERTIFICATE_FILE: &str = "node.crt";
 const NODE_KEY_FILE: &str = "node.key";
@@ -218,6 +219,12 @@ impl Founding {
     pub fn save_founding(&self, directory: &Path) -> Result<()> {
         if let Some(pem) = self.build_client_trust_bundle()? {
             write_private_file(&directory.join(CLIENT_AUTHORITY_FILE), pem.as_bytes())?;
+        }
+        if let ClientCertificates::Generated { authority, .. } = &self.client_certificates {
+            let convert_authority = |pem| ClusterAuthority::from_pem(pem)?.build_boringssl_certificate();
+            let pem: String =
+                authority.iter_valid_secrets().map(convert_authority).collect::<Result<_, _>>()?;
+            write_private_file(&directory.join(BORINGSSL_AUTHORITY_FILE), pem.as_bytes())?;
         }
         write_versioned_file(&directory.join(FOUNDING_FILE), self)
     }

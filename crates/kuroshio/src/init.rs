@@ -1,5 +1,6 @@
 //! `kuroshio init`: founds a cluster of real machines from a plan file. `deploy/plan.toml` explains every field.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,8 +10,8 @@ use kuroshio_proto::{DiskId, NodeId, RegionId};
 use serde::Deserialize;
 
 use crate::founding::{
-    CLUSTER_FILE, CONFIG_FILE, ClientCertificates, Founding, NodeSettings, build_client_tls_section,
-    format_address, generate_client_authority, get_node_directory, validate_host,
+    BORINGSSL_AUTHORITY_FILE, CLUSTER_FILE, CONFIG_FILE, ClientCertificates, Founding, NodeSettings,
+    build_client_tls_section, format_address, generate_client_authority, get_node_directory, validate_host,
 };
 use crate::region_matrix::RegionMatrix;
 use crate::rotating_secret::RotatingSecret;
@@ -165,6 +166,13 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
         founding.spec.shards.len(),
         directory.display()
     );
+    let mut hosts = plan.nodes.iter().map(|node| &node.host).chain(&plan.shared_hosts);
+    let is_generated = matches!(founding.client_certificates, ClientCertificates::Generated { .. });
+    if is_generated && hosts.any(|host| host.parse::<IpAddr>().is_ok()) {
+        println!(
+            "Give {BORINGSSL_AUTHORITY_FILE} to clients that use BoringSSL, such as Bun and gRPC for C++ or Python."
+        );
+    }
     if !["no_http_proxy", "allow_proxied_kv_writes"].iter().any(|&field| plan.config.contains_key(field)) {
         println!(
             "Deno KV writes will need a request id. If no HTTP proxy is in front, add `no_http_proxy = true` as the \

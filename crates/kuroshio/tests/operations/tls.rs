@@ -216,6 +216,8 @@ fn client_authority_is_valid_only_for_permitted_hosts() {
 
     assert_success(&deployment.run_rotation(&["authority", "prepare", "--permit-host=other.test"]));
     assert_eq!(list_permissions("/standby/next"), [true, true, true, false]);
+    let boringssl_pem = fs::read(deployment.resolve_path("cluster/client-authority-boringssl.crt")).unwrap();
+    assert_eq!(reqwest::Certificate::from_pem_bundle(&boringssl_pem).unwrap().len(), 2);
     assert_failure(
         &deployment.run_rotation(&["authority", "prepare", "--permit-host=bank.test"]),
         "first `prepare`",
