@@ -39,3 +39,17 @@ One run each, with faults. The first three defects were real, and the others wer
   application's loop was inside `try`. With `raw: true` the loop gets the error, but a run still had an unhandled rejection, which
   the source attributes to `close`.
 - The workload's `v8` values were arbitrary bytes, which a stock client cannot decode. They are now serialized strings.
+
+## Runs
+
+One run each, with all three libraries, on a 32-core VM that ran other work. None found a violation. Answered calls are those that name
+a sequence number, and include one per event of the SDK's subscribers.
+
+| Code | Cluster and load | Faults | Answered calls | JavaScript calls (unknown) | Watch frames |
+|---|---|---|---|---|---|
+| `50abfae` | 3 regions, 1% loss, 5,000/s for 240 s | 36 of 15 kinds | 1,339,076 | 180,280 (49,598) | 43,281 |
+| `50abfae` | 1 region, 100 ms fsync, 3,000/s for 240 s | 48 of 6 kinds | 947,214 | 130,993 (34,118) | 25,563 |
+| `cb63184` | 3 regions, 1% loss, 3,000/s for 150 s | 25 of 15 kinds | 677,596 | 83,097 (3,992) | 35,562 |
+
+In the first two runs, 49% and 41% of the calls of `@deno/kv` were unknown, and in the third 8%. The cause was not established,
+because exceptions were logged only in the third.
