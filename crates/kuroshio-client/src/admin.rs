@@ -57,6 +57,10 @@ pub struct DatabaseDescription {
     pub sequence: Option<u64>,
     /// The size that counts toward `max_size_bytes`, if there is a leader.
     pub size_bytes: Option<u64>,
+    /// The size of the retained outcomes of UUIDv7s, or `None` while there is no leader.
+    pub request_bytes: Option<u64>,
+    /// The `request_bytes` at which bundles are refused. It follows from `max_size_bytes`.
+    pub max_request_bytes: u64,
     /// The home region that an unfinished move leads to.
     pub moving_to: Option<String>,
     /// The moves that have begun under this name, also automatic ones. Each that completes takes one sequence number.
@@ -177,6 +181,8 @@ impl Client {
             replicas,
             sequence,
             size_bytes,
+            request_bytes,
+            max_request_bytes,
             moving_to,
             move_count,
             revision,
@@ -188,6 +194,8 @@ impl Client {
             replicas,
             sequence,
             size_bytes,
+            request_bytes,
+            max_request_bytes,
             moving_to,
             move_count,
             revision,

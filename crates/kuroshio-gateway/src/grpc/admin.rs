@@ -74,11 +74,12 @@ pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDesc
         replicas,
         sequence,
         size_bytes,
+        request_bytes,
         moving_to,
         move_count,
         revision,
-        ..
     } = description;
+    let max_request_bytes = settings.get_max_request_bytes();
     let definition = Some(build_definition(name, home_region, survive, settings));
     v1::DatabaseDescription {
         definition,
@@ -86,6 +87,8 @@ pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDesc
         replicas,
         sequence,
         size_bytes,
+        request_bytes,
+        max_request_bytes,
         moving_to,
         move_count,
         revision,

@@ -129,6 +129,8 @@ fn convert_description(description: DatabaseDescription) -> Record {
         ("replicas", json!(description.replicas)),
         ("sequence", json!(description.sequence)),
         ("size_bytes", json!(description.size_bytes)),
+        ("request_bytes", json!(description.request_bytes)),
+        ("max_request_bytes", json!(description.max_request_bytes)),
     ]);
     record
 }
