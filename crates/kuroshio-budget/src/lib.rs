@@ -82,6 +82,17 @@ impl Reservation {
         self.share_index
     }
 
+    /// Returns the budget of which this is a part.
+    pub fn get_budget(&self) -> &Arc<ByteBudget> {
+        &self.budget
+    }
+
+    /// Returns the largest `size_bytes` that [`Self::add_bulk_bytes`] accepts now.
+    pub fn get_free_bulk_bytes(&self) -> usize {
+        let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
+        self.budget.get_max_bulk_bytes().saturating_sub(self.budget.get_reserved_bytes() + holder_bytes / 2)
+    }
+
     /// Grows by `size_bytes`, or refuses with `Overloaded` and stays unchanged.
     pub fn add_bytes(&mut self, size_bytes: usize) -> Result<(), Unknown> {
         self.add_bytes_within(size_bytes, self.budget.max_bytes)

@@ -25,6 +25,8 @@ use crate::service::Service;
 
 /// The header of every response that streams events. Without it, nginx holds them until its buffer is full.
 const UNBUFFERED_HEADER: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");
+/// Holds the reservation of a full page of the feed beside the pages of other streams.
+const MIN_STREAM_PAGE_BUDGET_BYTES: usize = 24 << 20;
 
 /// The node's view of itself, for `/readyz` and `/metrics`.
 pub trait NodeInspector: Send + Sync {
@@ -40,6 +42,8 @@ pub trait NodeInspector: Send + Sync {
 pub struct GatewayMemory {
     /// Requests in flight, and results that are expected or unsent. Further requests are refused with `overloaded`.
     pub in_flight: Arc<ByteBudget>,
+    /// The pages of event streams and watches that are expected or unsent. Pages shrink as it fills, and then wait.
+    pub stream_pages: Arc<ByteBudget>,
     /// The feed events that subscribers share. Further subscribers read from the shards.
     pub feed_tails: Arc<ByteBudget>,
     /// The unread requests of HTTP/2 streams whose clients do not read. Further such streams are reset.
@@ -47,10 +51,12 @@ pub struct GatewayMemory {
 }
 
 impl GatewayMemory {
-    /// Gives each of the other budgets an eighth of `max_in_flight_bytes`.
+    /// Gives `stream_pages` half of `max_in_flight_bytes`, and each of the other budgets an eighth.
     pub fn new(max_in_flight_bytes: usize) -> Self {
+        let stream_page_bytes = (max_in_flight_bytes / 2).max(MIN_STREAM_PAGE_BUDGET_BYTES);
         Self {
             in_flight: ByteBudget::new("the gateway's requests and results", max_in_flight_bytes),
+            stream_pages: ByteBudget::new("the gateway's unsent stream pages", stream_page_bytes),
             feed_tails: ByteBudget::new("the gateway's feed tails", max_in_flight_bytes / 8),
             stalled_streams: ByteBudget::new("the gateway's stalled streams", max_in_flight_bytes / 8),
         }
@@ -58,7 +64,7 @@ impl GatewayMemory {
 
     /// Returns the sum of all reservations.
     pub fn get_reserved_bytes(&self) -> usize {
-        let budgets = [&self.in_flight, &self.feed_tails, &self.stalled_streams];
+        let budgets = [&self.in_flight, &self.stream_pages, &self.feed_tails, &self.stalled_streams];
         budgets.into_iter().map(|budget| budget.get_reserved_bytes()).sum()
     }
 }

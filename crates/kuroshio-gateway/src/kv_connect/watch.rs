@@ -24,7 +24,7 @@ use prost::Message;
 use tokio::time::Instant;
 
 use super::{AdmittedRequest, KvError, admit_request, encode_entry};
-use crate::service::{FeedPage, Reservation, Service, Subscription};
+use crate::service::{FeedPage, Reservation, Service, Session, Subscription};
 
 const MAX_WATCHED_KEY_COUNT: usize = 10;
 /// The size of the largest value that a watch keeps between frames.
@@ -37,18 +37,25 @@ pub(super) async fn watch_keys(
     Path(name): Path<String>,
     request: Request,
 ) -> Result<Response, KvError> {
-    let AdmittedRequest { session, database, message: Watch { keys }, mut reservation } =
+    let AdmittedRequest { session, database, message: Watch { keys }, reservation: _reservation } =
         admit_request(&service, &name, Access::Read, request).await?;
     if keys.len() > MAX_WATCHED_KEY_COUNT {
         let message = format!("keys has {} elements, expected at most {MAX_WATCHED_KEY_COUNT}", keys.len());
         return Err(InvalidRequest::new(message).into());
     }
     let keys = keys.into_iter().map(|watched| Key(watched.key.into())).collect();
-    let mut watcher =
-        Watcher { service: service.clone(), database, keys, states: Vec::new(), read_sequence: 0 };
+    let mut watcher = Watcher {
+        service: service.clone(),
+        session: session.clone(),
+        database,
+        keys,
+        states: Vec::new(),
+        read_sequence: 0,
+    };
+    let mut reservation = service.create_stream_reservation(&session);
     watcher.read_states(&mut reservation).await?;
     let first_frame = reservation.hold_buffer(watcher.encode_frame());
-    let subscription = Subscription::new_after_read(&service, session, &name, watcher.read_sequence);
+    let subscription = Subscription::new_stream(&service, session, &name, watcher.read_sequence, None);
     let later_frames = stream::unfold((watcher, subscription), |(mut watcher, mut subscription)| async {
         Some((watcher.receive_frame(&mut subscription).await?, (watcher, subscription)))
     });
@@ -79,6 +86,7 @@ impl From<Option<Entry>> for KeyState {
 
 struct Watcher {
     service: Arc<Service>,
+    session: Session,
     database: AuthorizedDatabase,
     keys: Vec<Key>,
     /// The state of each of `keys`.
@@ -88,9 +96,12 @@ struct Watcher {
 }
 
 impl Watcher {
+    /// Reads in the budget of requests, and then moves the size of the result to the stream's `reservation`.
     async fn read_states(&mut self, reservation: &mut Reservation) -> Result<(), RequestError> {
         let request = ReadRequest { keys: self.keys.clone(), ..ReadRequest::default() };
-        let snapshot = self.service.read_entries(&self.database, request, reservation).await?;
+        let mut read_reservation = self.service.create_reservation(&self.session);
+        let snapshot = self.service.read_entries(&self.database, request, &mut read_reservation).await?;
+        reservation.resize_to(read_reservation.get_size_bytes())?;
         self.states = snapshot.entries.into_iter().map(KeyState::from).collect();
         self.read_sequence = snapshot.sequence;
         Ok(())

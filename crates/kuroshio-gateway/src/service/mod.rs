@@ -10,6 +10,7 @@ mod body;
 mod feed_tail;
 pub mod query;
 mod session;
+mod stream_pages;
 mod subscription;
 
 use std::hash::{BuildHasher, RandomState};
@@ -29,6 +30,7 @@ use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;
 use self::query::WaitQueues;
 pub use self::session::Session;
+use self::stream_pages::StreamMemory;
 pub use self::subscription::{FeedPage, Subscription};
 use crate::GatewayLimits;
 
@@ -45,6 +47,7 @@ pub struct Service {
     budget: Arc<ByteBudget>,
     token_hasher: RandomState,
     wait_queues: WaitQueues,
+    stream_memory: StreamMemory,
     feed_tails: FeedTails,
 }
 
@@ -59,6 +62,7 @@ impl Service {
             budget: limits.memory.in_flight.clone(),
             token_hasher: RandomState::new(),
             wait_queues: WaitQueues::new(),
+            stream_memory: StreamMemory::new(limits.memory.stream_pages.clone()),
             feed_tails: FeedTails::new(limits.memory.feed_tails.clone()),
         }
     }
@@ -72,10 +76,14 @@ impl Service {
 
     /// Returns an empty reservation in the session's share. Only the whole budget limits the admin token.
     pub fn create_reservation(&self, session: &Session) -> Reservation {
-        self.budget.create_reservation(match &session.grant {
+        self.budget.create_reservation(self.identify_holder(session))
+    }
+
+    fn identify_holder(&self, session: &Session) -> Option<u64> {
+        match &session.grant {
             Grant::ClusterAdmin => None,
             Grant::Scoped(token) => Some(self.token_hasher.hash_one(&token.id)),
-        })
+        }
     }
 
     /// Authorizes `access` to the database `name` and locates it. It waits only if the name is not cached.

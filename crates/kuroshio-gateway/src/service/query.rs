@@ -5,11 +5,12 @@
 //! replica answers with `ResultTooLarge` instead of a large result. It then waits for the upper bound, and is sent
 //! again. While the budget is mostly free, a query that is probably large reserves first, and saves that round trip.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_budget::Reservation;
 use kuroshio_control::AuthorizedDatabase;
-use kuroshio_proto::limits::{RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
+use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, FencedRoute, Operation, OperationResult, ReadRequest, ReadResponse,
     RequestError, Response, Unknown, codec,
@@ -112,8 +113,8 @@ impl Service {
         };
         if should_reserve
             && let max_result_bytes = get_max_result_bytes(&operation)
-            && self.budget.get_reserved_bytes() + max_result_bytes
-                <= self.budget.get_max_bytes() / SPECULATIVE_DIVISOR
+            && let budget = reservation.get_budget()
+            && budget.get_reserved_bytes() + max_result_bytes <= budget.get_max_bytes() / SPECULATIVE_DIVISOR
             && reservation.resize_to_bulk(max_result_bytes).is_ok()
         {
             return self.fetch_reserved_result(route, operation, reservation).await;
@@ -144,10 +145,12 @@ impl Service {
         if size_bytes <= SMALL_RESULT_BYTES {
             return reservation.resize_to(size_bytes);
         }
-        self.wait_queues.wait_for_memory(reservation, size_bytes).await
+        let is_stream = Arc::ptr_eq(reservation.get_budget(), &self.stream_memory.budget);
+        let wait_queues = if is_stream { &self.stream_memory.wait_queues } else { &self.wait_queues };
+        wait_queues.wait_for_memory(reservation, size_bytes).await
     }
 
-    async fn fetch_reserved_result(
+    pub(super) async fn fetch_reserved_result(
         &self,
         route: FencedRoute,
         operation: Operation,
@@ -165,14 +168,17 @@ impl Service {
     }
 }
 
-fn get_max_result_bytes(operation: &Operation) -> usize {
+pub(super) fn get_max_result_bytes(operation: &Operation) -> usize {
     match operation {
         Operation::SmallRead(request) => request.get_max_result_bytes(),
+        Operation::SmallChanges(request) => {
+            RESERVED_FEED_PAGE_BYTES.min(request.limit as usize * MAX_BUNDLE_BYTES)
+        }
         _ => RESERVED_FEED_PAGE_BYTES,
     }
 }
 
-fn fit_reservation(reservation: &mut Reservation, response: Response) -> OperationResult {
+pub(super) fn fit_reservation(reservation: &mut Reservation, response: Response) -> OperationResult {
     reservation.resize_to(codec::measure_encoding(&response))?;
     Ok(response)
 }

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::feed_tail::{STREAM_PAGE_EVENT_COUNT, SharedEvent, Window};
+use super::stream_pages::{StreamPager, compute_max_page_bytes, take_page_events};
 use super::{Reservation, Service, Session};
 
 /// The time after which an idle stream yields an empty page and authenticates its token again.
@@ -35,6 +36,15 @@ pub struct FeedPage {
 }
 
 impl FeedPage {
+    pub(super) fn get_size_bytes(&self) -> usize {
+        self.events.iter().map(|event| event.get_size_bytes()).sum()
+    }
+
+    /// Returns whether the shard ended this page before `limit` events and before its size limit.
+    pub(super) fn is_short(&self, limit: u32) -> bool {
+        self.events.len() < limit as usize && self.get_size_bytes() < FEED_PAGE_BYTES
+    }
+
     /// Returns the events in a form that no other subscriber shares, with their reservation.
     pub fn into_response(self) -> (ChangesResponse, Reservation) {
         let unshare_event = |shared| match Arc::<SharedEvent>::try_unwrap(shared) {
@@ -56,6 +66,8 @@ pub struct Subscription {
     /// Applied by the gateway, because only the size of an unfiltered page shows whether it is the last.
     key_range: Option<KeyRange>,
     tail: Option<watch::Receiver<Window>>,
+    /// `None` for a long poll, whose page counts as the result of a request.
+    pager: Option<StreamPager>,
 }
 
 impl Service {
@@ -103,16 +115,31 @@ impl Service {
     ) -> Result<(FeedPage, Subscription), RequestError> {
         let limit = STREAM_PAGE_EVENT_COUNT;
         let request = ChangesRequest { after, limit, wait_ms: 0, prefix: prefix.clone(), min_revision: 0 };
-        let page = self.poll_changes(session.clone(), name, request).await?;
-        let subscription = Subscription::new(self, session, name, page.next_after, limit, prefix);
+        session.authorize_access(name, Access::Read)?;
+        request.validate_limits()?;
+        let Some(after) = after else {
+            let page = self.poll_changes(session.clone(), name, request).await?;
+            let subscription = Subscription::new_stream(self, session, name, page.next_after, prefix);
+            return Ok((subscription.build_empty_page(), subscription));
+        };
+        let mut subscription = Subscription::new_stream(self, session, name, after, prefix);
+        let result = subscription.fetch_page(0).await;
+        let page = subscription.deliver_page(result.map(|(page, _)| page))?;
         Ok((page, subscription))
     }
 }
 
 impl Subscription {
-    /// Starts a stream of all changes of the database `name` at `after`, the sequence number of a read.
-    pub fn new_after_read(service: &Arc<Service>, session: Session, name: &str, after: u64) -> Self {
-        Self::new(service, session, name, after, STREAM_PAGE_EVENT_COUNT, None)
+    /// Starts a stream of the changes of the database `name` at `after`.
+    pub fn new_stream(
+        service: &Arc<Service>,
+        session: Session,
+        name: &str,
+        after: u64,
+        prefix: Option<Key>,
+    ) -> Self {
+        let pager = Some(StreamPager::default());
+        Self { pager, ..Self::new(service, session, name, after, STREAM_PAGE_EVENT_COUNT, prefix) }
     }
 
     fn new(
@@ -125,7 +152,16 @@ impl Subscription {
     ) -> Self {
         let tail = service.find_tail(name);
         let key_range = prefix.as_ref().map(KeyRange::from_prefix);
-        Self { service: service.clone(), session, name: name.into(), after, limit, key_range, tail }
+        Self {
+            service: service.clone(),
+            session,
+            name: name.into(),
+            after,
+            limit,
+            key_range,
+            tail,
+            pager: None,
+        }
     }
 
     /// Returns the next page. It is empty after `KEEP_ALIVE_INTERVAL` without an event and after a retryable
@@ -146,6 +182,11 @@ impl Subscription {
 
     async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let result = self.read_page(deadline).await;
+        self.deliver_page(result)
+    }
+
+    /// Authorizes the delivery of a page, advances the position and applies the prefix.
+    fn deliver_page(&mut self, result: Result<FeedPage, RequestError>) -> Result<FeedPage, RequestError> {
         self.service.refresh_session(&mut self.session)?;
         self.session.authorize_access(&self.name, Access::Read)?;
         let mut page = result?;
@@ -163,13 +204,11 @@ impl Subscription {
         let mut tail = match tail.filter(|tail| tail.borrow().can_deliver_after(after)) {
             Some(tail) => tail,
             None => {
-                let page = self.fetch_page(0).await?;
+                let (page, is_short) = self.fetch_page(0).await?;
                 if page.events.is_empty() {
                     self.service.join_tail(&self.name, after)
                 } else {
                     // On a busy database no page is empty, so a short page also means "caught up".
-                    let size_bytes: usize = page.events.iter().map(|event| event.get_size_bytes()).sum();
-                    let is_short = page.events.len() < self.limit as usize && size_bytes < FEED_PAGE_BYTES;
                     self.tail = is_short.then(|| self.service.join_tail(&self.name, page.next_after));
                     return Ok(page);
                 }
@@ -183,18 +222,20 @@ impl Subscription {
         self.tail = Some(tail);
         match page {
             Some(mut page) => {
-                let size_bytes = page.events.iter().map(|event| event.get_size_bytes()).sum();
+                let size_bytes = page.get_size_bytes();
                 self.service.reserve_result(&mut page.reservation, size_bytes).await?;
                 Ok(page)
             }
             // The tail has failed, is outdated, has passed `after` or has not reached it. The shard gives the exact answer.
             None => {
-                self.fetch_page(deadline.saturating_duration_since(Instant::now()).as_millis() as u32).await
+                let wait_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as u32;
+                Ok(self.fetch_page(wait_ms).await?.0)
             }
         }
     }
 
-    async fn fetch_page(&self, wait_ms: u32) -> Result<FeedPage, RequestError> {
+    /// Returns the next page from the shard, and whether it ends at the end of the feed.
+    async fn fetch_page(&mut self, wait_ms: u32) -> Result<(FeedPage, bool), RequestError> {
         let request = ChangesRequest {
             after: Some(self.after),
             limit: self.limit,
@@ -202,17 +243,32 @@ impl Subscription {
             prefix: None,
             min_revision: 0,
         };
-        self.service.fetch_page(&self.session, &self.name, request).await
+        let Self { service, session, name, pager, .. } = self;
+        let Some(pager) = pager else {
+            let page = service.fetch_page(session, name, request).await?;
+            let is_short = page.is_short(self.limit);
+            return Ok((page, is_short));
+        };
+        let database = service.resolve_database(session, name, Access::Read).await?;
+        // Boxed, so that the future of an idle stream stays small.
+        Box::pin(pager.fetch_page(service, &database, request, service.create_stream_reservation(session)))
+            .await
     }
 
     fn copy_page(&self, window: &Window) -> Option<FeedPage> {
         let events = window.get_events_after(self.after)?.take(self.limit as usize);
-        let events: Vec<_> = events.cloned().collect();
-        Some(FeedPage { next_after: self.after + events.len() as u64, events, ..self.build_empty_page() })
+        let empty_page = self.build_empty_page();
+        let max_page_bytes =
+            if self.pager.is_some() { compute_max_page_bytes(&empty_page.reservation) } else { usize::MAX };
+        let events = take_page_events(events.cloned(), max_page_bytes);
+        Some(FeedPage { next_after: self.after + events.len() as u64, events, ..empty_page })
     }
 
     fn build_empty_page(&self) -> FeedPage {
-        let reservation = self.service.create_reservation(&self.session);
+        let reservation = match self.pager {
+            Some(_) => self.service.create_stream_reservation(&self.session),
+            None => self.service.create_reservation(&self.session),
+        };
         FeedPage { events: Vec::new(), next_after: self.after, reservation }
     }
 }

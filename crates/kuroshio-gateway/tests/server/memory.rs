@@ -35,7 +35,10 @@ fn build_stream_reads(key_count: usize, read_count: usize) -> Vec<stream_request
 }
 
 async fn wait_for_release(memory: &GatewayMemory) {
-    wait_until("all memory is released", async || memory.in_flight.get_reserved_bytes() == 0).await;
+    wait_until("all memory is released", async || {
+        memory.in_flight.get_reserved_bytes() + memory.stream_pages.get_reserved_bytes() == 0
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -104,10 +107,14 @@ async fn unread_replies_of_every_protocol_are_reserved() {
     let wait_for_reservation = async || {
         wait_until("a reply is reserved", async || memory.in_flight.get_reserved_bytes() >= 4 << 20).await
     };
+    // The page of the only stream has a sixteenth of the 18 MiB for bulk reservations.
+    let wait_for_page = async || {
+        wait_until("a page is reserved", async || memory.stream_pages.get_reserved_bytes() >= 1 << 20).await
+    };
 
     let request = fixture.gateway.build_request(Method::GET, "/v1/databases/game/changes?after=0");
     let events = request.header("accept", "text/event-stream").send().await.unwrap();
-    wait_for_reservation().await;
+    wait_for_page().await;
     drop(events);
     wait_for_release(&memory).await;
 
@@ -120,7 +127,7 @@ async fn unread_replies_of_every_protocol_are_reserved() {
     let request = v1::ChangesRequest { database: "game".into(), after: Some(0), ..Default::default() };
     let pages =
         fixture.stub.watch_changes(authorize_request(ADMIN_TOKEN, request)).await.unwrap().into_inner();
-    wait_for_reservation().await;
+    wait_for_page().await;
     let events = pages.flat_map(|page| futures::stream::iter(page.unwrap().events));
     assert_eq!(
         events.map(|event| event.sequence).take(401).collect::<Vec<_>>().await,

@@ -1,0 +1,117 @@
+//! The memory of event streams and watches.
+//!
+//! A stream holds a page for as long as its client takes to read it, and then fetches the next. So slow streams would
+//! keep any budget full. They have their own, which no read or commit uses, and a page takes only a fraction of what
+//! its token may still reserve. Many slow streams therefore hold small pages, and leave memory for further streams.
+
+use std::sync::Arc;
+
+use kuroshio_budget::{ByteBudget, Reservation};
+use kuroshio_control::AuthorizedDatabase;
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
+use kuroshio_proto::{ChangesRequest, Operation, RequestError, Response};
+
+use super::feed_tail::SharedEvent;
+use super::query::{WaitQueues, fit_reservation, get_max_result_bytes};
+use super::{FeedPage, Service, Session, describe_unexpected_response};
+
+/// A page of several events takes at most one part in this many of the memory that its token may still reserve.
+const PAGE_DIVISOR: usize = 16;
+
+pub(super) struct StreamMemory {
+    pub budget: Arc<ByteBudget>,
+    /// Separate from those of reads, which would otherwise wait behind the streams of their token.
+    pub wait_queues: WaitQueues,
+}
+
+impl StreamMemory {
+    pub fn new(budget: Arc<ByteBudget>) -> Self {
+        Self { budget, wait_queues: WaitQueues::new() }
+    }
+}
+
+impl Service {
+    /// Returns an empty reservation in the session's share of the memory of streams.
+    pub fn create_stream_reservation(&self, session: &Session) -> Reservation {
+        self.stream_memory.budget.create_reservation(self.identify_holder(session))
+    }
+}
+
+/// Returns the size at which a page ends that `reservation` will hold.
+pub(super) fn compute_max_page_bytes(reservation: &Reservation) -> usize {
+    (reservation.get_free_bulk_bytes() + reservation.get_size_bytes()) / PAGE_DIVISOR
+}
+
+/// Returns the first of `events`, and the following ones that fit in `max_page_bytes`.
+pub(super) fn take_page_events(
+    events: impl Iterator<Item = Arc<SharedEvent>>,
+    max_page_bytes: usize,
+) -> Vec<Arc<SharedEvent>> {
+    let mut size_bytes = 0;
+    let is_in_page = |event: &Arc<SharedEvent>| {
+        let is_first = size_bytes == 0;
+        size_bytes += event.get_size_bytes();
+        is_first || size_bytes <= max_page_bytes
+    };
+    events.take_while(is_in_page).collect()
+}
+
+/// Reads the pages of one stream from the shard. A request limits only the number of events, so that number follows
+/// from the size of the previous page's events.
+#[derive(Default)]
+pub(super) struct StreamPager {
+    mean_event_bytes: Option<usize>,
+}
+
+impl StreamPager {
+    /// Returns a page of at most `request.limit` events, and whether it ends at the end of the feed.
+    pub async fn fetch_page(
+        &mut self,
+        service: &Service,
+        database: &AuthorizedDatabase,
+        request: ChangesRequest,
+        mut reservation: Reservation,
+    ) -> Result<(FeedPage, bool), RequestError> {
+        let compute_limit = |page_bytes: usize| {
+            let event_count =
+                self.mean_event_bytes.map_or(usize::MAX, |event_bytes| page_bytes / event_bytes);
+            event_count.clamp(1, request.limit as usize) as u32
+        };
+        let build_request =
+            |limit| ChangesRequest { limit, min_revision: database.min_revision, ..request.clone() };
+        let max_page_bytes = compute_max_page_bytes(&reservation);
+        let mut limit = compute_limit(max_page_bytes);
+        let large_operation = Operation::SmallChanges(build_request(limit));
+        // A long poll would hold the memory while it waits.
+        let is_reserved = request.wait_ms == 0
+            && get_max_result_bytes(&large_operation) <= reservation.get_free_bulk_bytes() / 2
+            && reservation.resize_to_bulk(get_max_result_bytes(&large_operation)).is_ok();
+        let response = if is_reserved {
+            service.fetch_reserved_result(database.route, large_operation, &mut reservation).await?
+        } else {
+            limit = compute_limit(max_page_bytes.min(SMALL_RESULT_BYTES / 4 * 3));
+            let operation = Operation::SmallChanges(build_request(limit));
+            match service.cluster.call_operation(database.route, &operation, service.request_timeout).await? {
+                Response::ResultTooLarge => {
+                    limit = 1;
+                    Response::Changes(
+                        service.fetch_changes(database, build_request(limit), &mut reservation).await?,
+                    )
+                }
+                response => fit_reservation(&mut reservation, response)?,
+            }
+        };
+        let Response::Changes(response) = response else {
+            return Err(describe_unexpected_response("a page of changes"));
+        };
+        let fetched_count = response.events.len();
+        let events = response.events.into_iter().map(SharedEvent::new);
+        let events = take_page_events(events, compute_max_page_bytes(&reservation));
+        let omitted_count = fetched_count - events.len();
+        let page = FeedPage { events, next_after: response.next_after - omitted_count as u64, reservation };
+        self.mean_event_bytes =
+            page.get_size_bytes().checked_div(page.events.len()).or(self.mean_event_bytes);
+        let is_last = omitted_count == 0 && page.is_short(limit);
+        Ok((page, is_last))
+    }
+}
