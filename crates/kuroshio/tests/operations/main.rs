@@ -10,6 +10,8 @@ mod formats;
 mod full_disk;
 mod load;
 mod memory;
+mod outcome_records;
 mod restart;
+mod slow_streams;
 mod tls;
 mod visibility;
