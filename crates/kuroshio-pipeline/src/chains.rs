@@ -10,7 +10,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use kuroshio_proto::{Key, KeyRange};
 
-use crate::evaluator::{Access, Evaluation, RowIterator, RowSource};
+use crate::evaluator::{Access, Evaluation, RowIterator, RowSource, ScanWork};
 use crate::format::row::Row;
 use crate::sequencer::StampedWork;
 
@@ -95,7 +95,9 @@ impl ChainGroup {
     pub fn evaluate_chains(&mut self) {
         for &index in &self.indexes {
             let StampedWork { work, versionstamp, .. } = &self.bundles[index];
-            let Ok(evaluation) = work.evaluate_work(&self.rows, *versionstamp, self.time_ms) else {
+            let Ok(evaluation) =
+                work.evaluate_work(&self.rows, *versionstamp, self.time_ms, &mut ScanWork::default())
+            else {
                 break;
             };
             self.rows.0.extend(evaluation.writes.iter().map(|(key, row)| (key.clone(), row.clone())));

@@ -20,6 +20,8 @@ pub struct PipelineConfig {
     pub max_database_job_count: usize,
     /// The store reads in a typical job. Work of at most this size is first tried on the event loop.
     pub job_read_count: usize,
+    /// The expired rows, or unapplied writes, that one step on the event loop passes or indexes; at least 1.
+    pub slice_row_count: usize,
     /// The keys in memory up to which a database also caches large values that were written and never read.
     pub max_small_row_count: usize,
     /// The number of bundles from which a batch's dependency chains are resolved by concurrent jobs.
@@ -43,6 +45,7 @@ impl Default for PipelineConfig {
             max_unapplied_bytes: 128 << 20,
             max_database_job_count: 8,
             job_read_count: 32,
+            slice_row_count: 2048,
             max_small_row_count: 16_384,
             parallel_bundle_count: usize::MAX,
             parallel_job_count: 4,

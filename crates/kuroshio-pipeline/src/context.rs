@@ -36,7 +36,7 @@ pub(crate) struct Context {
     /// The jobs that are ready or running.
     pub unfinished_job_count: usize,
     pub move_assignments: Vec<MoveAssignment>,
-    /// The databases whose move continues only after their batches are applied.
+    /// The databases in which a move, a read, evaluation or expiry continues only after their batches are applied.
     pub databases_awaiting_apply: BTreeSet<DatabaseId>,
     pub metrics: PipelineMetrics,
 }

@@ -1,13 +1,12 @@
 //! Evaluates one sequenced unit of work against the rows that earlier sequence numbers left.
 //!
 //! Evaluation is a pure function. It collects the writes without applying them, so a rejection has no effect.
-//! If it needs a row that is not in memory it names what is [`Missing`], and is repeated after the fetch.
+//! If it needs a row that is not in memory it names what is [`Missing`], and is repeated after the fetch. A range
+//! operation that lacks rows continues with those that it has, so that one round of fetches serves the whole bundle.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use itertools::{EitherOrBoth, Itertools};
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
 use kuroshio_proto::{
     Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyPart, KeyRange, Mutation, MutationResult,
@@ -15,6 +14,7 @@ use kuroshio_proto::{
 };
 
 use crate::format::row::{Row, RowValue};
+use crate::range_set::RangeSet;
 use crate::read::RangeDigest;
 
 /// Something that takes a sequence number and has a feed event.
@@ -26,8 +26,8 @@ pub(crate) enum Work {
     Expiry(Vec<Key>),
 }
 
-/// A request for the first `row_count` stored rows of `range`.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+/// A request for the first `row_count` live rows of `range`.
+#[derive(Debug)]
 pub(crate) struct RangeAccess {
     pub range: KeyRange,
     pub row_count: usize,
@@ -44,12 +44,29 @@ pub(crate) enum Access<'a> {
     Range(RangeAccess),
 }
 
-/// Data that an evaluation needs and that is not in memory.
-#[derive(Debug)]
-pub(crate) enum Missing {
+/// Data that an evaluation needs and that is not in memory. It is empty if the evaluation only used up its slice.
+#[derive(Debug, Default)]
+pub(crate) struct Missing {
     /// Keys, each with whether its value is needed.
-    Keys(Vec<(Key, bool)>),
-    Range(RangeAccess),
+    pub keys: Vec<(Key, bool)>,
+    pub ranges: Vec<RangeAccess>,
+}
+
+impl Missing {
+    fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.ranges.is_empty()
+    }
+}
+
+/// The work of the range operations of one evaluation, whether or not it completes.
+#[derive(Default)]
+pub(crate) struct ScanWork {
+    /// The length of `expired_keys` above which the evaluation stops.
+    pub slice_row_count: usize,
+    /// The visited rows, live or not.
+    pub row_count: usize,
+    /// The expired rows of the source that were visited. The caller hides them, so that each is visited once.
+    pub expired_keys: Vec<Key>,
 }
 
 /// The rows of a range in key order.
@@ -60,7 +77,7 @@ pub(crate) trait RowSource {
     /// Returns `None` if it is not known whether `key` has a row.
     fn get_row(&self, key: &[u8]) -> Option<Option<&Row>>;
 
-    /// Returns a key up to which the rows of the non-empty `range` are known, and those rows.
+    /// Returns a key up to which the live rows of the non-empty `range` are known, and rows that include them.
     fn scan_rows(&self, range: &KeyRange) -> (Key, RowIterator<'_>);
 }
 
@@ -70,8 +87,6 @@ pub(crate) struct Evaluation {
     pub outcome: Outcome,
     pub writes: BTreeMap<Key, Option<Row>>,
     pub size_change_bytes: i64,
-    /// The rows that range operations passed, live or not, as a measure of CPU time.
-    pub scanned_row_count: usize,
 }
 
 impl Evaluation {
@@ -143,6 +158,7 @@ impl Work {
         source: &impl RowSource,
         versionstamp: Versionstamp,
         time_ms: u64,
+        scan_work: &mut ScanWork,
     ) -> Result<Evaluation, Missing> {
         let mut transaction = Transaction {
             source,
@@ -151,7 +167,10 @@ impl Work {
             writes: BTreeMap::new(),
             size_change_bytes: 0,
             range_key_count: 0,
-            scanned_row_count: Cell::new(0),
+            scan_work,
+            missing: Missing::default(),
+            cleared_ranges: RangeSet::default(),
+            live_written_keys: None,
             popped_bytes: 0,
             failed_checks: Vec::new(),
             mutation_index: None,
@@ -161,12 +180,12 @@ impl Work {
             Self::Cancellation => Err(RejectionReason::Cancelled.into()),
             Self::Expiry(keys) => transaction.remove_overdue_keys(keys).map(|()| Vec::new()),
         };
-        let scanned_row_count = transaction.scanned_row_count.get();
         let Transaction { writes, size_change_bytes, mutation_index, .. } = transaction;
         match results {
+            _ if !transaction.missing.is_empty() => Err(transaction.missing),
             Ok(results) => {
                 let outcome = Outcome::Committed(Commit { versionstamp, time_ms, results });
-                Ok(Evaluation { outcome, writes, size_change_bytes, scanned_row_count })
+                Ok(Evaluation { outcome, writes, size_change_bytes })
             }
             Err(Abort::Rejected(reason)) => {
                 let sequence = versionstamp.sequence;
@@ -179,7 +198,7 @@ impl Work {
                     mutation_index,
                     failed_checks,
                 });
-                Ok(Evaluation { outcome, writes: BTreeMap::new(), size_change_bytes: 0, scanned_row_count })
+                Ok(Evaluation { outcome, writes: BTreeMap::new(), size_change_bytes: 0 })
             }
             Err(Abort::Missing(missing)) => Err(missing),
         }
@@ -199,13 +218,7 @@ impl From<RejectionReason> for Abort {
 
 impl Abort {
     fn for_missing_key(key: &Key, needs_value: bool) -> Self {
-        Self::Missing(Missing::Keys(vec![(key.clone(), needs_value)]))
-    }
-
-    /// Fails if there is any missing key, so that one fetch loads them all.
-    fn require_keys<'a>(missing_keys: impl Iterator<Item = &'a Key>, needs_value: bool) -> Result<(), Self> {
-        let keys: Vec<_> = missing_keys.map(|key| (key.clone(), needs_value)).collect();
-        if keys.is_empty() { Ok(()) } else { Err(Self::Missing(Missing::Keys(keys))) }
+        Self::Missing(Missing { keys: vec![(key.clone(), needs_value)], ranges: Vec::new() })
     }
 }
 
@@ -218,7 +231,13 @@ struct Transaction<'a, S> {
     size_change_bytes: i64,
     /// The live keys that count toward `MAX_RANGE_KEY_COUNT`.
     range_key_count: usize,
-    scanned_row_count: Cell<usize>,
+    scan_work: &'a mut ScanWork,
+    /// Once it is not empty the result is void, and evaluation continues only to find what else is missing.
+    missing: Missing,
+    /// The ranges in which `writes` replaces every live row of the source.
+    cleared_ranges: RangeSet,
+    /// The keys of the live rows in `writes`. Built by the first range operation.
+    live_written_keys: Option<BTreeSet<Key>>,
     popped_bytes: usize,
     failed_checks: Vec<FailedCheck>,
     mutation_index: Option<u32>,
@@ -267,7 +286,7 @@ impl<S: RowSource> Transaction<'_, S> {
                 })
             }
             Check::RangeUnchanged(token) => {
-                let rows = self.list_live_rows(&token.range, usize::MAX, false)?;
+                let rows = self.list_live_rows(&token.range, usize::MAX, false)?.0;
                 let mut digest = RangeDigest::default();
                 rows.iter().for_each(|(key, row)| digest.add_key(key, row.versionstamp));
                 self.count_range_keys(rows.len())?;
@@ -275,7 +294,7 @@ impl<S: RowSource> Transaction<'_, S> {
             }
             Check::CountAtMost { range, count } => {
                 let max_count = *count as usize;
-                let row_count = self.list_live_rows(range, max_count + 1, false)?.len();
+                let row_count = self.list_live_rows(range, max_count + 1, false)?.0.len();
                 self.count_range_keys(row_count.min(max_count))?;
                 row_count <= max_count
             }
@@ -300,10 +319,8 @@ impl<S: RowSource> Transaction<'_, S> {
             }
             Mutation::Delete { key } => self.write_row(key, None).map(|()| MutationResult::Empty),
             Mutation::DeleteRange { range } => {
-                let rows = self.list_live_rows(range, usize::MAX, false)?;
-                let keys: Vec<Key> = rows.into_iter().map(|(key, _)| key.clone()).collect();
-                self.count_range_keys(keys.len())?;
-                keys.iter().try_for_each(|key| self.write_row(key, None))?;
+                let (rows, listed_range) = self.list_live_rows(range, usize::MAX, false)?;
+                self.clear_range(&rows, listed_range)?;
                 Ok(MutationResult::Empty)
             }
             Mutation::Counter { key, operation, expiry } => {
@@ -330,46 +347,51 @@ impl<S: RowSource> Transaction<'_, S> {
                 Ok(MutationResult::Key(key))
             }
             Mutation::Pop { prefix, count, min_count, into } => {
-                let entries = self.pop_entries(prefix, *count as usize, *min_count as usize)?;
+                let rows = self.pop_rows(prefix, *count as usize, *min_count as usize)?;
                 if let Some(into) = into {
-                    self.move_entries(&entries, prefix, into)?;
+                    self.move_rows(&rows, prefix, into)?;
                 }
+                let entries = rows.iter().filter_map(|(key, row)| row.to_entry(key)).collect();
                 Ok(MutationResult::Entries(entries))
             }
         }
     }
 
-    fn pop_entries(&mut self, prefix: &Key, count: usize, min_count: usize) -> Result<Vec<Entry>, Abort> {
-        let rows = self.list_live_rows(&KeyRange::from_prefix(prefix), count, true)?;
-        if rows.len() < min_count {
+    fn pop_rows(&mut self, prefix: &Key, count: usize, min_count: usize) -> Result<Vec<(Key, Row)>, Abort> {
+        let (rows, listed_range) = self.list_live_rows(&KeyRange::from_prefix(prefix), count, true)?;
+        if rows.len() < min_count && self.missing.is_empty() {
             return Err(RejectionReason::TooFewEntries.into());
         }
-        let popped_bytes = rows.iter().map(|(key, row)| key.len() + row.get_value_bytes()).sum::<usize>();
-        if self.popped_bytes + popped_bytes > MAX_RESULT_BYTES {
+        self.popped_bytes += rows.iter().map(|(key, row)| key.len() + row.get_value_bytes()).sum::<usize>();
+        if self.popped_bytes > MAX_RESULT_BYTES {
             return Err(RejectionReason::ResultTooLarge.into());
         }
-        Abort::require_keys(
-            rows.iter().filter(|(_, row)| row.get_value().is_none()).map(|(key, _)| *key),
-            true,
-        )?;
-        let entries: Vec<Entry> = rows.iter().filter_map(|(key, row)| row.to_entry(key)).collect();
-        self.popped_bytes += popped_bytes;
-        self.count_range_keys(entries.len())?;
-        entries.iter().try_for_each(|entry| self.write_row(&entry.key, None))?;
-        Ok(entries)
+        let omitted_rows = rows.iter().filter(|(_, row)| row.is_omitted());
+        self.missing.keys.extend(omitted_rows.map(|(key, _)| (key.clone(), true)));
+        self.clear_range(&rows, listed_range)?;
+        Ok(rows)
     }
 
-    /// All `entries` are already removed, so one may take the former key of another.
-    fn move_entries(&mut self, entries: &[Entry], prefix: &Key, into: &Key) -> Result<(), Abort> {
-        let keys: Vec<Key> =
-            entries.iter().map(|entry| into.append_bytes(&entry.key[prefix.len()..])).collect();
+    /// Deletes `rows`, which are all the live rows of `range`.
+    fn clear_range(&mut self, rows: &[(Key, Row)], range: KeyRange) -> Result<(), Abort> {
+        self.count_range_keys(rows.len())?;
+        self.cleared_ranges.add_range(range);
+        rows.iter().try_for_each(|(key, _)| self.write_row(key, None))
+    }
+
+    /// All `rows` are already removed, so one may take the former key of another.
+    fn move_rows(&mut self, rows: &[(Key, Row)], prefix: &Key, into: &Key) -> Result<(), Abort> {
+        let keys: Vec<Key> = rows.iter().map(|(key, _)| into.append_bytes(&key[prefix.len()..])).collect();
         if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
             return Err(RejectionReason::ResultTooLarge.into());
         }
-        Abort::require_keys(keys.iter().filter(|key| self.get_stored_row(key).is_err()), false)?;
-        for (key, entry) in keys.iter().zip(entries) {
+        for (key, (_, row)) in keys.iter().zip(rows) {
+            if self.get_stored_row(key).is_err() {
+                self.missing.keys.push((key.clone(), false));
+                self.writes.insert(key.clone(), None);
+            }
             self.require_absent_key(key)?;
-            self.write_value(key, entry.value.clone(), entry.expires_at_ms)?;
+            self.write_row(key, Some(Row { versionstamp: self.versionstamp, ..row.clone() }))?;
         }
         Ok(())
     }
@@ -391,39 +413,69 @@ impl<S: RowSource> Transaction<'_, S> {
         Ok(self.get_stored_row(key)?.filter(|row| row.is_live_at(self.time_ms)))
     }
 
-    /// Returns the first `limit` live rows of `range`. It stops one row after `MAX_RANGE_KEY_COUNT`.
+    /// Returns the first `limit` live rows of `range`, and the part of `range` that has no others. It stops one row
+    /// after `MAX_RANGE_KEY_COUNT`, and where the source's rows are missing.
     fn list_live_rows(
-        &self,
+        &mut self,
         range: &KeyRange,
         limit: usize,
         needs_values: bool,
-    ) -> Result<Vec<(&Key, &Row)>, Abort> {
+    ) -> Result<(Vec<(Key, Row)>, KeyRange), Abort> {
         if range.is_empty() {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), range.clone()));
         }
-        let limit = limit.min(MAX_RANGE_KEY_COUNT as usize + 1);
-        let (known_end, source_rows) = self.source.scan_rows(range);
-        let written_rows =
-            self.writes.range::<Key, _>((Bound::Included(&range.start), Bound::Excluded(&known_end)));
-        let rows: Vec<_> = source_rows
-            .merge_join_by(written_rows, |stored, written| stored.0.cmp(written.0))
-            .inspect(|_| self.scanned_row_count.update(|count| count + 1))
-            .filter_map(|merged| match merged {
-                EitherOrBoth::Left(stored) => Some(stored),
-                EitherOrBoth::Right((key, row)) | EitherOrBoth::Both(_, (key, row)) => {
-                    Some((key, row.as_ref()?))
+        let (limit, time_ms) = (limit.min(MAX_RANGE_KEY_COUNT as usize + 1), self.time_ms);
+        let written_keys = self.live_written_keys.get_or_insert_with(|| {
+            let live_writes = self.writes.iter().filter(|(_, row)| is_live(row.as_ref(), time_ms));
+            live_writes.map(|(key, _)| key.clone()).collect()
+        });
+        let mut written_rows = written_keys
+            .range::<Key, _>((Bound::Included(&range.start), Bound::Excluded(&range.end)))
+            .filter_map(|key| Some((key.clone(), self.writes[key].clone()?)))
+            .peekable();
+        // Returns whether `rows` has room for another row.
+        let mut add_written_rows = |rows: &mut Vec<_>, end: &Key| {
+            let earlier_rows = std::iter::from_fn(|| written_rows.next_if(|(key, _)| key < end));
+            rows.extend(earlier_rows.take(limit - rows.len()));
+            rows.len() < limit
+        };
+
+        let (mut rows, mut start) = (Vec::new(), range.start.clone());
+        'scan: while add_written_rows(&mut rows, &start) && start < range.end {
+            if let Some((_, cleared_end)) = self.cleared_ranges.find_range(&start) {
+                start = cleared_end.min(&range.end).clone();
+                continue;
+            }
+            let next_cleared = self.cleared_ranges.find_next_range(&start);
+            let end = next_cleared.map_or(&range.end, |(cleared_start, _)| cleared_start.min(&range.end));
+            let segment = KeyRange { start: start.clone(), end: end.clone() };
+            let (known_end, source_rows) = self.source.scan_rows(&segment);
+            if known_end == start {
+                self.missing.ranges.push(RangeAccess {
+                    range: segment,
+                    row_count: limit - rows.len(),
+                    needs_values,
+                });
+                break;
+            }
+            for (key, row) in source_rows {
+                if !add_written_rows(&mut rows, key) {
+                    break 'scan;
                 }
-            })
-            .filter(|(_, row)| row.is_live_at(self.time_ms))
-            .take(limit)
-            .collect();
-        if rows.len() < limit && known_end < range.end {
-            let range = KeyRange { start: known_end, end: range.end.clone() };
-            // Fetches grow geometrically, so that a long run of overdue rows takes few repetitions.
-            let row_count = (limit - rows.len()).max(self.scanned_row_count.get());
-            return Err(Abort::Missing(Missing::Range(RangeAccess { range, row_count, needs_values })));
+                self.scan_work.row_count += 1;
+                if !row.is_live_at(time_ms) {
+                    self.scan_work.expired_keys.push(key.clone());
+                    if self.scan_work.expired_keys.len() > self.scan_work.slice_row_count {
+                        return Err(Abort::Missing(Missing::default()));
+                    }
+                } else if !self.writes.contains_key(key) {
+                    rows.push((key.clone(), row.clone()));
+                }
+            }
+            start = known_end;
         }
-        Ok(rows)
+        let end = rows.last().filter(|_| rows.len() == limit).map_or(start, |(key, _)| key.get_successor());
+        Ok((rows, KeyRange { start: range.start.clone(), end }))
     }
 
     fn count_range_keys(&mut self, key_count: usize) -> Result<(), RejectionReason> {
@@ -451,10 +503,21 @@ impl<S: RowSource> Transaction<'_, S> {
         let old_row = self.get_stored_row(key)?;
         if old_row.is_some() || row.is_some() {
             self.size_change_bytes += get_quota_bytes(row.as_ref()) - get_quota_bytes(old_row);
+            if let Some(keys) = &mut self.live_written_keys {
+                if is_live(row.as_ref(), self.time_ms) {
+                    keys.insert(key.clone());
+                } else {
+                    keys.remove(key);
+                }
+            }
             self.writes.insert(key.clone(), row);
         }
         Ok(())
     }
+}
+
+fn is_live(row: Option<&Row>, time_ms: u64) -> bool {
+    row.is_some_and(|row| row.is_live_at(time_ms))
 }
 
 fn get_counter(row: &Row) -> Option<i64> {

@@ -1,26 +1,41 @@
 //! Reads the rows that a batch needs from a store snapshot.
 //!
 //! Large values are omitted where evaluation needs only a row's metadata, and once a prefetch has reached its
-//! memory limit. Evaluation requests an omitted value again if it needs it.
+//! memory limit. A range ends early at that limit, or after one slice of expired rows, which are never loaded.
+//! Evaluation requests what it still needs.
 
 use std::ops::ControlFlow;
 
+use indexmap::IndexMap;
 use kuroshio_proto::{Key, KeyRange};
 use kuroshio_storage::{Direction, ReadError};
 
-use crate::evaluator::RangeAccess;
-use crate::format::layout::{Section, StoreView};
+use crate::evaluator::{Missing, RangeAccess};
+use crate::format::layout::{ScanAllowance, StoreView};
 use crate::format::row::Row;
-use crate::overlay::Overlay;
+use crate::overlay::{Overlay, SLOT_OVERHEAD_BYTES};
 
-/// The size of the large values that a prefetch or a range fetch keeps.
-const MAX_KEPT_VALUE_BYTES: usize = 1 << 20;
-/// The rows that a range fetch reads at least, so that consecutive pops share one scan.
-const MIN_RANGE_ROW_COUNT: usize = 64;
+/// The rows up to which a range fetch reads ahead, so that consecutive pops share one scan.
+const READ_AHEAD_ROW_COUNT: usize = 64;
 /// The factor by which the fetches of a batch with many keys exceed the configured size, to save hand-offs.
 const MAX_FETCH_GROWTH: usize = 4;
 /// The scanned rows that cost as much as one point read.
 pub(crate) const ROWS_PER_READ: usize = 8;
+
+/// The parameters that the fetches of one round share.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct FetchOptions {
+    /// Whether an evaluation is blocked on the keys, so that no needed value may be omitted.
+    pub is_required: bool,
+    /// No bundle with an earlier commit time is evaluated any more.
+    pub time_ms: u64,
+    /// Whether the applied state may hold rows that are expired at `time_ms`.
+    pub has_expired_rows: bool,
+    /// The memory of the requested rows. Each range gets the key of one row in any case.
+    pub max_bytes: usize,
+    /// The memory of the rows that are read ahead, for each range.
+    pub read_ahead_bytes: usize,
+}
 
 /// The store reads of one job, and their results.
 #[derive(Debug, Default)]
@@ -28,36 +43,38 @@ pub(crate) struct Fetch {
     /// Keys, each with whether its value is needed.
     keys: Vec<(Key, bool)>,
     ranges: Vec<RangeAccess>,
-    /// Whether an evaluation is blocked on `keys`, so that no needed value may be omitted.
-    is_required: bool,
+    /// Its `max_bytes` is the share of `keys`, and of each range.
+    options: FetchOptions,
     key_rows: Vec<Option<Row>>,
-    /// The scanned part of each range, with its rows.
+    key_value_bytes: usize,
+    /// The scanned part of each range, with its live rows.
     range_rows: Vec<(KeyRange, Vec<(Key, Row)>)>,
+    range_bytes: usize,
 }
 
 impl Fetch {
     /// Divides the reads into fetches of `read_count` to `MAX_FETCH_GROWTH * read_count` reads.
     pub fn plan_fetches(
-        keys: Vec<(Key, bool)>,
-        ranges: impl IntoIterator<Item = RangeAccess>,
-        is_required: bool,
+        Missing { keys, ranges }: Missing,
+        mut options: FetchOptions,
         read_count: usize,
     ) -> Vec<Self> {
         let mut fetches: Vec<Self> = Vec::new();
         let key_count =
             (keys.len() / MAX_FETCH_GROWTH).min(read_count * MAX_FETCH_GROWTH).max(read_count).max(1);
+        let ranges = merge_accesses(ranges);
+        options.max_bytes /= (keys.len().div_ceil(key_count) + ranges.len()).max(1);
         let mut keys = keys.into_iter();
         while keys.len() > 0 {
             let keys = keys.by_ref().take(key_count).collect();
-            fetches.push(Self { keys, is_required, ..Self::default() });
+            fetches.push(Self { keys, options, ..Self::default() });
         }
-        for mut access in ranges {
-            access.row_count = access.row_count.max(MIN_RANGE_ROW_COUNT);
+        for access in ranges {
             match fetches.last_mut() {
-                Some(fetch) if fetch.count_reads() + access.row_count / ROWS_PER_READ <= read_count => {
+                Some(fetch) if fetch.count_reads() + count_range_reads(&access) <= read_count => {
                     fetch.ranges.push(access);
                 }
-                _ => fetches.push(Self { ranges: vec![access], ..Self::default() }),
+                _ => fetches.push(Self { ranges: vec![access], options, ..Self::default() }),
             }
         }
         fetches
@@ -65,61 +82,102 @@ impl Fetch {
 
     /// Estimates the cost in point reads.
     pub fn count_reads(&self) -> usize {
-        self.keys.len() + self.ranges.iter().map(|access| access.row_count / ROWS_PER_READ).sum::<usize>()
+        self.keys.len() + self.ranges.iter().map(count_range_reads).sum::<usize>()
     }
 
     pub fn has_ranges(&self) -> bool {
         !self.ranges.is_empty()
     }
 
+    pub fn count_fetched_keys(&self) -> usize {
+        self.keys.len() + self.range_rows.iter().map(|(_, rows)| rows.len()).sum::<usize>()
+    }
+
+    /// Returns the memory of the results, without the keys that the requests name and are charged for.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.key_value_bytes + self.range_bytes
+    }
+
     /// Continues after the last completed read, if an earlier call failed with `NotCached`.
     pub fn read_rows(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
-        let mut kept_bytes = 0;
-        let mut limit_value = |mut row: Row, needs_value: bool| {
-            if needs_value && kept_bytes < MAX_KEPT_VALUE_BYTES {
-                kept_bytes += row.get_value_bytes();
-            } else {
-                row.omit_large_value();
-            }
-            row
-        };
+        let FetchOptions { is_required, max_bytes, time_ms, .. } = self.options;
         for (key, needs_value) in &self.keys[self.key_rows.len()..] {
-            let row = Row::load_record(view, key)?;
-            let keeps_value = self.is_required && *needs_value;
-            self.key_rows.push(if keeps_value { row } else { row.map(|row| limit_value(row, *needs_value)) });
+            let mut row = Row::load_record(view, key)?;
+            if let Some(row) = &mut row {
+                if *needs_value && (is_required || self.key_value_bytes + row.get_value_bytes() <= max_bytes)
+                {
+                    self.key_value_bytes += row.get_value_bytes();
+                } else {
+                    row.omit_large_value();
+                }
+            }
+            self.key_rows.push(row);
         }
-        for RangeAccess { range, row_count, needs_values } in &self.ranges[self.range_rows.len()..] {
-            let (mut scanned, mut rows) = (range.clone(), Vec::new());
-            view.scan_section(
-                Section::Rows,
-                &range.start,
-                Some(&range.end),
-                Direction::Forward,
-                |key, record| {
-                    let key = Key(key.to_vec().into());
-                    if rows.len() == *row_count {
-                        scanned.end = key;
-                        return Ok(ControlFlow::Break(()));
-                    }
-                    rows.push((key, limit_value(Row::decode_record(record)?, *needs_values)));
-                    Ok(ControlFlow::Continue(()))
-                },
-            )?;
-            self.range_rows.push((scanned, rows));
+        let allowance = ScanAllowance::new(time_ms, 1);
+        while self.range_rows.len() < self.ranges.len() {
+            self.read_next_range(view, &allowance)?;
         }
         Ok(())
     }
 
-    /// Adds the results to `overlay`, pinned until `sequence`, and returns the number of keys.
-    pub fn insert_rows(self, overlay: &mut Overlay, sequence: u64) -> usize {
-        let mut key_count = self.keys.len();
+    fn read_next_range(&mut self, view: StoreView<'_>, allowance: &ScanAllowance) -> Result<(), ReadError> {
+        let RangeAccess { range, row_count, needs_values } = &self.ranges[self.range_rows.len()];
+        let (mut rows, mut end) = (Vec::new(), range.end.clone());
+        let (mut size_bytes, mut max_bytes) = (0, self.options.max_bytes);
+        let interrupted_end = view.scan_live_rows(range, Direction::Forward, allowance, |key, record| {
+            let (key, mut row) = (Key(key.to_vec().into()), Row::decode_record(record)?);
+            if rows.len() == *row_count {
+                max_bytes = max_bytes.min(size_bytes + self.options.read_ahead_bytes);
+            }
+            let fits = size_bytes + SLOT_OVERHEAD_BYTES + key.len() + row.get_value_bytes() <= max_bytes;
+            if rows.len() == READ_AHEAD_ROW_COUNT.max(*row_count) || !(fits || rows.is_empty()) {
+                end = key;
+                return Ok(ControlFlow::Break(()));
+            }
+            if !(*needs_values && fits) {
+                row.omit_large_value();
+            }
+            size_bytes +=
+                SLOT_OVERHEAD_BYTES + key.len() + row.get_value().map_or(0, |value| value.get_size_bytes());
+            rows.push((key, row));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        self.range_bytes += size_bytes;
+        self.range_rows
+            .push((KeyRange { start: range.start.clone(), end: interrupted_end.unwrap_or(end) }, rows));
+        Ok(())
+    }
+
+    /// Adds the results to `overlay`, pinned until `sequence`, and returns the written keys that it visited.
+    pub fn insert_rows(self, overlay: &mut Overlay, sequence: u64, slice_row_count: usize) -> usize {
         for ((key, _), row) in self.keys.iter().zip(self.key_rows) {
             overlay.insert_fetched_row(key, row, sequence);
         }
-        for (range, rows) in self.range_rows {
-            key_count += rows.len();
-            overlay.insert_fetched_range(range, rows, sequence);
-        }
-        key_count
+        let has_expired_rows = self.options.has_expired_rows;
+        (self.range_rows.into_iter())
+            .map(|(range, rows)| {
+                overlay.insert_fetched_range(range, rows, has_expired_rows, sequence, slice_row_count)
+            })
+            .sum()
     }
+}
+
+fn count_range_reads(access: &RangeAccess) -> usize {
+    access.row_count.max(READ_AHEAD_ROW_COUNT) / ROWS_PER_READ
+}
+
+/// Combines the accesses of each range, because consecutive pops take different rows.
+fn merge_accesses(accesses: Vec<RangeAccess>) -> Vec<RangeAccess> {
+    if accesses.len() < 2 {
+        return accesses;
+    }
+    let mut totals: IndexMap<KeyRange, (usize, bool), foldhash::fast::RandomState> = IndexMap::default();
+    for RangeAccess { range, row_count, needs_values } in accesses {
+        let total = totals.entry(range).or_default();
+        *total = (total.0 + row_count, total.1 || needs_values);
+    }
+    totals
+        .into_iter()
+        .map(|(range, (row_count, needs_values))| RangeAccess { range, row_count, needs_values })
+        .collect()
 }

@@ -35,6 +35,7 @@ mod maintenance;
 mod metrics;
 mod overlay;
 mod pipeline;
+mod range_set;
 mod read;
 mod recent_ids;
 mod record_limit;

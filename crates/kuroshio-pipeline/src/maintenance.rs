@@ -25,8 +25,9 @@ use crate::format::request_record::{
 const MAX_RECORD_COUNT: usize = 65_536;
 /// The size of the feed or request records that a run scans.
 const MAX_SCANNED_BYTES: u64 = 256 << 20;
-/// The size of the overdue keys of a run.
-const MAX_OVERDUE_KEY_BYTES: usize = 4 << 20;
+/// The number and the size of the overdue keys of a run. Later bundles of the database wait for their removal.
+const MAX_OVERDUE_KEY_COUNT: usize = 8000;
+const MAX_OVERDUE_KEY_BYTES: usize = 1 << 20;
 /// The size of the purged records that a run writes.
 const MAX_PURGE_WRITE_BYTES: usize = 1 << 20;
 const DESCRIPTOR_PAGE_COUNT: usize = 4096;
@@ -119,6 +120,8 @@ pub(crate) struct MaintenanceScan {
     applied: Descriptor,
     time_ms: u64,
     pub overdue_keys: Vec<Key>,
+    /// Whether further keys are overdue.
+    pub has_expiry_backlog: bool,
     pub plan: TrimPlan,
 }
 
@@ -132,7 +135,7 @@ impl MaintenanceScan {
             trimmed_request_bytes: 0,
             contents,
         };
-        Self { applied, time_ms, overdue_keys: Vec::new(), plan }
+        Self { applied, time_ms, overdue_keys: Vec::new(), has_expiry_backlog: false, plan }
     }
 
     pub fn scan_records(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
@@ -158,8 +161,10 @@ impl MaintenanceScan {
         let mut key_bytes = 0;
         view.scan_section(Section::Deadlines, &start, None, Direction::Forward, |suffix, _| {
             let (deadline_ms, key) = split_suffix(suffix)?;
-            let is_full = self.overdue_keys.len() == MAX_RECORD_COUNT || key_bytes > MAX_OVERDUE_KEY_BYTES;
+            let is_full =
+                self.overdue_keys.len() == MAX_OVERDUE_KEY_COUNT || key_bytes > MAX_OVERDUE_KEY_BYTES;
             if deadline_ms > self.time_ms || is_full {
+                self.has_expiry_backlog = deadline_ms <= self.time_ms;
                 self.plan.contents.earliest_deadline_ms = Some(deadline_ms);
                 return Ok(Break(()));
             }

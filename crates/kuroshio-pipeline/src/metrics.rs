@@ -17,6 +17,8 @@ pub struct PipelineMetrics {
     pub id_lookup_count: u64,
     /// Counter: keys that evaluation read from the store.
     pub fetched_key_count: u64,
+    /// Counter: rows in memory, live or not, that range operations and range reads visited on the event loop.
+    pub scanned_row_count: u64,
     /// Counter: evaluated batches.
     pub batch_count: u64,
     /// Counter: batches whose dependency chains were resolved by concurrent jobs.
@@ -53,6 +55,7 @@ impl PipelineMetrics {
             refused_count: self.refused_count + earlier.refused_count,
             id_lookup_count: self.id_lookup_count + earlier.id_lookup_count,
             fetched_key_count: self.fetched_key_count + earlier.fetched_key_count,
+            scanned_row_count: self.scanned_row_count + earlier.scanned_row_count,
             batch_count: self.batch_count + earlier.batch_count,
             parallel_batch_count: self.parallel_batch_count + earlier.parallel_batch_count,
             entry_count: self.entry_count + earlier.entry_count,

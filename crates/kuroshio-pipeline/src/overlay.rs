@@ -22,11 +22,9 @@ use crate::evaluator::{RowIterator, RowSource};
 use crate::format::descriptor::Header;
 use crate::format::row::Row;
 use crate::key_map::{InlineKey, KeyMap};
-use crate::read::RangeOverlay;
+use crate::read::{CaptureCost, RangeOverlay};
 
-const SLOT_OVERHEAD_BYTES: usize = 224;
-/// The covered ranges above which all are dropped, between two batches.
-const MAX_COVERED_RANGE_COUNT: usize = 4096;
+pub(crate) const SLOT_OVERHEAD_BYTES: usize = 224;
 /// The writes without a range access after which the ordered index is no longer maintained.
 const MAX_UNUSED_INDEX_WRITE_COUNT: usize = 100_000;
 
@@ -74,6 +72,8 @@ pub(crate) struct Overlay {
     first_undo_position: u64,
     /// The keys of the undo log in order. Built on demand, because point workloads do not need it.
     written_keys: Option<BTreeSet<Key>>,
+    /// The undo records before this position are not in `written_keys` yet.
+    indexed_undo_position: u64,
     unused_index_write_count: usize,
     coverage: Coverage,
     evictable_sequence: u64,
@@ -84,7 +84,7 @@ impl RowSource for Overlay {
     fn get_row(&self, key: &[u8]) -> Option<Option<&Row>> {
         match self.slots.get_value(key).and_then(|slot| slot.version.as_ref()) {
             Some(version) => Some(self.get_version_row(version)),
-            None => self.coverage.get_range_end(key).map(|_| None),
+            None => self.coverage.proves_absence(key).then_some(None),
         }
     }
 
@@ -105,7 +105,7 @@ impl Overlay {
         slot.is_value_read |= needs_value;
         if is_new {
             self.slot_bytes += SLOT_OVERHEAD_BYTES + key.len();
-            slot.version = self.coverage.get_range_end(key).map(|_| Version::default());
+            slot.version = self.coverage.proves_absence(key).then(Version::default);
             return slot.version.is_none();
         }
         slot.is_referenced = true;
@@ -140,17 +140,35 @@ impl Overlay {
         version.row.is_some()
     }
 
-    /// Adds all stored `rows` of the non-empty `range`, from a snapshot at or after `evictable_sequence`.
-    pub fn insert_fetched_range(&mut self, range: KeyRange, rows: Vec<(Key, Row)>, sequence: u64) {
-        self.coverage.add_range(range.clone());
-        for (key, row) in rows {
+    /// Adds the live stored `rows` of the non-empty `range`, from a snapshot at or after `evictable_sequence`. It
+    /// stops after `slice_row_count` written keys, which must be indexed, and returns their number.
+    pub fn insert_fetched_range(
+        &mut self,
+        mut range: KeyRange,
+        rows: Vec<(Key, Row)>,
+        has_expired_rows: bool,
+        sequence: u64,
+        slice_row_count: usize,
+    ) -> usize {
+        let mut written_keys: Vec<Key> =
+            self.iter_written_keys(&range).take(slice_row_count + 1).cloned().collect();
+        if written_keys.len() > slice_row_count {
+            range.end = written_keys.swap_remove(slice_row_count);
+        }
+        self.coverage.add_range(range.clone(), has_expired_rows);
+        for (key, row) in rows.into_iter().take_while(|(key, _)| *key < range.end) {
             let has_row = self.insert_fetched_row(&key, Some(row), sequence);
             self.coverage.update_key(&key, has_row);
         }
-        self.index_written_keys();
-        for key in iter_range(&self.written_keys, &range) {
+        for key in &written_keys {
             self.coverage.update_key(key, self.slots[&key[..]].get_row().is_some());
         }
+        written_keys.len()
+    }
+
+    /// Hides `keys`, whose rows are expired for every later bundle, from range operations.
+    pub fn hide_expired_keys(&mut self, keys: &[Key]) {
+        keys.iter().for_each(|key| self.coverage.remove_expired_key(key));
     }
 
     /// Caches an entry that was just read at the committed sequence number.
@@ -184,7 +202,8 @@ impl Overlay {
         let previous_deadline_ms = previous.row.as_ref().and_then(|row| row.expires_at_ms);
         self.slot_bytes += get_loaded_bytes(row.as_ref());
         self.slot_bytes -= get_loaded_bytes(previous.row.as_ref());
-        if row.is_some() != previous.row.is_some() {
+        // A row with a deadline may be hidden.
+        if row.is_some() != previous.row.is_some() || previous_deadline_ms.is_some() {
             self.coverage.update_key(key, row.is_some());
         }
         let mut undo_position = previous.undo_position;
@@ -217,43 +236,53 @@ impl Overlay {
         (!row.is_some_and(Row::is_omitted)).then_some(row)
     }
 
-    /// Copies what `read` needs besides a new snapshot to see the state of `committed`.
-    pub fn capture_range(&mut self, read: &RangeRead, committed: &Header) -> RangeOverlay {
-        let range = &read.range;
-        let mut captured = RangeOverlay { rows: Vec::new(), store_start: range.start.clone() };
-        if range.is_empty() {
-            return captured;
+    /// Copies what `read` needs besides a new snapshot to see the state of `committed`. Returns `None` if that
+    /// exceeds the slice of `cost`.
+    pub fn capture_range(
+        &mut self,
+        read: &RangeRead,
+        committed: &Header,
+        cost: &mut CaptureCost,
+    ) -> Option<RangeOverlay> {
+        let mut rows = Vec::new();
+        if read.range.is_empty() || committed.sequence <= self.evictable_sequence {
+            return Some(rows);
         }
-        let known_end = self.get_known_end(range);
-        captured.store_start =
-            self.coverage.iter_keys(&range.start, &known_end).next().unwrap_or(&known_end).clone();
-
-        self.index_written_keys();
-        let keys = iter_range(&self.written_keys, range);
-        let mut live_count = 0;
+        cost.passed_row_count += self.index_written_keys(cost.slice_row_count);
+        if !self.are_written_keys_indexed() {
+            return None;
+        }
+        let keys = self.iter_written_keys(&read.range);
+        let max_live_row_count = cost.live_row_count + read.limit as usize;
         for key in if read.reverse { Either::Left(keys.rev()) } else { Either::Right(keys) } {
-            let Some(row) = self.get_committed_row(key, committed.sequence) else {
-                captured.store_start = captured.store_start.min(key.clone());
-                continue;
-            };
-            captured.rows.push((key.clone(), row.cloned()));
-            live_count += u64::from(row.is_some_and(|row| row.is_live_at(committed.time_ms)));
-            if live_count > u64::from(read.limit) {
+            let row = self.get_committed_row(key, committed.sequence);
+            rows.extend(row.map(|row| (key.clone(), row.cloned())));
+            if row.flatten().is_some_and(|row| row.is_live_at(committed.time_ms)) {
+                cost.live_row_count += 1;
+            } else {
+                cost.passed_row_count += 1;
+            }
+            if cost.passed_row_count > cost.slice_row_count {
+                return None;
+            }
+            if cost.live_row_count > max_live_row_count {
                 break;
             }
         }
-        captured
+        Some(rows)
     }
 
     pub fn is_covered(&self, key: &Key) -> bool {
         self.coverage.get_range_end(key).is_some()
     }
 
+    pub fn get_covered_range_count(&self) -> usize {
+        self.coverage.get_range_count()
+    }
+
     /// Bounds the number of covered ranges. A partly resolved batch may still need them all.
-    pub fn limit_coverage(&mut self) {
-        if self.coverage.get_range_count() > MAX_COVERED_RANGE_COUNT {
-            self.coverage = Coverage::default();
-        }
+    pub fn limit_coverage(&mut self, max_step_count: usize) {
+        self.coverage.evict_empty_ranges(max_step_count);
     }
 
     /// Declares the versions up to `sequence`, the end of a batch, evictable.
@@ -293,7 +322,7 @@ impl Overlay {
             if !is_retained {
                 self.slot_bytes -= SLOT_OVERHEAD_BYTES + key.len() + get_loaded_bytes(slot.get_row());
                 if slot.get_row().is_some() {
-                    self.coverage.truncate_at(key);
+                    self.coverage.uncover_key(key);
                 }
             }
             is_retained
@@ -328,11 +357,29 @@ impl Overlay {
         self.coverage.get_range_end(&range.start).map_or(&range.start, |end| end.min(&range.end)).clone()
     }
 
-    fn index_written_keys(&mut self) {
+    /// Adds up to `max_key_count` keys of the undo log to the ordered index, newest first, and returns their number.
+    pub fn index_written_keys(&mut self, max_key_count: usize) -> usize {
         self.unused_index_write_count = 0;
-        self.written_keys.get_or_insert_with(|| {
-            self.undo_log.iter().map(|record| Key(record.key.to_vec().into())).collect()
+        let written_keys = self.written_keys.get_or_insert_with(|| {
+            self.indexed_undo_position = self.first_undo_position + self.undo_log.len() as u64;
+            BTreeSet::new()
         });
+        let end_index = self.indexed_undo_position.saturating_sub(self.first_undo_position) as usize;
+        let key_count = end_index.min(max_key_count);
+        let records = self.undo_log.range(end_index - key_count..end_index);
+        written_keys.extend(records.map(|record| Key(record.key.to_vec().into())));
+        self.indexed_undo_position -= key_count as u64;
+        key_count
+    }
+
+    pub fn are_written_keys_indexed(&self) -> bool {
+        self.written_keys.is_some() && self.indexed_undo_position <= self.first_undo_position
+    }
+
+    fn iter_written_keys(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &Key> {
+        let keys = self.written_keys.as_ref().filter(|_| self.are_written_keys_indexed());
+        keys.expect("the written keys are indexed")
+            .range::<Key, _>((Included(&range.start), Excluded(&range.end)))
     }
 }
 
@@ -348,13 +395,6 @@ fn get_or_insert_slot<'a>(
     }
     slot.pinned_sequence = slot.pinned_sequence.max(pinned_sequence);
     slot
-}
-
-fn iter_range<'a>(
-    keys: &'a Option<BTreeSet<Key>>,
-    range: &'a KeyRange,
-) -> impl DoubleEndedIterator<Item = &'a Key> {
-    keys.iter().flat_map(|keys| keys.range::<Key, _>((Included(&range.start), Excluded(&range.end))))
 }
 
 fn get_loaded_bytes(row: Option<&Row>) -> usize {

@@ -241,7 +241,7 @@ impl Pipeline {
         std::mem::take(&mut self.context.move_assignments)
     }
 
-    /// Returns whether a move waits for an apply, so that the host should apply committed entries without delay.
+    /// Returns whether work waits for an apply, so that the host should apply committed entries without delay.
     pub fn is_apply_urgent(&self) -> bool {
         !self.context.databases_awaiting_apply.is_empty()
     }

@@ -2,7 +2,7 @@
 //!
 //! The state at the leader's committed sequence number is a store snapshot with the committed, unapplied rows
 //! on top. Those rows are copied when the read starts, so the read can finish on any thread. A follower reads
-//! the snapshot alone.
+//! the snapshot alone, and so does a leader that has waited for the apply because there were too many such rows.
 
 use std::ops::ControlFlow;
 
@@ -17,12 +17,16 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::fetch::ROWS_PER_READ;
 use crate::format::descriptor::{Descriptor, Header};
-use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::format::layout::{KeySpace, ScanAllowance, StoreView};
 use crate::format::row::Row;
 use crate::job::convert_blocking_error;
 use crate::overlay::Overlay;
 use crate::request_export::read_request_ids;
 use crate::result_meter::{ResultLimit, ResultMeter};
+
+/// The interruptions after which each attempt of a read gets one more slice. The read then ends even if the store
+/// cannot remember what it has passed.
+const INTERRUPTIONS_PER_SLICE: usize = 16;
 
 /// Returns whether the revision of `database` in `snapshot` is above `max_revision`. It blocks.
 pub fn exceeds_revision(
@@ -37,7 +41,7 @@ pub fn exceeds_revision(
 
 /// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database has not
 /// moved and is not active at `request.min_revision` or later in that state, because only the leader can tell whether
-/// it exists.
+/// it exists. It also returns `None` after one slice of expired rows, so that the leader continues the read.
 pub fn serve_eventual_read(
     shard: ShardId,
     snapshot: &dyn StoreSnapshot,
@@ -51,9 +55,9 @@ pub fn serve_eventual_read(
     {
         return Ok(header.get_forwarding().map(ShardReply::Moved));
     }
-    let read = CapturedRead::capture_state(request, &mut Overlay::default(), &header, header.time_ms, limit);
+    let read = CapturedRead::without_overlay(request, &header, header.time_ms, limit);
     let output = read.execute_read(request, view).map_err(convert_blocking_error)?;
-    Ok(Some(ShardReply::Done(output.reply)))
+    Ok((!output.is_interrupted).then_some(ShardReply::Done(output.reply)))
 }
 
 /// A digest of a set of keys and their versionstamps. It does not depend on the direction of the scan.
@@ -73,12 +77,27 @@ impl RangeDigest {
     }
 }
 
-/// The committed rows that override a snapshot within one range.
-pub(crate) struct RangeOverlay {
-    /// In the direction of the read. They are complete as far as the read's limit can reach.
-    pub rows: Vec<(Key, Option<Row>)>,
-    /// Before this key the snapshot holds only tombstones and overridden rows.
-    pub store_start: Key,
+/// The committed rows that override a snapshot within one range, in the direction of the read. They are complete as
+/// far as the read's limit can reach.
+pub(crate) type RangeOverlay = Vec<(Key, Option<Row>)>;
+
+/// The rows of the overlay that the ranges of one read visited.
+#[derive(Default)]
+pub(crate) struct CaptureCost {
+    /// The limit of `passed_row_count`.
+    pub slice_row_count: usize,
+    pub live_row_count: usize,
+    /// The deleted, expired and uncommitted rows, and the keys that were indexed.
+    pub passed_row_count: usize,
+}
+
+/// What a read keeps between its attempts on the leader.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadAttempt {
+    /// Whether the applied state includes everything that was committed at the first attempt.
+    pub is_applied_state_current: bool,
+    /// The attempts that ended after their slices of expired rows.
+    pub interruption_count: usize,
 }
 
 /// The in-memory state that one read needs.
@@ -91,6 +110,7 @@ pub(crate) struct CapturedRead {
     key_rows: Vec<Option<Option<Row>>>,
     range_overlays: Vec<RangeOverlay>,
     limit: ResultLimit,
+    pub attempt: ReadAttempt,
 }
 
 /// The result of a read.
@@ -102,35 +122,49 @@ pub(crate) struct ReadOutput {
     pub entries: Vec<Option<Entry>>,
     /// Keys that are live in `reply` although their deadline has passed.
     pub overdue_keys: Vec<Key>,
+    /// Whether the read has no result, because it used its slices. Another attempt skips what this one passed.
+    pub is_interrupted: bool,
 }
 
 impl CapturedRead {
-    pub fn capture_state(
+    /// Returns a read of a snapshot whose state has `header`.
+    pub fn without_overlay(
         request: &ReadRequest,
-        overlay: &mut Overlay,
-        committed: &Header,
+        header: &Header,
         current_time_ms: u64,
         limit: ResultLimit,
     ) -> Self {
-        let capture_key =
-            |key: &Key| overlay.get_committed_row(key, committed.sequence).map(|row| row.cloned());
         Self {
-            sequence: committed.sequence,
-            time_ms: committed.time_ms,
+            sequence: header.sequence,
+            time_ms: header.time_ms,
             current_time_ms,
             limit,
-            key_rows: request.keys.iter().map(capture_key).collect(),
-            range_overlays: request
-                .ranges
-                .iter()
-                .map(|read| overlay.capture_range(read, committed))
-                .collect(),
+            key_rows: vec![None; request.keys.len()],
+            range_overlays: vec![Vec::new(); request.ranges.len()],
+            attempt: ReadAttempt::default(),
         }
+    }
+
+    /// Adds the rows by which `committed` differs from a new snapshot. Returns `None` if they exceed the slice of `cost`.
+    pub fn capture_overlay(
+        mut self,
+        request: &ReadRequest,
+        overlay: &mut Overlay,
+        committed: &Header,
+        cost: &mut CaptureCost,
+    ) -> Option<Self> {
+        for (read, rows) in request.ranges.iter().zip(&mut self.range_overlays) {
+            *rows = overlay.capture_range(read, committed, cost)?;
+        }
+        for (key, row) in request.keys.iter().zip(&mut self.key_rows) {
+            *row = overlay.get_committed_row(key, committed.sequence).map(|row| row.cloned());
+        }
+        Some(self)
     }
 
     /// Returns the memory of the captured rows of the ranges. They share their keys and values with the overlay.
     pub fn get_range_memory_bytes(&self) -> usize {
-        self.range_overlays.iter().map(|overlay| size_of_val(&overlay.rows[..])).sum()
+        self.range_overlays.iter().map(|overlay| size_of_val(&overlay[..])).sum()
     }
 
     /// Estimates the cost in point reads.
@@ -150,8 +184,19 @@ impl CapturedRead {
             return Ok(ReadOutput { reply, ..ReadOutput::default() });
         }
         let page_bytes = if request.is_unpaged { usize::MAX } else { READ_PAGE_BYTES };
-        let mut execution =
-            Execution { read: self, remaining_bytes: page_bytes, overdue_keys: Vec::new(), meter };
+        let (sequence, time_ms) = if self.attempt.is_applied_state_current {
+            Descriptor::load_record(view)
+                .map(|Descriptor { header, .. }| (header.sequence, header.time_ms))?
+        } else {
+            (self.sequence, self.time_ms)
+        };
+        let mut execution = Execution {
+            time_ms,
+            current_time_ms: self.current_time_ms,
+            remaining_bytes: page_bytes,
+            overdue_keys: Vec::new(),
+            meter,
+        };
         let mut entries = Vec::with_capacity(request.keys.len());
         for (key, captured) in request.keys.iter().zip(&self.key_rows) {
             let stored = if captured.is_none() { Row::load_record(view, key)? } else { None };
@@ -162,14 +207,22 @@ impl CapturedRead {
             }
             entries.push(entry);
         }
+        let allowance =
+            ScanAllowance::new(time_ms, 1 + self.attempt.interruption_count / INTERRUPTIONS_PER_SLICE);
         let ranges = request.ranges.iter().zip(&self.range_overlays);
-        let ranges = ranges
-            .map(|(read, overlay)| execution.read_range(read, overlay, view))
-            .collect::<Result<_, _>>()?;
+        let ranges = ranges.map(|(read, overlay)| execution.read_range(read, overlay, view, &allowance));
+        let Some(ranges) = ranges.collect::<Result<_, _>>()? else {
+            return Ok(ReadOutput { is_interrupted: true, ..ReadOutput::default() });
+        };
         let cacheable_entries = if view.mode == ReadMode::CachedOnly { entries.clone() } else { Vec::new() };
-        let response = ReadResponse { sequence: self.sequence, time_ms: self.time_ms, entries, ranges };
+        let response = ReadResponse { sequence, time_ms, entries, ranges };
         let reply = execution.meter.encode_response(Response::Read(response));
-        Ok(ReadOutput { reply, entries: cacheable_entries, overdue_keys: execution.overdue_keys })
+        Ok(ReadOutput {
+            reply,
+            entries: cacheable_entries,
+            overdue_keys: execution.overdue_keys,
+            is_interrupted: false,
+        })
     }
 }
 
@@ -178,7 +231,8 @@ fn measure_entry(entry: &Entry) -> usize {
 }
 
 struct Execution<'a> {
-    read: &'a CapturedRead,
+    time_ms: u64,
+    current_time_ms: u64,
     remaining_bytes: usize,
     overdue_keys: Vec<Key>,
     meter: ResultMeter<'a>,
@@ -186,25 +240,24 @@ struct Execution<'a> {
 
 impl Execution<'_> {
     fn test_liveness(&mut self, key: &Key, row: &Row) -> bool {
-        let is_live = row.is_live_at(self.read.time_ms);
-        if is_live
-            && !row.is_live_at(self.read.current_time_ms)
-            && self.overdue_keys.len() < MAX_MUTATION_COUNT
-        {
+        let is_live = row.is_live_at(self.time_ms);
+        if is_live && !row.is_live_at(self.current_time_ms) && self.overdue_keys.len() < MAX_MUTATION_COUNT {
             self.overdue_keys.push(key.clone());
         }
         is_live
     }
 
+    /// Returns `None` if `allowance` ends first.
     fn read_range(
         &mut self,
         read: &RangeRead,
         overlay: &RangeOverlay,
         view: StoreView<'_>,
-    ) -> Result<RangeResult, ReadError> {
+        allowance: &ScanAllowance,
+    ) -> Result<Option<RangeResult>, ReadError> {
         let (mut entries, mut count, mut digest) = (Vec::new(), 0, RangeDigest::default());
         let mut last_key = None;
-        let flow = scan_merged_rows(read, overlay, view, |key, row| {
+        let flow = scan_merged_rows(read, overlay, view, allowance, |key, row| {
             if !self.test_liveness(key, row) {
                 return ControlFlow::Continue(());
             }
@@ -222,6 +275,7 @@ impl Execution<'_> {
             }
             ControlFlow::Continue(())
         })?;
+        let Some(flow) = flow else { return Ok(None) };
 
         let KeyRange { start, end } = read.range.clone();
         let (covered, remainder) = if flow.is_continue() {
@@ -233,45 +287,44 @@ impl Execution<'_> {
             let boundary = last_key.map_or_else(|| start.clone(), |key| key.get_successor());
             (KeyRange { start, end: boundary.clone() }, Some(KeyRange { start: boundary, end }))
         };
-        Ok(RangeResult {
+        Ok(Some(RangeResult {
             entries,
             count,
             remainder,
             token: RangeToken { range: covered, digest: digest.to_bytes() },
-        })
+        }))
     }
 }
 
-/// Visits the rows of the snapshot and of `overlay` in the direction of `read`, until `visitor` breaks.
+/// Visits the rows of the snapshot and of `overlay` in the direction of `read`, until `visitor` breaks. Returns
+/// `None` if `allowance` ends first.
 fn scan_merged_rows(
     read: &RangeRead,
     overlay: &RangeOverlay,
     view: StoreView<'_>,
+    allowance: &ScanAllowance,
     mut visitor: impl FnMut(&Key, &Row) -> ControlFlow<()>,
-) -> Result<ControlFlow<()>, ReadError> {
+) -> Result<Option<ControlFlow<()>>, ReadError> {
     let direction = if read.reverse { Direction::Reverse } else { Direction::Forward };
-    let mut overlay_rows = overlay.rows.iter().peekable();
+    let mut overlay_rows = overlay.iter().peekable();
     let mut flow = ControlFlow::Continue(());
-    view.scan_section(
-        Section::Rows,
-        &overlay.store_start,
-        Some(&read.range.end),
-        direction,
-        |stored_key, record| {
-            let is_reached =
-                |key: &Key| if read.reverse { &key[..] >= stored_key } else { &key[..] <= stored_key };
-            while let Some((key, row)) = overlay_rows.next_if(|(key, _)| is_reached(key)) {
-                flow = row.as_ref().map_or(flow, |row| visitor(key, row));
-                if flow.is_break() || key[..] == *stored_key {
-                    return Ok(flow);
-                }
+    let interrupted_end = view.scan_live_rows(&read.range, direction, allowance, |stored_key, record| {
+        let is_reached =
+            |key: &Key| if read.reverse { &key[..] >= stored_key } else { &key[..] <= stored_key };
+        while let Some((key, row)) = overlay_rows.next_if(|(key, _)| is_reached(key)) {
+            flow = row.as_ref().map_or(flow, |row| visitor(key, row));
+            if flow.is_break() || key[..] == *stored_key {
+                return Ok(flow);
             }
-            flow = visitor(&Key(stored_key.to_vec().into()), &Row::decode_record(record)?);
-            Ok(flow)
-        },
-    )?;
+        }
+        flow = visitor(&Key(stored_key.to_vec().into()), &Row::decode_record(record)?);
+        Ok(flow)
+    })?;
+    if interrupted_end.is_some() {
+        return Ok(None);
+    }
     if flow.is_continue() {
         flow = overlay_rows.try_for_each(|(key, row)| row.as_ref().map_or(flow, |row| visitor(key, row)));
     }
-    Ok(flow)
+    Ok(Some(flow))
 }

@@ -3,7 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use kuroshio_storage::{Direction, ReadError, ReadMode, ScanVisitor, StoreSnapshot, Table};
+use kuroshio_storage::{
+    Direction, GapIndex, LiveScan, LiveScanner, ReadError, ReadMode, ScanEnd, ScanLimits, ScanVisitor,
+    StoreSnapshot, Table,
+};
 use rocksdb::{DB, ReadOptions, ReadTier, Snapshot};
 use self_cell::self_cell;
 
@@ -18,6 +21,7 @@ struct SnapshotState<'a> {
     /// The options of point reads, by `ReadMode`. They refer to `snapshot`, so they are dropped first.
     point_options: [OnceLock<ReadOptions>; 3],
     snapshot: Snapshot<'a>,
+    gaps: Arc<GapIndex>,
 }
 
 impl SnapshotState<'_> {
@@ -43,11 +47,44 @@ self_cell!(
 );
 
 impl RocksSnapshot {
-    pub(crate) fn from_database(database: Arc<DB>) -> Self {
+    pub(crate) fn from_database(database: Arc<DB>, gaps: Arc<GapIndex>) -> Self {
         Self::new(database, |database| SnapshotState {
             point_options: Default::default(),
             snapshot: database.snapshot(),
+            gaps,
         })
+    }
+
+    fn iterate_range(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        mut options: ReadOptions,
+        visitor: &mut ScanVisitor<'_>,
+    ) -> Result<(), ReadError> {
+        if start >= end {
+            return Ok(());
+        }
+        let database = self.borrow_owner();
+        options.set_iterate_lower_bound(start);
+        options.set_iterate_upper_bound(end);
+        let mut iterator = database.raw_iterator_cf_opt(get_family(database, table), options);
+        match direction {
+            Direction::Forward => iterator.seek(start),
+            Direction::Reverse => iterator.seek_to_last(),
+        }
+        while let Some((key, value)) = iterator.item() {
+            if visitor(key, value).is_break() {
+                return Ok(());
+            }
+            match direction {
+                Direction::Forward => iterator.next(),
+                Direction::Reverse => iterator.prev(),
+            }
+        }
+        iterator.status().map_err(convert_read_error)
     }
 }
 
@@ -68,30 +105,34 @@ impl StoreSnapshot for RocksSnapshot {
         mode: ReadMode,
         visitor: &mut ScanVisitor<'_>,
     ) -> Result<(), ReadError> {
-        if start >= end {
-            return Ok(());
-        }
-        let database = self.borrow_owner();
         // Feed blocks are far larger than the blocks that they would evict, so they could not reuse that memory
         // until most of the cache was replaced. They are also read about once.
         let mode = if (table, mode) == (Table::Feed, ReadMode::Blocking) { ReadMode::Bulk } else { mode };
-        let mut options = self.borrow_dependent().build_read_options(mode);
-        options.set_iterate_lower_bound(start);
-        options.set_iterate_upper_bound(end);
-        let mut iterator = database.raw_iterator_cf_opt(get_family(database, table), options);
-        match direction {
-            Direction::Forward => iterator.seek(start),
-            Direction::Reverse => iterator.seek_to_last(),
-        }
-        while let Some((key, value)) = iterator.item() {
-            if visitor(key, value).is_break() {
-                return Ok(());
-            }
-            match direction {
-                Direction::Forward => iterator.next(),
-                Direction::Reverse => iterator.prev(),
-            }
-        }
-        iterator.status().map_err(convert_read_error)
+        self.iterate_range(
+            table,
+            start,
+            end,
+            direction,
+            self.borrow_dependent().build_read_options(mode),
+            visitor,
+        )
+    }
+
+    fn scan_live_rows(
+        &self,
+        scan: LiveScan<'_>,
+        visitor: &mut ScanVisitor<'_>,
+    ) -> Result<ScanEnd, ReadError> {
+        let state = self.borrow_dependent();
+        let scan_store =
+            &|start: &[u8], end: &[u8], max_skip_count: Option<usize>, visitor: &mut ScanVisitor<'_>| {
+                let mut options = state.build_read_options(scan.mode);
+                // RocksDB takes 0 for no limit.
+                options.set_max_skippable_internal_keys(max_skip_count.unwrap_or(0) as u64);
+                self.iterate_range(Table::Data, start, end, scan.direction, options, visitor)
+            };
+        let version = state.snapshot.sequence_number();
+        LiveScanner { scan, index: &state.gaps, version, limits: ScanLimits::default(), scan_store }
+            .visit_rows(visitor)
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kuroshio_storage::{
-    StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation, create_directory,
+    GapIndex, StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation, create_directory,
 };
 use parking_lot::Mutex;
 use rocksdb::{Cache, ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteOptions};
@@ -38,6 +38,8 @@ pub(crate) struct Progress {
 /// The state store of a node. The database closes when the store and all its snapshots are dropped.
 pub struct RocksStore {
     pub(crate) database: Arc<DB>,
+    /// Its versions are RocksDB's sequence numbers.
+    gaps: Arc<GapIndex>,
     pub(crate) progress: Mutex<Progress>,
     pub(crate) garbage: Mutex<[TableGarbage; Table::ALL.len()]>,
     /// The `write_count` at the start of the last flush. The lock is held during a flush, so that all
@@ -60,6 +62,7 @@ impl RocksStore {
         let database = DB::open_cf_descriptors(&database_options, path, families).map_err(convert_error)?;
         let store = Self {
             database: Arc::new(database),
+            gaps: Arc::default(),
             progress: Mutex::default(),
             garbage: Mutex::default(),
             flushed_write_count: Mutex::new(0),
@@ -95,7 +98,8 @@ fn build_write_options(has_range_deletion: bool) -> WriteOptions {
 
 impl StateStore for RocksStore {
     fn take_snapshot(&self) -> Arc<dyn StoreSnapshot> {
-        let create_snapshot = || Arc::new(RocksSnapshot::from_database(self.database.clone()));
+        let create_snapshot =
+            || Arc::new(RocksSnapshot::from_database(self.database.clone(), self.gaps.clone()));
         self.progress.lock().snapshot.get_or_insert_with(create_snapshot).clone()
     }
 
@@ -124,7 +128,12 @@ impl StateStore for RocksStore {
                 WriteOperation::DeleteRange(..) => {}
             }
         }
-        self.database.write_opt(encoded, &build_write_options(has_range_deletion)).map_err(convert_error)?;
+        self.gaps.track_write(batch, || {
+            self.database
+                .write_opt(encoded, &build_write_options(has_range_deletion))
+                .map_err(convert_error)?;
+            Ok::<_, StorageError>(self.database.latest_sequence_number())
+        })?;
         self.record_writes(written_bytes, batch.get_trimmed_ranges());
         let mut progress = self.progress.lock();
         progress.write_count += 1;

@@ -149,7 +149,7 @@ proptest! {
 
     #[test]
     fn both_stores_match_the_model(steps in vec(generate_step(), 1..300), seed: u64) {
-        let options = MemoryStoreOptions { seed, not_cached_probability: 0.1 };
+        let options = MemoryStoreOptions { seed, not_cached_probability: 0.1, ..Default::default() };
         let restart_store = |store: MemoryStore| MemoryStore::from_image(store.take_image(), options.clone());
         run_steps(&steps, MemoryStore::with_options(options.clone()), restart_store);
 

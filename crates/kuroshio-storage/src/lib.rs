@@ -1,12 +1,16 @@
 //! Durable state of a node: the Raft log that its shards share, and the interface of the ordered store.
 
 mod file_system;
+mod gap_index;
+mod live_scan;
 mod log;
 mod log_writer;
 mod memory_store;
 mod state_store;
 
 pub use file_system::*;
+pub use gap_index::GapIndex;
+pub use live_scan::*;
 pub use log::*;
 pub use log_writer::*;
 pub use memory_store::*;

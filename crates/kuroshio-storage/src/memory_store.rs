@@ -3,7 +3,7 @@
 //! Each table is a persistent ordered map, so a snapshot, a flush and a disk image cost one reference count.
 //! All injected faults derive from a seed.
 
-use std::ops::Bound;
+use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,8 +13,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::{
-    Direction, ReadError, ReadMode, ScanVisitor, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
-    WriteOperation,
+    Direction, GapIndex, LiveScan, LiveScanner, ReadError, ReadMode, ScanEnd, ScanLimits, ScanVisitor,
+    StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation,
 };
 
 /// The content of a [`MemoryStore`] at one moment. Cloning it takes constant time.
@@ -61,6 +61,10 @@ pub struct MemoryStoreOptions {
     /// The probability that a [`ReadMode::CachedOnly`] point read, or one step of such a scan, fails with
     /// [`ReadError::NotCached`].
     pub not_cached_probability: f64,
+    /// The probability that a step of a live scan meets a long run of tombstones, which this store does not keep.
+    pub tombstone_run_probability: f64,
+    /// The limits of live scans.
+    pub scan_limits: ScanLimits,
 }
 
 /// The operations of a [`MemoryStore`] into which an error can be injected.
@@ -77,7 +81,7 @@ pub enum StoreOperation {
 #[derive(Debug)]
 struct FaultInjector {
     random: SmallRng,
-    not_cached_probability: f64,
+    options: MemoryStoreOptions,
     pending_errors: Vec<(StoreOperation, StorageError)>,
 }
 
@@ -97,11 +101,21 @@ struct Versions {
     /// A uniform reservoir sample of `flushed` and the `unflushed_write_count` versions after it.
     sampled: MemoryStoreImage,
     unflushed_write_count: u64,
+    /// The version of `current` in `gaps`.
+    write_count: u64,
+    gaps: Arc<GapIndex>,
 }
 
 impl Versions {
     fn from_image(image: MemoryStoreImage) -> Self {
-        Self { current: image.clone(), flushed: image.clone(), sampled: image, unflushed_write_count: 0 }
+        Self {
+            current: image.clone(),
+            flushed: image.clone(),
+            sampled: image,
+            unflushed_write_count: 0,
+            write_count: 0,
+            gaps: Arc::default(),
+        }
     }
 }
 
@@ -133,7 +147,7 @@ impl MemoryStore {
     pub fn from_image(image: MemoryStoreImage, options: MemoryStoreOptions) -> Self {
         let faults = FaultInjector {
             random: SmallRng::seed_from_u64(options.seed),
-            not_cached_probability: options.not_cached_probability,
+            options,
             pending_errors: Vec::new(),
         };
         Self { versions: Mutex::new(Versions::from_image(image)), faults: Arc::new(Mutex::new(faults)) }
@@ -164,22 +178,32 @@ impl MemoryStore {
 
     /// Changes [`MemoryStoreOptions::not_cached_probability`], for existing snapshots too.
     pub fn set_not_cached_probability(&self, probability: f64) {
-        self.faults.lock().not_cached_probability = probability;
+        self.faults.lock().options.not_cached_probability = probability;
     }
 }
 
 impl StateStore for MemoryStore {
     fn take_snapshot(&self) -> Arc<dyn StoreSnapshot> {
-        Arc::new(MemorySnapshot { image: self.versions.lock().current.clone(), faults: self.faults.clone() })
+        let Versions { current, write_count, gaps, .. } = &*self.versions.lock();
+        Arc::new(MemorySnapshot {
+            image: current.clone(),
+            version: *write_count,
+            gaps: gaps.clone(),
+            faults: self.faults.clone(),
+        })
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
         let mut faults = self.faults.lock();
         faults.take_error(StoreOperation::Write)?;
         let mut versions = self.versions.lock();
-        for (table, operation) in batch.iter_operations() {
-            versions.current.apply_operation(table, operation);
-        }
+        versions.gaps.clone().track_write(batch, || {
+            for (table, operation) in batch.iter_operations() {
+                versions.current.apply_operation(table, operation);
+            }
+            versions.write_count += 1;
+            Ok::<_, StorageError>(versions.write_count)
+        })?;
         versions.unflushed_write_count += 1;
         if faults.random.random_range(0..=versions.unflushed_write_count) == 0 {
             versions.sampled = versions.current.clone();
@@ -190,7 +214,8 @@ impl StateStore for MemoryStore {
     fn flush_writes(&self) -> Result<(), StorageError> {
         self.faults.lock().take_error(StoreOperation::Flush)?;
         let mut versions = self.versions.lock();
-        *versions = Versions::from_image(versions.current.clone());
+        let (write_count, gaps) = (versions.write_count, versions.gaps.clone());
+        *versions = Versions { write_count, gaps, ..Versions::from_image(versions.current.clone()) };
         Ok(())
     }
 
@@ -202,14 +227,22 @@ impl StateStore for MemoryStore {
 
 struct MemorySnapshot {
     image: MemoryStoreImage,
+    version: u64,
+    gaps: Arc<GapIndex>,
     faults: Arc<Mutex<FaultInjector>>,
 }
 
 impl MemorySnapshot {
+    fn draw_tombstone_run(&self) -> bool {
+        let mut faults = self.faults.lock();
+        let probability = faults.options.tombstone_run_probability;
+        probability > 0.0 && faults.random.random_bool(probability)
+    }
+
     fn inject_read_faults(&self, mode: ReadMode) -> Result<(), ReadError> {
         let mut faults = self.faults.lock();
         faults.take_error(StoreOperation::Read)?;
-        let probability = faults.not_cached_probability;
+        let probability = faults.options.not_cached_probability;
         if mode == ReadMode::CachedOnly && probability > 0.0 && faults.random.random_bool(probability) {
             return Err(ReadError::NotCached);
         }
@@ -221,6 +254,27 @@ impl StoreSnapshot for MemorySnapshot {
     fn get_value(&self, table: Table, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         self.inject_read_faults(mode)?;
         Ok(self.image.tables[table as usize].get(key).cloned())
+    }
+
+    fn scan_live_rows(
+        &self,
+        scan: LiveScan<'_>,
+        visitor: &mut ScanVisitor<'_>,
+    ) -> Result<ScanEnd, ReadError> {
+        let scan_store =
+            &|start: &[u8], end: &[u8], max_skip_count: Option<usize>, visitor: &mut ScanVisitor<'_>| {
+                let mut result = Ok(());
+                self.scan_range(Table::Data, start, end, scan.direction, scan.mode, &mut |key, value| {
+                    if max_skip_count.is_some() && self.draw_tombstone_run() {
+                        result = Err(ReadError::NotCached);
+                        return ControlFlow::Break(());
+                    }
+                    visitor(key, value)
+                })?;
+                result
+            };
+        let limits = self.faults.lock().options.scan_limits;
+        LiveScanner { scan, index: &self.gaps, version: self.version, limits, scan_store }.visit_rows(visitor)
     }
 
     fn scan_range(

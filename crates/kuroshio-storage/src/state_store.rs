@@ -11,6 +11,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::{LiveScan, ScanEnd};
+
 /// A key space with its own access pattern. Writes are atomic across tables.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
@@ -191,6 +193,11 @@ pub trait StoreSnapshot: Send + Sync {
         mode: ReadMode,
         visitor: &mut ScanVisitor<'_>,
     ) -> Result<(), ReadError>;
+
+    /// Visits the unexpired rows of a range of [`Table::Data`]. A long run of tombstones or expired rows is passed
+    /// by one scan, and skipped by later ones.
+    fn scan_live_rows(&self, scan: LiveScan<'_>, visitor: &mut ScanVisitor<'_>)
+    -> Result<ScanEnd, ReadError>;
 }
 
 /// The ordered store of one node.

@@ -8,7 +8,6 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use itertools::Itertools;
 use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
 use kuroshio_proto::{Outcome, RejectionReason, RequestId, Response, Versionstamp};
 use kuroshio_storage::StorageError;
@@ -16,9 +15,8 @@ use kuroshio_storage::StorageError;
 use super::Database;
 use crate::chains::ChainGroup;
 use crate::context::Context;
-use crate::evaluator::{Access, Evaluation, Missing};
+use crate::evaluator::{Access, Evaluation, Missing, ScanWork};
 use crate::export::LoggedBatch;
-use crate::fetch::Fetch;
 use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
 use crate::format::entry::{BatchKind, Position};
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
@@ -32,18 +30,27 @@ use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
 
 /// The bundles, writes and range keys that a database evaluates before the other databases get a turn.
 const TURN_OPERATION_COUNT: usize = 8192;
+/// The operations that a row of a range or of a system bundle counts, because it also changes ordered indexes.
+const RANGE_ROW_OPERATION_COUNT: usize = 4;
 
 /// A stamped batch that is not completely evaluated.
 pub(super) struct UnresolvedBatch {
-    header: Header,
+    pub header: Header,
     bundles: Arc<Vec<StampedWork>>,
     final_effect: FinalEffect,
     outputs: Vec<GatedOutput>,
     max_record_bytes: u64,
     next_index: usize,
-    unfinished_task_count: usize,
+    pub unfinished_task_count: usize,
     /// The applied sequence number when the unfinished range fetches took their snapshot.
-    snapshot_sequence: Option<u64>,
+    pub snapshot_sequence: Option<u64>,
+    /// The rows of the unfinished fetches stay in memory until this number is applied.
+    pub pinned_sequence: u64,
+    /// The memory of the rows that are pinned until `pinned_sequence`.
+    pub fetched_bytes: usize,
+    /// The memory of the rows of the first round of fetches, once a bundle has needed another.
+    prefetched_bytes: usize,
+    pub fetched_range_count: usize,
     is_parallel_candidate: bool,
     /// The results of concurrent evaluation, by bundle index. Empty if evaluation is serial.
     evaluations: Vec<Option<Evaluation>>,
@@ -59,6 +66,7 @@ pub(super) struct EvaluatedBatch {
     pub logged_batch: Option<Box<LoggedBatch>>,
     bundle_count: u64,
     size_bytes: usize,
+    fetched_bytes: usize,
     /// Moved to the request table at commit.
     records: Vec<(RequestIndex, RequestRecord)>,
     requests: Vec<RequestIndex>,
@@ -73,10 +81,13 @@ impl Database {
         let mut operation_count = 0;
         while operation_count < TURN_OPERATION_COUNT {
             let is_resolvable = self.unapplied_bytes < context.config.max_unapplied_bytes
-                && self.unresolved_batches.front().is_some_and(|batch| batch.unfinished_task_count == 0);
-            if is_resolvable {
+                && self.unresolved_batches.front().is_some_and(|batch| batch.unfinished_task_count == 0)
+                && !self.is_fetch_memory_full(context);
+            if !self.range_fetches.is_empty() {
+                operation_count += RANGE_ROW_OPERATION_COUNT * (1 + self.insert_range_fetch(context));
+            } else if is_resolvable {
                 self.resolve_first_batch(&mut operation_count, context)?;
-            } else if !self.start_batch(context)? {
+            } else if !self.start_batch(&mut operation_count, context)? {
                 return Ok(false);
             }
         }
@@ -84,7 +95,11 @@ impl Database {
     }
 
     /// Cuts a batch and starts its fetches. Returns whether there was one.
-    fn start_batch(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+    fn start_batch(
+        &mut self,
+        operation_count: &mut usize,
+        context: &mut Context,
+    ) -> Result<bool, StorageError> {
         let may_start = if context.config.speculation {
             self.unresolved_batches.len() < context.config.max_unresolved_batch_count
         } else {
@@ -122,6 +137,10 @@ impl Database {
             });
         }
         self.unresolved_batches.push_back(UnresolvedBatch {
+            pinned_sequence: header.sequence,
+            fetched_bytes: 0,
+            prefetched_bytes: 0,
+            fetched_range_count: 0,
             header,
             is_parallel_candidate: bundles.len() >= context.config.parallel_bundle_count,
             bundles: Arc::new(bundles),
@@ -133,37 +152,9 @@ impl Database {
             snapshot_sequence: None,
             evaluations: Vec::new(),
         });
-        let fetches =
-            Fetch::plan_fetches(keys, ranges.into_iter().unique(), false, context.config.job_read_count);
-        self.start_fetches(self.unresolved_batches.len() - 1, fetches, context)?;
+        *operation_count += keys.len() + ranges.len();
+        self.start_fetches(self.unresolved_batches.len() - 1, Missing { keys, ranges }, false, context)?;
         Ok(true)
-    }
-
-    fn start_fetches(
-        &mut self,
-        batch_index: usize,
-        fetches: Vec<Fetch>,
-        context: &mut Context,
-    ) -> Result<(), StorageError> {
-        let batch = &mut self.unresolved_batches[batch_index];
-        batch.unfinished_task_count = fetches.len();
-        batch.snapshot_sequence =
-            fetches.iter().any(Fetch::has_ranges).then_some(self.applied.header.sequence);
-        let read_count = fetches.iter().map(Fetch::count_reads).sum();
-        let batch_number = self.resolved_batch_count + batch_index as u64;
-        fetches.into_iter().try_for_each(|fetch| {
-            self.dispatch_task(Task::Fetch { batch_number, fetch }, Some(read_count), context)
-        })
-    }
-
-    pub(super) fn complete_fetch(&mut self, batch_number: u64, fetch: Fetch, context: &mut Context) {
-        let batch = &mut self.unresolved_batches[(batch_number - self.resolved_batch_count) as usize];
-        context.metrics.fetched_key_count +=
-            fetch.insert_rows(&mut self.overlay, batch.header.sequence) as u64;
-        batch.unfinished_task_count -= 1;
-        if batch.unfinished_task_count == 0 && batch.snapshot_sequence.take().is_some() {
-            self.release_overlay_versions();
-        }
     }
 
     pub(super) fn complete_chains(&mut self, batch_number: u64, group: ChainGroup) {
@@ -174,7 +165,7 @@ impl Database {
         }
     }
 
-    fn release_overlay_versions(&mut self) {
+    pub(super) fn release_overlay_versions(&mut self) {
         let snapshot_sequences = self.unresolved_batches.iter().filter_map(|batch| batch.snapshot_sequence);
         self.overlay.release_versions(snapshot_sequences.fold(self.applied.header.sequence, u64::min));
     }
@@ -221,7 +212,7 @@ impl Database {
         while let Some(bundle) = batch.bundles.get(batch.next_index) {
             let evaluation = match batch.evaluations.get_mut(batch.next_index).and_then(Option::take) {
                 Some(evaluation) => Ok(evaluation),
-                None => bundle.work.evaluate_work(&self.overlay, bundle.versionstamp, batch.header.time_ms),
+                None => self.evaluate_bundle(bundle, batch.header.time_ms, operation_count, context),
             };
             let mut evaluation = match evaluation {
                 Ok(evaluation) => evaluation,
@@ -237,7 +228,8 @@ impl Database {
                 // Concurrent evaluation assumed that this bundle's writes apply.
                 batch.evaluations.clear();
             }
-            *operation_count += 1 + evaluation.writes.len() + evaluation.scanned_row_count;
+            let write_operation_count = if bundle.request.is_some() { 1 } else { RANGE_ROW_OPERATION_COUNT };
+            *operation_count += 1 + write_operation_count * evaluation.writes.len();
             self.record_evaluation(bundle, evaluation, first_sequence, max_size_bytes, &mut floors, context);
             batch.next_index += 1;
             let is_full = context.writer.builder.get_size_bytes() >= context.config.max_entry_bytes;
@@ -249,27 +241,57 @@ impl Database {
         let bundle_count = (batch.next_index - first_index) as u64;
         if batch.next_index == batch.bundles.len() {
             self.resolved_batch_count += 1;
-            self.overlay.limit_coverage();
+            self.overlay.limit_coverage(2 * batch.fetched_range_count + 1);
             self.evaluated.header = batch.header;
             self.write_batch(predecessor, bundle_count, floors, batch.final_effect, batch.outputs, context);
+            self.transfer_fetched_bytes(batch.prefetched_bytes + batch.fetched_bytes);
             return Ok(());
         }
         if bundle_count > 0 {
             self.evaluated.header =
                 Header { sequence: predecessor.sequence + bundle_count, ..batch.header.clone() };
             self.write_batch(predecessor, bundle_count, floors, FinalEffect::None, Vec::new(), context);
+            if batch.pinned_sequence <= self.evaluated.header.sequence {
+                self.transfer_fetched_bytes(std::mem::take(&mut batch.fetched_bytes));
+            }
         }
-        let (keys, range) = match missing {
-            Some(Missing::Keys(keys)) => (keys, None),
-            Some(Missing::Range(access)) => (Vec::new(), Some(access)),
-            None => (Vec::new(), None),
+        let Some(missing) = missing else {
+            self.unresolved_batches.push_front(batch);
+            return Ok(());
         };
-        for (key, needs_value) in &keys {
-            self.overlay.pin_key(key, *needs_value, batch.header.sequence);
+        // Each bundle of a batch may need a megabyte, so these rows are pinned only for the bundle that lacks them.
+        if batch.pinned_sequence == batch.header.sequence {
+            batch.prefetched_bytes += std::mem::take(&mut batch.fetched_bytes);
         }
-        *operation_count += keys.len() + range.as_ref().map_or(0, |access| access.row_count);
+        batch.pinned_sequence = batch.bundles[batch.next_index].versionstamp.sequence;
+        for (key, needs_value) in &missing.keys {
+            self.overlay.pin_key(key, *needs_value, batch.pinned_sequence);
+        }
+        *operation_count += 1 + missing.keys.len() + missing.ranges.len();
         self.unresolved_batches.push_front(batch);
-        self.start_fetches(0, Fetch::plan_fetches(keys, range, true, context.config.job_read_count), context)
+        self.start_fetches(0, missing, true, context)
+    }
+
+    /// Releases `size_bytes` of fetched rows when the newest evaluated batch is applied.
+    fn transfer_fetched_bytes(&mut self, size_bytes: usize) {
+        self.evaluated_batches.back_mut().expect("a batch was written").fetched_bytes += size_bytes;
+    }
+
+    fn evaluate_bundle(
+        &mut self,
+        bundle: &StampedWork,
+        time_ms: u64,
+        operation_count: &mut usize,
+        context: &mut Context,
+    ) -> Result<Evaluation, Missing> {
+        let mut scan_work =
+            ScanWork { slice_row_count: context.config.slice_row_count, ..ScanWork::default() };
+        let evaluation =
+            bundle.work.evaluate_work(&self.overlay, bundle.versionstamp, time_ms, &mut scan_work);
+        self.overlay.hide_expired_keys(&scan_work.expired_keys);
+        *operation_count += RANGE_ROW_OPERATION_COUNT * scan_work.row_count;
+        context.metrics.scanned_row_count += scan_work.row_count as u64;
+        evaluation
     }
 
     /// Adds the effects and the outcome of `bundle` to the overlay and to the writer's open batch.
@@ -420,6 +442,7 @@ impl Database {
             floors,
             bundle_count,
             size_bytes,
+            fetched_bytes: 0,
             requests: records.iter().map(|(index, _)| *index).collect(),
             records,
             outputs,
@@ -462,7 +485,8 @@ impl Database {
         for _ in 0..batch_count {
             let batch = self.evaluated_batches.pop_front().expect("an applied batch was evaluated");
             self.unapplied_bytes -= batch.size_bytes;
-            self.release_memory(batch.size_bytes, context);
+            self.fetched_bytes -= batch.fetched_bytes;
+            self.release_memory(batch.size_bytes + batch.fetched_bytes, context);
             self.requests.prefetch_requests(&batch.requests);
             for index in batch.requests {
                 let request = self.remove_request(index, context);
@@ -475,12 +499,14 @@ impl Database {
             }
             if batch.ends_maintenance {
                 self.maintenance_floors = None;
+                self.has_expiry_backlog = false;
             }
             self.applied = batch.descriptor;
         }
         if self.evaluated_batches.is_empty() {
             self.evaluated_batches.shrink_to(2);
             self.unresolved_batches.shrink_to(1);
+            self.range_fetches.shrink_to_fit();
         }
         self.release_overlay_versions();
         self.schedule_maintenance(context);

@@ -5,8 +5,10 @@
 
 mod admission;
 mod batches;
+mod fetches;
 mod moves;
 mod queries;
+mod reads;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,8 +18,10 @@ use kuroshio_storage::{ReadError, ReadMode, StorageError};
 
 use self::batches::{EvaluatedBatch, UnresolvedBatch};
 use self::moves::MoveState;
+use self::reads::WaitingReads;
 use crate::DatabaseLoad;
 use crate::context::{Context, PollKey};
+use crate::fetch::Fetch;
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::StoreView;
 use crate::gate::Query;
@@ -58,13 +62,18 @@ pub(crate) struct Database {
     /// The reorder buffer: fetches finish in any order, and only the first batch is resolved.
     unresolved_batches: VecDeque<UnresolvedBatch>,
     resolved_batch_count: u64,
+    /// The completed fetches of ranges that are not in the overlay yet, each with the number of its batch.
+    range_fetches: VecDeque<(u64, Fetch)>,
+    /// The memory of the rows that were fetched for unapplied batches.
+    fetched_bytes: usize,
     overlay: Overlay,
     /// The unapplied batches, of which the first `committed_batch_count` are committed.
     evaluated_batches: VecDeque<EvaluatedBatch>,
     committed_batch_count: usize,
     unapplied_bytes: usize,
 
-    ready_queries: Vec<Query>,
+    ready_queries: VecDeque<Query>,
+    waiting_reads: WaitingReads,
     long_polls: BTreeMap<PollKey, Query>,
     /// The jobs beyond `max_database_job_count`.
     waiting_jobs: VecDeque<PipelineJob>,
@@ -74,7 +83,11 @@ pub(crate) struct Database {
     /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not
     /// applied at the start.
     maintenance_floors: Option<Floors>,
+    /// Whether the latest maintenance run left overdue keys for the next one.
+    has_expiry_backlog: bool,
     move_state: Option<Box<MoveState>>,
+    /// Whether the database is in `Context::databases_awaiting_apply`.
+    awaits_apply: bool,
 
     in_flight_bytes: usize,
     accounted_cache_bytes: usize,
@@ -98,17 +111,22 @@ impl Database {
             sequencer: Sequencer::default(),
             unresolved_batches: VecDeque::new(),
             resolved_batch_count: 0,
+            range_fetches: VecDeque::new(),
+            fetched_bytes: 0,
             overlay: Overlay::default(),
             evaluated_batches: VecDeque::new(),
             committed_batch_count: 0,
             unapplied_bytes: 0,
-            ready_queries: Vec::new(),
+            ready_queries: VecDeque::new(),
+            waiting_reads: WaitingReads::default(),
             long_polls: BTreeMap::new(),
             waiting_jobs: VecDeque::new(),
             running_job_count: 0,
             inline_read_count: 0,
             maintenance_floors: None,
+            has_expiry_backlog: false,
             move_state: None,
+            awaits_apply: false,
             in_flight_bytes: 0,
             accounted_cache_bytes: 0,
             request_count: 0,
@@ -125,11 +143,22 @@ impl Database {
             self.dispatch_task(Task::LoadDescriptor(Descriptor::default()), Some(1), context)?;
         }
         let mut has_more_work = false;
-        if self.load_state == LoadState::Loaded && self.advance_move(context)? {
+        let is_served = self.load_state == LoadState::Loaded && self.advance_move(context)?;
+        if is_served {
             self.deduplicate_arrivals(context)?;
-            self.execute_queries(context)?;
+            has_more_work = self.execute_queries(context)?;
             self.start_due_maintenance(context)?;
-            has_more_work = self.evaluate_batches(context)?;
+            has_more_work |= self.evaluate_batches(context)?;
+        }
+        let awaits_apply = !self.evaluated_batches.is_empty()
+            && (!is_served
+                || self.has_read_awaiting_apply()
+                || self.has_expiry_backlog
+                || self.is_fetch_memory_full(context));
+        match (std::mem::replace(&mut self.awaits_apply, awaits_apply), awaits_apply) {
+            (false, true) => _ = context.databases_awaiting_apply.insert(self.id),
+            (true, false) => _ = context.databases_awaiting_apply.remove(&self.id),
+            _ => {}
         }
         self.account_cache(context);
         Ok(has_more_work)
@@ -144,6 +173,8 @@ impl Database {
     /// Returns whether [`Self::advance_stages`] may have work after a commit or an apply.
     pub fn has_queued_work(&self) -> bool {
         !(self.ready_queries.is_empty() && self.sequencer.is_empty() && self.unresolved_batches.is_empty())
+            || self.awaits_apply
+            || !self.waiting_reads.is_empty()
             || self.move_state.is_some()
             || self.committed.header.is_moving()
     }
@@ -239,13 +270,16 @@ impl Database {
             }
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
             Task::EvaluateChains { batch_number, group } => self.complete_chains(batch_number, group),
-            Task::Read { query, output, .. } => self.complete_read(query, output, is_inline, context),
+            Task::Read { query, read, output, .. } => {
+                self.complete_read(query, &read, output, is_inline, context)
+            }
             Task::ReadFeed { query, reply, .. }
             | Task::Lookup { query, reply, .. }
             | Task::ReadChunk { query, reply, .. } => {
                 self.answer_query(query, reply, context);
             }
             Task::ScanForMaintenance(scan) => {
+                self.has_expiry_backlog = scan.has_expiry_backlog;
                 for keys in scan.overdue_keys.chunks(MAX_MUTATION_COUNT).map(<[Key]>::to_vec) {
                     self.sequencer.push_input(Input::Expiry(keys, Vec::new()));
                 }

@@ -213,11 +213,6 @@ impl Database {
             context.move_assignments.push(assignment);
         }
         let awaits_apply = !is_served && !self.evaluated_batches.is_empty();
-        if awaits_apply {
-            context.databases_awaiting_apply.insert(self.id);
-        } else {
-            context.databases_awaiting_apply.remove(&self.id);
-        }
         if header.is_moving() || awaits_apply || !state.steps.is_empty() || !state.held_requests.is_empty() {
             self.move_state = Some(state);
         }
@@ -255,7 +250,8 @@ impl Database {
     }
 
     fn forward_requests(&mut self, forwarding: Forwarding, context: &mut Context) {
-        let mut queries = std::mem::take(&mut self.ready_queries);
+        let mut queries: Vec<_> =
+            self.waiting_reads.drain_queries().chain(self.ready_queries.drain(..)).collect();
         for input in self.sequencer.take_inputs().into_iter().chain(std::mem::take(&mut self.arrivals)) {
             match input {
                 Input::Request(index) => {

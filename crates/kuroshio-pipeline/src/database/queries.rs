@@ -3,8 +3,6 @@
 //! An answer that a newer leader could contradict waits for a read barrier. Only two answers are valid without
 //! one: an eventual read of an active database, and a feed page with events. Both need the request's `min_revision`.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use kuroshio_proto::{ChangesResponse, Consistency, RequestId, Response, Unknown, UnknownReason};
 use kuroshio_storage::StorageError;
@@ -17,14 +15,14 @@ use crate::gate::{
     encode_request_id_expired, encode_result, encode_unknown,
 };
 use crate::job::Task;
-use crate::read::{CapturedRead, ReadOutput};
+use crate::read::ReadAttempt;
 
 /// The size of in-memory feed records whose decoding costs as much as one point read.
 const FEED_BYTES_PER_READ: usize = 1024;
 
 impl Database {
     pub fn queue_query(&mut self, query: Query) {
-        self.ready_queries.push(query);
+        self.ready_queries.push_back(query);
     }
 
     pub fn expire_long_poll(&mut self, key: PollKey) {
@@ -40,14 +38,23 @@ impl Database {
         });
         for (key, query) in woken_polls {
             context.poll_timers.remove(&(key, self.id));
-            self.ready_queries.push(query);
+            self.ready_queries.push_back(query);
         }
     }
 
-    pub(super) fn execute_queries(&mut self, context: &mut Context) -> Result<(), StorageError> {
-        std::mem::take(&mut self.ready_queries)
-            .into_iter()
-            .try_for_each(|query| self.execute_query(query, context))
+    /// Returns `true` if it stopped after a slice of rows.
+    pub(super) fn execute_queries(&mut self, context: &mut Context) -> Result<bool, StorageError> {
+        let max_row_count = context.metrics.scanned_row_count + context.config.slice_row_count as u64;
+        while context.metrics.scanned_row_count < max_row_count {
+            let next_query = (self.waiting_reads.pop_read(self.applied.batch_count))
+                .or_else(|| Some((self.ready_queries.pop_front()?, ReadAttempt::default())));
+            let Some((query, attempt)) = next_query else {
+                self.ready_queries.shrink_to(4);
+                return Ok(false);
+            };
+            self.execute_query(query, attempt, context)?;
+        }
+        Ok(true)
     }
 
     pub(super) fn answer_query(&mut self, query: Query, reply: Bytes, context: &mut Context) {
@@ -57,25 +64,12 @@ impl Database {
         context.gate.send_reply(query.waiter, if is_fenced { encode_permission_denied() } else { reply });
     }
 
-    pub(super) fn complete_read(
+    fn execute_query(
         &mut self,
-        query: Query,
-        output: ReadOutput,
-        is_inline: bool,
+        mut query: Query,
+        attempt: ReadAttempt,
         context: &mut Context,
-    ) {
-        // The result of a job may be older than a version that was written and evicted meanwhile.
-        if is_inline {
-            output.entries.iter().flatten().for_each(|entry| self.overlay.cache_entry(entry));
-        }
-        if output.overdue_keys.is_empty() {
-            self.answer_query(query, output.reply, context);
-        } else {
-            self.sequencer.push_overdue_read(output.overdue_keys, query);
-        }
-    }
-
-    fn execute_query(&mut self, mut query: Query, context: &mut Context) -> Result<(), StorageError> {
+    ) -> Result<(), StorageError> {
         let header = &self.committed.header;
         let trimmed_sequence = self.committed.contents.feed_trimmed_sequence;
         let is_active = header.is_active_since(match &query.kind {
@@ -92,24 +86,10 @@ impl Database {
             QueryKind::Changes { .. } if is_active && header.settings.load_id.is_some() => {
                 encode_load_mismatch(true)
             }
-            QueryKind::Read { request, start_time_ms, is_small_only }
+            QueryKind::Read { request, .. }
                 if is_active && (query.is_confirmed || request.consistency == Consistency::Eventual) =>
             {
-                // A repeated read keeps its start time, so it waits for at most one system bundle.
-                let current_time_ms = match request.consistency {
-                    Consistency::Strong => *start_time_ms.get_or_insert(context.quorum_time_ms),
-                    Consistency::Eventual => header.time_ms,
-                };
-                let request = Arc::clone(request);
-                let requester = context.gate.get_requester(&query.waiter);
-                let limit = context.budget.node.build_result_limit(requester, *is_small_only);
-                let read =
-                    CapturedRead::capture_state(&request, &mut self.overlay, header, current_time_ms, limit);
-                query.cost_bytes += read.get_range_memory_bytes();
-                self.charge_memory(read.get_range_memory_bytes(), context);
-                let read_count = read.count_reads(&request);
-                let task = Task::Read { query, request, read, output: ReadOutput::default() };
-                return self.dispatch_task(task, Some(read_count), context);
+                return self.start_read(query, attempt, context);
             }
             QueryKind::Changes { request, deadline_us, .. } if is_active => match request.after {
                 Some(after) if (trimmed_sequence..header.sequence).contains(&after) => {

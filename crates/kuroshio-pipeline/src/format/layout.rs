@@ -2,13 +2,18 @@
 //!
 //! Integers are big-endian. A database has no state outside its 12-byte prefix.
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use kuroshio_proto::{DatabaseId, ShardId};
-use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot, Table};
+use kuroshio_proto::{DatabaseId, Key, KeyRange, ShardId};
+use kuroshio_storage::{
+    Direction, LiveScan, ReadError, ReadMode, ScanEnd, StorageError, StoreSnapshot, Table,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use super::row::Row;
 
 const PREFIX_BYTES: usize = 13;
 
@@ -99,6 +104,19 @@ pub(crate) fn split_suffix(suffix: &[u8]) -> Result<(u64, &[u8]), StorageError> 
 /// The result of visiting one record.
 pub(crate) type Visit = Result<ControlFlow<()>, StorageError>;
 
+/// The time at which the scans of one task judge deadlines, and the expired rows that they may pass together.
+pub(crate) struct ScanAllowance {
+    time_ms: u64,
+    slice_count: usize,
+    passed_row_count: Cell<usize>,
+}
+
+impl ScanAllowance {
+    pub fn new(time_ms: u64, slice_count: usize) -> Self {
+        Self { time_ms, slice_count, passed_row_count: Cell::new(0) }
+    }
+}
+
 /// Reads the records of one database from one snapshot.
 #[derive(Clone, Copy)]
 pub(crate) struct StoreView<'a> {
@@ -129,6 +147,35 @@ impl StoreView<'_> {
         self.scan_keys(section, &start, &end, direction, |key, value| visitor(&key[PREFIX_BYTES..], value))
     }
 
+    /// Visits the keys and records of the live rows of `range`. If `allowance` ends first, it returns the bound of
+    /// the scanned part.
+    pub fn scan_live_rows(
+        self,
+        range: &KeyRange,
+        direction: Direction,
+        allowance: &ScanAllowance,
+        mut visitor: impl FnMut(&[u8], &[u8]) -> Visit,
+    ) -> Result<Option<Key>, ReadError> {
+        let scan = LiveScan {
+            start: &self.key_space.build_key(Section::Rows, &range.start),
+            end: &self.key_space.build_key(Section::Rows, &range.end),
+            direction,
+            mode: self.mode,
+            time_ms: allowance.time_ms,
+            get_deadline_ms: Row::decode_deadline_ms,
+            slice_count: allowance.slice_count,
+            passed_row_count: &allowance.passed_row_count,
+        };
+        let mut result = Ok(());
+        let end = self.snapshot.scan_live_rows(scan, &mut |key, record| {
+            break_at_error(visitor(&key[PREFIX_BYTES..], record), &mut result)
+        })?;
+        result.map(|()| match end {
+            ScanEnd::Finished => None,
+            ScanEnd::Interrupted(key) => Some(Key(key[PREFIX_BYTES..].to_vec().into())),
+        })
+    }
+
     /// Visits the descriptors of this database and of the shard's later ones.
     pub fn scan_descriptors(
         self,
@@ -157,13 +204,15 @@ impl StoreView<'_> {
             end,
             direction,
             self.mode,
-            &mut |key, value| {
-                visitor(key, value).unwrap_or_else(|error| {
-                    result = Err(error.into());
-                    ControlFlow::Break(())
-                })
-            },
+            &mut |key, value| break_at_error(visitor(key, value), &mut result),
         )?;
         result
     }
+}
+
+fn break_at_error(visit: Visit, result: &mut Result<(), ReadError>) -> ControlFlow<()> {
+    visit.unwrap_or_else(|error| {
+        *result = Err(error.into());
+        ControlFlow::Break(())
+    })
 }

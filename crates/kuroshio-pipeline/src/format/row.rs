@@ -86,6 +86,11 @@ impl Row {
         Ok(Self { value: RowValue::Loaded(value), versionstamp, expires_at_ms })
     }
 
+    /// A malformed record has no deadline, so that its reader reports the error.
+    pub fn decode_deadline_ms(record: &[u8]) -> Option<u64> {
+        Reader(record).read_value::<(Versionstamp, Option<u64>)>().ok()?.1
+    }
+
     pub fn load_record(view: StoreView<'_>, key: &[u8]) -> Result<Option<Self>, ReadError> {
         Ok(view.get_record(Section::Rows, key)?.map(|record| Self::decode_record(&record)).transpose()?)
     }

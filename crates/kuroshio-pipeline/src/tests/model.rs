@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kuroshio_proto::*;
-use kuroshio_storage::{MemoryStore, MemoryStoreOptions, StateStore, Table};
+use kuroshio_storage::{MemoryStore, MemoryStoreOptions, ScanLimits, StateStore, Table};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -86,12 +86,21 @@ impl Simulation {
             max_unapplied_bytes: generator.choose_value(&[2000, 1 << 20, 1 << 20]),
             max_database_job_count: generator.choose_value(&[1, 8]),
             job_read_count: generator.choose_value(&[1, 32]),
+            slice_row_count: generator.choose_value(&[1, 4, 2048]),
             max_small_row_count: generator.choose_value(&[0, 0, 8, 1000]),
             parallel_bundle_count: generator.choose_value(&[2, usize::MAX]),
             parallel_job_count: 3,
         };
         let not_cached_probability = generator.choose_value(&[0.0, 0.2, 1.0]);
-        let store = MemoryStore::with_options(MemoryStoreOptions { seed, not_cached_probability });
+        let store = MemoryStore::with_options(MemoryStoreOptions {
+            seed,
+            not_cached_probability,
+            tombstone_run_probability: generator.choose_value(&[0.0, 0.2]),
+            scan_limits: ScanLimits {
+                run_row_count: generator.choose_value(&[0, 1, 128]),
+                slice_row_count: generator.choose_value(&[1, 3, 16_384]),
+            },
+        });
         let budget = NodeBudget::with_limits(1 << 30, generator.choose_value(&[0, 20_000, 1 << 30]));
         let database_count = generator.choose_value(&[1, 3]);
         let ids = (0..database_count).map(|index| DatabaseId(DatabaseId::FIRST_TENANT.0 + index));

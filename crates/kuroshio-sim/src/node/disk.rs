@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kuroshio_control::{ControlStorage, MemoryControlStorage};
 use kuroshio_proto::DiskId;
 use kuroshio_storage::{
-    FileSystemImage, MemoryFileSystem, MemoryStore, MemoryStoreImage, MemoryStoreOptions,
+    FileSystemImage, MemoryFileSystem, MemoryStore, MemoryStoreImage, MemoryStoreOptions, ScanLimits,
 };
 use rand::Rng;
 
@@ -77,7 +77,13 @@ impl Disk {
 
     /// Opens the store for a new process, without the errors that were injected into the previous one.
     pub fn reopen_store(&mut self, not_cached_probability: f64, random: &mut Random) {
-        let options = MemoryStoreOptions { seed: random.random(), not_cached_probability };
+        let seed = random.random();
+        let mut options = MemoryStoreOptions { seed, not_cached_probability, ..Default::default() };
+        // Most processes get limits at which a few expired or deleted rows make a gap and interrupt a scan.
+        if seed % 4 != 0 {
+            options.tombstone_run_probability = 0.1;
+            options.scan_limits = ScanLimits { run_row_count: 0, slice_row_count: 1 };
+        }
         self.store = Arc::new(MemoryStore::from_image(self.store.take_image(), options));
     }
 }
