@@ -17,6 +17,8 @@ use super::{FeedPage, Service, Session, describe_unexpected_response};
 
 /// A page of several events takes at most one part in this many of the memory that its token may still reserve.
 const PAGE_DIVISOR: usize = 16;
+/// With smaller pages, a stream of small events would take one request for each.
+const MIN_PAGE_BYTES: usize = 32 << 10;
 
 pub(super) struct StreamMemory {
     pub budget: Arc<ByteBudget>,
@@ -39,7 +41,7 @@ impl Service {
 
 /// Returns the size at which a page ends that `reservation` will hold.
 pub(super) fn compute_max_page_bytes(reservation: &Reservation) -> usize {
-    (reservation.get_free_bulk_bytes() + reservation.get_size_bytes()) / PAGE_DIVISOR
+    MIN_PAGE_BYTES.max((reservation.get_free_bulk_bytes() + reservation.get_size_bytes()) / PAGE_DIVISOR)
 }
 
 /// Returns the first of `events`, and the following ones that fit in `max_page_bytes`.

@@ -1,11 +1,13 @@
 //! The memory of large results and of clients that do not read.
 
+use denokv_proto::datapath::{Watch, WatchKey};
 use futures::StreamExt;
 use futures::future::join_all;
 use kuroshio_client::*;
 use kuroshio_gateway::{GatewayLimits, GatewayMemory};
 use kuroshio_grpc::v1::{self, stream_request};
 use kuroshio_proto::{Operation, Response};
+use prost::Message;
 use reqwest::Method;
 use serde_json::json;
 
@@ -134,6 +136,58 @@ async fn unread_replies_of_every_protocol_are_reserved() {
         Vec::from_iter(1..=401)
     );
     wait_for_release(&memory).await;
+}
+
+#[tokio::test]
+async fn unread_grpc_streams_and_watches_stay_in_their_budget_and_refuse_no_read() {
+    let (mut fixture, memory) = start_fixture().await;
+    for _ in 0..200 {
+        write_value(&fixture).await;
+    }
+    let mut streams = Vec::new();
+    for _ in 0..50 {
+        let request = v1::ChangesRequest { database: "game".into(), after: Some(0), ..Default::default() };
+        streams.push(fixture.stub.watch_changes(authorize_request(ADMIN_TOKEN, request)).await.unwrap());
+    }
+    // The first frame of each watch has 640 KiB, of which the client accepts one byte.
+    let client =
+        reqwest::Client::builder().no_proxy().http2_prior_knowledge().http2_initial_stream_window_size(1);
+    let (client, url) =
+        (client.build().unwrap(), format!("http://{}/kv/game/watch", fixture.gateway.address));
+    let body = Watch { keys: vec![WatchKey { key: key!["a"].to_vec() }; 10] }.encode_to_vec();
+    let mut watches = Vec::new();
+    for _ in 0..60 {
+        watches.push(client.post(&url).bearer_auth(ADMIN_TOKEN).body(body.clone()).send().await.unwrap());
+    }
+    assert!(watches[0].status().is_success() && !watches[59].status().is_success());
+    assert!((23 << 20..=25 << 20).contains(&memory.stream_pages.get_reserved_bytes()), "{memory:?}");
+
+    let read = json!({"keys": vec![["a"]; KEY_COUNT]});
+    assert_eq!(fixture.gateway.post_json("/v1/databases/game/read", read).await.0, 200);
+    drop((streams, watches));
+    wait_for_release(&memory).await;
+}
+
+#[tokio::test]
+async fn stream_misses_no_event_while_only_small_pages_fit() {
+    let (mut fixture, memory) = start_fixture().await;
+    let mut reservation = memory.stream_pages.create_reservation(None);
+    reservation.force_bytes(reservation.get_free_bulk_bytes());
+    let write_events = async || {
+        let build_bundle = |index: usize| BundleBuilder::new().set_value(key!["b"], vec![7; index * index]);
+        join_all((0..200).map(|index| fixture.database.commit(build_bundle(index)))).await
+    };
+    write_events().await;
+    let request = v1::ChangesRequest { database: "game".into(), after: Some(0), ..Default::default() };
+    let pages =
+        fixture.stub.watch_changes(authorize_request(ADMIN_TOKEN, request)).await.unwrap().into_inner();
+    let events = pages.map(Result::unwrap).flat_map(|page| {
+        assert!(page.encoded_len() < 2 * VALUE_BYTES, "a page has {} bytes", page.encoded_len());
+        futures::stream::iter(page.events)
+    });
+    let (sequences, _) =
+        tokio::join!(events.map(|event| event.sequence).take(401).collect::<Vec<_>>(), write_events());
+    assert_eq!(sequences, Vec::from_iter(1..=401));
 }
 
 #[tokio::test]
