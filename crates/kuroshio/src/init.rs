@@ -170,7 +170,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     let is_generated = matches!(founding.client_certificates, ClientCertificates::Generated { .. });
     if is_generated && hosts.any(|host| host.parse::<IpAddr>().is_ok()) {
         println!(
-            "Give {BORINGSSL_AUTHORITY_FILE} to clients that use BoringSSL, such as Bun and gRPC for C++ or Python."
+            "Give {BORINGSSL_AUTHORITY_FILE} to clients that use BoringSSL, such as gRPC for C++ or Python."
         );
     }
     if !["no_http_proxy", "allow_proxied_kv_writes"].iter().any(|&field| plan.config.contains_key(field)) {
