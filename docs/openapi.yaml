@@ -259,6 +259,16 @@ paths:
 
   /v1/tokens/{id}:
     parameters: [$ref: "#/components/parameters/TokenId"]
+    get:
+      operationId: describeToken
+      summary: Describes a token, without its secret.
+      responses:
+        "200":
+          description: The token.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TokenRecord", unevaluatedProperties: false}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: revokeToken
       summary: Revokes a token.
@@ -272,6 +282,14 @@ paths:
     post:
       operationId: rotateToken
       summary: Replaces a token with one that has the same id and permissions.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: [object, "null"]
+              additionalProperties: false
+              properties:
+                issued_at_ms: {type: integer, minimum: 0, description: A token with another issued_at_ms is a conflict.}
       responses:
         "200": {$ref: "#/components/responses/IssuedToken"}
         "202": {$ref: "#/components/responses/IssuedToken"}

@@ -73,10 +73,13 @@ impl Client {
         Ok(self.call_unary(v1::Empty {}, send).await?.tokens.into_iter().map(Into::into).collect())
     }
 
-    /// Replaces the secret of the token `id`, or returns `None` if there is no such token. It is not retried,
-    /// because a delayed attempt would invalidate the result of a later one.
+    /// Replaces the secret of the token `id`, or returns `None` if there is no such token. It is not retried. The
+    /// request names the token's current `issued_at_ms`, so a delayed copy cannot invalidate a later secret.
     pub async fn rotate_token(&self, id: &str) -> Result<Option<IssuedToken>, RequestError> {
-        let request = v1::TokenId { id: id.into() };
+        let request = v1::TokenId { id: id.into(), issued_at_ms: None };
+        let send = |mut stub: GatewayStub, request| async move { stub.describe_token(request).await };
+        let Some(record) = self.call_unary(request.clone(), send).await?.record else { return Ok(None) };
+        let request = v1::TokenId { issued_at_ms: Some(record.issued_at_ms), ..request };
         let response =
             self.call_unary_once(|mut stub| async move { stub.rotate_token(request).await }).await?;
         let unconfirmed_nodes = response.unconfirmed_nodes;
@@ -96,7 +99,7 @@ impl Client {
     pub async fn request_revocation(&self, id: &str) -> Result<Option<Vec<String>>, RequestError> {
         let send = |mut stub: GatewayStub, request| async move { stub.revoke_token(request).await };
         let v1::RevokeTokenResponse { revoked, unconfirmed_nodes } =
-            self.call_unary(v1::TokenId { id: id.into() }, send).await?;
+            self.call_unary(v1::TokenId { id: id.into(), issued_at_ms: None }, send).await?;
         Ok((revoked || !unconfirmed_nodes.is_empty()).then_some(unconfirmed_nodes))
     }
 

@@ -13,6 +13,7 @@ use kuroshio_proto::{Bundle, Check, Mutation, RequestError, Unknown, UnknownReas
 
 use crate::catalog_client::{LOOKUP_TIMEOUT, Stored};
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
+use crate::membership::build_conflict;
 use crate::record::{Record, Table};
 use crate::token::{TOKEN_ID_BYTES, parse_token_id, validate_token_id};
 use crate::{Catalog, ClusterSpec, Grant, IssuedToken, TokenDefinition, TokenHash, TokenRecord};
@@ -83,7 +84,7 @@ impl Catalog {
         self.bind_scopes(&mut definition.scopes).await?;
         for _ in 0..MAX_ROUND_COUNT {
             let id = hex::encode(self.client.generate_random_bytes::<TOKEN_ID_BYTES>());
-            let issued = self.generate_token(&id, definition.clone());
+            let issued = self.generate_token(&id, definition.clone(), 0);
             if self.swap_token(&id, None, Record::Token(issued.record.clone())).await? {
                 return Ok(issued);
             }
@@ -104,12 +105,28 @@ impl Catalog {
         Ok(tokens)
     }
 
+    /// Returns the token with the given id, from the catalog itself.
+    pub async fn describe_token(&self, id: &str) -> Result<Option<Arc<TokenRecord>>, RequestError> {
+        Ok(self.read_token(id).await?.map(|stored| stored.record))
+    }
+
     /// Replaces the token with the given id by one with the same id and permissions. Returns it with the names of the
     /// nodes that may still accept an earlier secret, or `None` if there is no such token.
-    pub async fn rotate_token(&self, id: &str) -> Result<Option<(IssuedToken, Vec<String>)>, RequestError> {
+    /// Every rotation raises `issued_at_ms`, so at most one copy of a request with `expected_issued_at_ms` applies.
+    pub async fn rotate_token(
+        &self,
+        id: &str,
+        expected_issued_at_ms: Option<u64>,
+    ) -> Result<Option<(IssuedToken, Vec<String>)>, RequestError> {
         for _ in 0..MAX_ROUND_COUNT {
             let Some(current) = self.read_token(id).await? else { return Ok(None) };
-            let issued = self.generate_token(id, current.record.definition.clone());
+            let issued_at_ms = current.record.issued_at_ms;
+            if let Some(expected) = expected_issued_at_ms.filter(|&expected| expected != issued_at_ms) {
+                return Err(build_conflict(format!(
+                    "token {id} has issued_at_ms {issued_at_ms}, expected {expected}"
+                )));
+            }
+            let issued = self.generate_token(id, current.record.definition.clone(), issued_at_ms + 1);
             if self.swap_token(id, Some(current.versionstamp), Record::Token(issued.record.clone())).await? {
                 // An error would lose the only copy of the new secret.
                 let unconfirmed_nodes = self.confirm_replication().await.unwrap_or_else(|_| {
@@ -144,8 +161,8 @@ impl Catalog {
         Err(build_contention_error().into())
     }
 
-    fn generate_token(&self, id: &str, definition: TokenDefinition) -> IssuedToken {
-        let issued_at_ms = self.estimate_time_ms();
+    fn generate_token(&self, id: &str, definition: TokenDefinition, min_issued_at_ms: u64) -> IssuedToken {
+        let issued_at_ms = self.estimate_time_ms().max(min_issued_at_ms);
         IssuedToken::new(id, &self.client.generate_random_bytes(), definition, issued_at_ms)
     }
 

@@ -391,6 +391,10 @@ async fn check_tokens(client: &ValidatingClient) {
     let token_path = format!("/v1/tokens/{}", issued["id"].as_str().unwrap());
     let get_status = async |token| client.send_with_token(token, "GET", GAME, Json::Null).await.0;
     let rotated = client.expect_reply("POST", &format!("{token_path}/rotate"), Json::Null, 200).await;
+    let delayed_copy = json!({"issued_at_ms": issued["issued_at_ms"]});
+    client.expect_reply("POST", &format!("{token_path}/rotate"), delayed_copy, 409).await;
+    let description = client.expect_reply("GET", &token_path, Json::Null, 200).await;
+    assert_eq!(description["issued_at_ms"], rotated["issued_at_ms"]);
     let rotated_token = rotated["token"].as_str().unwrap();
     assert_eq!(get_status(rotated_token).await, 200);
     assert_eq!(get_status(token).await, 401);

@@ -44,6 +44,7 @@ import {
 /** An administration call takes several round trips to the catalog, and can wait 8 s for the nodes' confirmations. */
 const ADMIN_WAIT_MS = 10_000;
 const CREATION_BATCH_SIZE = 1000;
+const MAX_ROTATION_ROUND_COUNT = 3;
 const CONCURRENT_DESCRIPTION_COUNT = 64;
 /** No database has this revision, so a request that names it changes no existing database. */
 const ABSENT_REVISION = "0";
@@ -193,11 +194,23 @@ export class Client {
     return await this.#sendRequest({ method: "GET", path: "/v1/tokens" }, decodeReply);
   }
 
-  /** Replaces a token with a new one that has the same id and permissions. The request is never retried. */
+  /**
+   * Replaces a token with a new one that has the same id and permissions. The request names the token's current
+   * `issuedAtMs`, so a delayed copy cannot invalidate a later secret.
+   */
   async rotateToken(id: string): Promise<RotatedToken> {
     checkArgumentCount("rotateToken", arguments.length, 1);
-    const path = `${formatTokenPath(id)}/rotate`;
-    return await this.#sendRequest({ method: "POST", path }, decodeRotatedToken, true);
+    const path = formatTokenPath(id);
+    for (let roundCount = 1; ; roundCount++) {
+      const { issuedAtMs } = await this.#sendRequest({ method: "GET", path }, decodeTokenRecord);
+      const body = JSON.stringify({ issued_at_ms: issuedAtMs });
+      try {
+        return await this.#sendRequest({ method: "POST", path: `${path}/rotate`, body }, decodeRotatedToken, true);
+      } catch (error) {
+        // If `fetch` has re-sent the request, its first copy may have issued a secret that nobody received.
+        if (!hasReason(error, "conflict") || roundCount === MAX_ROTATION_ROUND_COUNT) throw error;
+      }
+    }
   }
 
   /**

@@ -309,3 +309,19 @@ test("tokens are issued, listed, rotated and revoked", async () => {
   assert.deepEqual([await client.revokeToken(record.id), await client.revokeToken(record.id)], [true, false]);
   await waitUntil("the new token is invalid", async () => (await commitWith(rotated.token)) === "unauthenticated");
 });
+
+test("a re-sent or delayed copy of a rotation leaves the returned token valid", async () => {
+  const copies: [string, RequestInit][] = [];
+  const client = cluster.connectClient({
+    fetch: async (url, init) => {
+      if (url.endsWith("/rotate") && copies.push([url, { ...init, signal: null }]) === 1) await fetch(url, init);
+      return await fetch(url, init);
+    },
+  });
+  const { database } = await cluster.createDatabase();
+  const { id } = await client.createToken({ databases: [database.name], access: "read" });
+  const { token } = await client.rotateToken(id);
+  for (const [url, init] of copies) assert.equal((await fetch(url, init)).status, 409);
+  assert.equal(await cluster.connectClient({ token }).getDatabase(database.name).getEntry(["key"]), null);
+  await client.revokeToken(id);
+});

@@ -251,10 +251,20 @@ impl Kuroshio for GrpcApi {
         .await
     }
 
+    async fn describe_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::DescribeTokenResponse> {
+        self.handle_call(request, |session, message| async move {
+            session.authorize_cluster_admin()?;
+            let record = self.0.catalog.describe_token(&parse_token_id(message)?).await?;
+            Ok(v1::DescribeTokenResponse { record: record.as_deref().map(admin::convert_token) })
+        })
+        .await
+    }
+
     async fn rotate_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::RotateTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            let (issued, unconfirmed_nodes) = self.0.catalog.rotate_token(&message.id).await?.unzip();
+            let (issued, unconfirmed_nodes) =
+                self.0.catalog.rotate_token(&message.id, message.issued_at_ms).await?.unzip();
             Ok(v1::RotateTokenResponse {
                 issued: issued.map(admin::convert_issued_token),
                 unconfirmed_nodes: unconfirmed_nodes.unwrap_or_default(),
@@ -266,7 +276,7 @@ impl Kuroshio for GrpcApi {
     async fn revoke_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::RevokeTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            let unconfirmed_nodes = self.0.catalog.revoke_token(&message.id).await?;
+            let unconfirmed_nodes = self.0.catalog.revoke_token(&parse_token_id(message)?).await?;
             let revoked = unconfirmed_nodes.as_ref().is_some_and(Vec::is_empty);
             Ok(v1::RevokeTokenResponse { revoked, unconfirmed_nodes: unconfirmed_nodes.unwrap_or_default() })
         })
@@ -279,5 +289,15 @@ impl Kuroshio for GrpcApi {
             Ok(v1::Confirmation { unconfirmed_nodes: self.0.catalog.confirm_replication().await? })
         })
         .await
+    }
+}
+
+/// Returns the id of a call that takes no condition.
+fn parse_token_id(v1::TokenId { id, issued_at_ms }: v1::TokenId) -> Result<String, InvalidRequest> {
+    match issued_at_ms {
+        Some(time_ms) => {
+            Err(InvalidRequest::new(format!("issued_at_ms is {time_ms}, expected only in RotateToken")))
+        }
+        None => Ok(id),
     }
 }

@@ -52,7 +52,7 @@ pub fn build_router(
         .route("/v1/databases/{name}/read", post(data::read_entries))
         .route("/v1/tokens", get(tokens::list_tokens).post(tokens::create_token))
         .route("/v1/tokens/confirm", post(tokens::confirm_tokens))
-        .route("/v1/tokens/{id}", delete(tokens::revoke_token))
+        .route("/v1/tokens/{id}", delete(tokens::revoke_token).get(tokens::describe_token))
         .route("/v1/tokens/{id}/rotate", post(tokens::rotate_token))
         .route_layer(from_fn(async |request: Request, next: Next| {
             require_empty_query(request.uri())?;

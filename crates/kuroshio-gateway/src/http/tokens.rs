@@ -35,12 +35,15 @@ impl FromJson for TokenRequest {
     }
 }
 
-/// The optional body of a rotation. It has no fields, because a rotation keeps the permissions.
-struct RotationRequest;
+/// The optional body of a rotation.
+#[derive(Default)]
+struct RotationRequest {
+    issued_at_ms: Option<u64>,
+}
 
 impl FromJson for RotationRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        element.parse_object(&[]).map(|_| Self)
+        Ok(Self { issued_at_ms: element.parse_object(&["issued_at_ms"])?.parse_optional("issued_at_ms")? })
     }
 }
 
@@ -83,6 +86,16 @@ pub async fn list_tokens(State(service): State<Arc<Service>>, session: Session) 
     }))
 }
 
+pub async fn describe_token(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    PathParameters(id): PathParameters<String>,
+) -> HttpResult {
+    session.authorize_cluster_admin()?;
+    let record = service.catalog.describe_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?;
+    Ok(reply_with_object(|object| add_token_fields(object, &record)))
+}
+
 pub async fn rotate_token(
     State(service): State<Arc<Service>>,
     session: Session,
@@ -92,11 +105,12 @@ pub async fn rotate_token(
     session.authorize_cluster_admin()?;
     let (content, _reservation) = service.read_body(&session, body).await?;
     // A client that encodes every body writes an absent one as `null`.
-    if !matches!(content.trim_ascii(), b"" | b"null") {
-        parse_json::<RotationRequest>(&content)?;
-    }
+    let RotationRequest { issued_at_ms } = match content.trim_ascii() {
+        b"" | b"null" => RotationRequest::default(),
+        _ => parse_json(&content)?,
+    };
     let (issued, unconfirmed_nodes) =
-        service.catalog.rotate_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?;
+        service.catalog.rotate_token(&id, issued_at_ms).await?.ok_or_else(|| describe_missing_token(&id))?;
     Ok(reply_with_confirmation(unconfirmed_nodes, |object| add_issued_token_fields(object, &issued)))
 }
 

@@ -332,6 +332,11 @@ async fn token_is_scoped_and_its_rotation_ends_an_open_stream() {
     assert_eq!(get_reason(&scoped_client.revoke_token(id).await), denied);
 
     assert_ne!(fixture.client.rotate_token(id).await.unwrap().unwrap().token, issued.token);
+    let delayed_copy = v1::TokenId { id: id.clone(), issued_at_ms: Some(issued.record.issued_at_ms) };
+    let result = fixture.stub.rotate_token(authorize_request(ADMIN_TOKEN, delayed_copy.clone())).await;
+    assert_eq!(get_reason(&result.map_err(|status| parse_status(&status))), Some(UnknownReason::Conflict));
+    let result = fixture.stub.revoke_token(authorize_request(ADMIN_TOKEN, delayed_copy)).await;
+    assert_eq!(result.unwrap_err().code(), Code::InvalidArgument);
     stream.send_batch([Operation::Read(build_read("game", Vec::new()))]);
     assert_eq!(stream.replies.message().await.unwrap_err().code(), Code::Unauthenticated);
     assert_eq!(fixture.client.revoke_token(id).await, Ok(true));
