@@ -202,10 +202,7 @@ impl MessageHandler for Node {
     }
 
     fn handle_disconnect(&self, peer: NodeId) {
-        // Between regions a disconnect may be a short stall, which does not justify an election.
-        if peer.get_region() == self.id.get_region() {
-            self.broadcast_shard_input(|| ShardInput::PeerDisconnected(peer));
-        }
+        self.broadcast_shard_input(|| ShardInput::PeerDisconnected(peer));
         self.update_router(|router, now| router.handle_peer_disconnected(now, peer));
     }
 }

@@ -1,5 +1,6 @@
-//! The first phase of a graceful stop: the node reports that it is not ready, and its leaders hand over. It serves
-//! clients meanwhile. The gateway then finishes the requests in flight, and the process ends.
+//! The first phase of a graceful stop: the node reports that it is not ready, its leaders hand over, and its shards
+//! remove the dead members for which its next start would wait. It serves clients meanwhile.
+//! The gateway then finishes the requests in flight, and the process ends.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,8 +12,8 @@ use tokio::time::{Instant, sleep};
 use crate::node::Node;
 use crate::shard_task::ShardInput;
 
-/// The time for which a stopping node waits for other nodes to take over its shards.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for which a stopping node waits for other nodes to take over its shards and to remove dead members.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
 /// The time for which it waits while no voter could take over, as when the whole cluster stops.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -38,20 +39,24 @@ impl Node {
     async fn hand_over_shards(&self) {
         let start_time = Instant::now();
         let mut successor_time = start_time;
+        // A replica that is opened later does not begin a handover.
+        let initial_reports = self.list_shard_reports();
         self.broadcast_shard_input(|| ShardInput::Call(Box::new(|replica, now| replica.begin_handover(now))));
         loop {
             let mut reports = self.list_shard_reports();
-            reports
-                .retain(|_, report| report.status.leader == Some(self.id) && report.status.voters.len() > 1);
+            reports.retain(|shard, report| {
+                let is_leader = report.status.leader == Some(self.id) && report.status.voters.len() > 1;
+                initial_reports.contains_key(shard) && (is_leader || !report.status.can_stop)
+            });
             if reports.is_empty() {
                 return;
             }
-            if reports.values().any(|report| report.status.has_successor) {
+            if reports.values().any(|report| report.status.has_successor || !report.status.can_stop) {
                 successor_time = Instant::now();
             }
             if start_time.elapsed() >= HANDOVER_TIMEOUT || successor_time.elapsed() >= SUCCESSOR_TIMEOUT {
                 let shards: Vec<_> = reports.keys().map(ToString::to_string).collect();
-                return tracing::warn!(shards = shards.join(","), "stopping without a successor");
+                return tracing::warn!(shards = shards.join(","), "stopping without a complete handover");
             }
             sleep(POLL_INTERVAL).await;
         }

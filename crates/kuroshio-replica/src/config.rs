@@ -24,8 +24,13 @@ pub struct Timing {
     pub stall_timeout_us: u64,
     /// The time for which a recovering replica hears a leader before it asks to be readmitted as a learner.
     pub readmission_timeout_us: u64,
-    /// The time without a reply after which the leader drops a member.
-    pub dead_member_timeout_us: u64,
+    /// The time without a reply after which the leader removes a member whose connection was reset, or any member
+    /// while a voter is stopping.
+    pub reset_member_timeout_us: u64,
+    /// The same for a member in another region whose connection acknowledges no packet.
+    pub stalled_member_timeout_us: u64,
+    /// The same for any other member.
+    pub silent_member_timeout_us: u64,
 }
 
 impl Timing {
@@ -41,7 +46,9 @@ impl Timing {
             reorder_timeout_us: 2_000 + round_trip_us / 8,
             stall_timeout_us: 1_000_000,
             readmission_timeout_us: 3_000_000 + 8 * round_trip_us,
-            dead_member_timeout_us: 600_000_000,
+            reset_member_timeout_us: 1_000_000,
+            stalled_member_timeout_us: 3_000_000,
+            silent_member_timeout_us: 10_000_000,
         }
     }
 }

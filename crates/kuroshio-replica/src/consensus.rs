@@ -43,6 +43,7 @@ impl Replica {
     }
 
     fn absorb_step(&mut self, sender: Option<Address>) {
+        self.defer_commits_before_promotion();
         // The term precedes the entries in the log, so that no durable entry has a term above the durable one.
         self.write_hard_state();
         self.write_entries();
@@ -159,6 +160,11 @@ impl Replica {
             return;
         }
         let previous = std::mem::replace(&mut self.membership, latest.clone());
+        if let (Some(leadership), Some((index, _))) = (&mut self.leadership, &self.history.pending)
+            && self.membership.voters.len() > previous.voters.len()
+        {
+            leadership.reconfiguration.promotion_indexes = self.raft.raft_log.committed..*index;
+        }
         let (voters, learners) = (&self.membership.voters, &self.membership.learners);
         let added_voters = voters.iter().map(|voter| (ConfChangeType::AddNode, voter.id));
         let added_learners = learners.iter().map(|learner| (ConfChangeType::AddLearnerNode, learner.id));
@@ -173,7 +179,19 @@ impl Replica {
             }
         }
         tracing::debug!(shard = %self.config.shard, membership = ?self.membership, "membership changed");
+        self.defer_commits_before_promotion();
         self.update_peers();
+    }
+
+    /// Lets the entries before a promotion commit only together with it. Otherwise the new voter could help to
+    /// commit them while it is a learner in its own log, and would not report them after the leader's disk is lost.
+    fn defer_commits_before_promotion(&mut self) {
+        if let Some(leadership) = &self.leadership
+            && let indexes = &leadership.reconfiguration.promotion_indexes
+            && indexes.contains(&self.raft.raft_log.committed)
+        {
+            self.raft.raft_log.committed = indexes.start;
+        }
     }
 
     fn translate_message(&mut self, to: Address, message: &Message) {

@@ -21,8 +21,6 @@ pub(crate) struct Election {
     /// The pre-vote rounds and the vote rounds since the last contact with a leader.
     pub pre_vote_count: u32,
     pub candidacy_count: u32,
-    /// Whether the host is shutting down.
-    pub is_handing_over: bool,
 }
 
 impl Replica {
@@ -82,7 +80,6 @@ impl Replica {
         self.is_voter()
             && !self.recovery.is_blocking
             && !self.store.is_installing
-            && !self.election.is_handing_over
             && self.get_last_position() >= self.recovery.minimum_position
     }
 
@@ -95,8 +92,10 @@ impl Replica {
         let backoff_us = timing.election_stagger_us << (self.election.pre_vote_count / 4).min(3);
         self.election.campaign_us = self.clock.time_us + backoff_us + self.random.draw_up_to(backoff_us / 2);
         // A replica with a stalled disk lets the others win, and campaigns only if none of them does.
-        let should_defer =
-            self.is_storage_stalled() && self.get_leaderless_us() < 4 * timing.election_timeout_us;
+        // So does one that is stopping: its log may be the only one that can win, and remove a dead member.
+        let timeout_count =
+            if self.is_storage_stalled() { 4 } else { 2 * u64::from(self.handover.is_some()) };
+        let should_defer = self.get_leaderless_us() < timeout_count * timing.election_timeout_us;
         if !should_defer && !self.writes.is_holding_vote() {
             if self.election.pre_vote_count > 0 {
                 for voter in &self.membership.voters {
@@ -109,7 +108,9 @@ impl Replica {
     }
 
     pub(crate) fn handle_timeout_now(&mut self) {
-        self.start_campaign(raft::CAMPAIGN_TRANSFER);
+        if self.handover.is_none() {
+            self.start_campaign(raft::CAMPAIGN_TRANSFER);
+        }
     }
 
     fn start_campaign(&mut self, campaign_type: &'static [u8]) {

@@ -63,6 +63,7 @@ impl Replica {
         self.clock.resume_time();
         self.record_leader_contact(sender);
         self.detector.watch_leader(sender.node, self.clock.time_us);
+        self.outages.record_leader_contact(self.clock.age_us);
         self.absorb_raft_changes();
         true
     }
@@ -129,13 +130,17 @@ impl Replica {
             self.follower.leader_commit_index.max(heartbeat.leader_commit_index);
         self.store.replicated_index = heartbeat.replicated_index;
         self.store.releasable_index = heartbeat.releasable_index;
+        if let Some(handover) = &mut self.handover {
+            handover.is_permitted = heartbeat.permits_stop;
+        }
         let reply = HeartbeatReply {
             round: heartbeat.round,
-            can_lead: self.can_campaign() && !self.is_storage_stalled(),
+            can_lead: self.can_campaign() && self.handover.is_none() && !self.is_storage_stalled(),
             storage_delay_us: self.get_recent_storage_delay_us(),
             install: self.get_install_state(),
             is_disk_full: self.budget.is_disk_full(),
             is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
+            is_stopping: self.handover.is_some() && self.is_voter(),
         };
         self.outbox.send_message(leader, self.raft.term, &Body::HeartbeatReply(reply));
     }

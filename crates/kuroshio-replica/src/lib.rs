@@ -12,6 +12,7 @@
 //! | `leader`, `replication`, `transfer` | Runs the pipeline, replicates its entries, and ends the epoch |
 //! | `failure_detector` | Adapts the timeouts to observed delays |
 //! | `recovery` | Treats every start as a possible loss of acknowledged state |
+//! | `outage`, `handover` | Removes dead members early, so that a recovery does not wait for them |
 //! | `membership`, `reconfiguration`, `admission` | Changes the set of replicas |
 //! | `catch_up`, `snapshot_sender`, `snapshot_receiver` | Brings a follower that lags up to date |
 //! | `apply`, `startup` | Keeps the state store and the log consistent with each other |
@@ -28,11 +29,13 @@ mod election;
 mod entry_log;
 mod failure_detector;
 mod follower;
+mod handover;
 mod inspection;
 mod job;
 mod leader;
 mod membership;
 mod message;
+mod outage;
 mod outbox;
 mod quiescence;
 mod reconfiguration;

@@ -3,6 +3,7 @@
 //! A membership is a log entry that takes effect when it is appended, and differs from its predecessor by at
 //! most one voter. A leader proposes one only after it has committed the predecessor and an entry of its own
 //! term. So committed memberships have consecutive versions, and a log holds at most one uncommitted one.
+//! The only other author of a membership is the survivor of two voters (`recovery::survivor`).
 
 use kuroshio_proto::NodeId;
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,11 @@ impl Membership {
 
     pub fn has_node(&self, node: NodeId) -> bool {
         self.iter_members().any(|member| member.node == node)
+    }
+
+    /// Iterates over the target nodes that have no member.
+    pub fn iter_absent_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.target.iter().copied().filter(|&node| !self.has_node(node))
     }
 
     pub fn has_voter(&self, id: ReplicaId) -> bool {

@@ -59,10 +59,7 @@ pub(crate) enum Body {
     TimeoutNow,
     Snapshot(SnapshotMessage),
     SnapshotReply(TransferId, SnapshotReply),
-    Recover {
-        nonce: u64,
-        first_version: u64,
-    },
+    Recover(Recover),
     RecoverReply(RecoverReply),
     /// Asks for a `MembershipNotice`.
     MembershipQuery,
@@ -98,6 +95,8 @@ pub(crate) struct Heartbeat {
     pub releasable_index: u64,
     /// Whether the next heartbeat may come a quiescent interval later, if every follower agrees.
     pub is_quiescent: bool,
+    /// Whether the recipient, which is stopping, will need no answer from a dead member when it recovers.
+    pub permits_stop: bool,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -112,6 +111,8 @@ pub(crate) struct HeartbeatReply {
     pub is_disk_full: bool,
     /// Whether the sender has suspended its election timeout.
     pub is_quiescent: bool,
+    /// Whether the sender is a voter whose host is shutting down.
+    pub is_stopping: bool,
 }
 
 /// Whether a follower's store holds an incomplete snapshot.
@@ -167,9 +168,20 @@ pub(crate) enum SnapshotReply {
     Finished,
 }
 
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Recover {
+    pub nonce: u64,
+    /// That of the sender's identity.
+    pub first_version: u64,
+    /// Asks a lost replica to draw an id that the membership with this version can add.
+    pub replacement_version: Option<u64>,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct RecoverReply {
     pub nonce: u64,
+    /// That of the sender's identity.
+    pub first_version: Option<u64>,
     /// The last durable position, or zero unless the sender is a voter in its own latest membership.
     pub last: Position,
     pub committed: Option<Membership>,
@@ -195,7 +207,7 @@ pub fn should_open_replica(message: &[u8]) -> bool {
 pub(crate) fn encode_message(header: Header, body: &Body) -> Bytes {
     let opens_replica = matches!(
         body,
-        Body::Heartbeat(_) | Body::Recover { .. } | Body::MembershipNotice { is_invitation: true, .. }
+        Body::Heartbeat(_) | Body::Recover(_) | Body::MembershipNotice { is_invitation: true, .. }
     );
     codec::encode(&(WIRE_VERSION, u8::from(opens_replica), header, body))
 }
@@ -247,7 +259,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         | Body::HeartbeatRequest
         | Body::ReplicaUnavailable
         | Body::SnapshotReply(..)
-        | Body::Recover { .. }
+        | Body::Recover(_)
         | Body::MembershipQuery
         | Body::Join { .. } => true,
     }

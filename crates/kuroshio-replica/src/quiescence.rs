@@ -43,6 +43,7 @@ impl Replica {
             && self.store.write_started_us.is_none()
             && self.is_caught_up()
             && self.can_campaign()
+            && self.handover.is_none()
             && self.get_leader().is_some()
             && !self.has_request_backlog()
             && self.outgoing_snapshots.is_empty()
@@ -60,7 +61,9 @@ impl Replica {
             && membership.voters.len() == membership.target.len()
             && membership.target.iter().all(|&node| membership.has_node(node))
             && leadership.peers.values().all(|peer| {
-                self.is_member_healthy(peer.address) && self.get_matched_index(peer.address.id) == last_index
+                self.outages.get_failure(peer.address.node).is_none()
+                    && self.is_member_healthy(peer.address)
+                    && self.get_matched_index(peer.address.id) == last_index
             })
     }
 

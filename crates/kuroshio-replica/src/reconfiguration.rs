@@ -1,10 +1,11 @@
 //! The leader's work toward the target membership, one change at a time.
 //!
-//! In order of priority it records a new target, removes a replica that is lost, adds a learner, promotes a
-//! learner that has caught up, removes a member that is not a target, and drops a member that is dead. It changes
-//! the voters only if a majority of the new voters is healthy, and never removes itself.
+//! In order of priority it records a new target, removes a member that is lost or dead, adds a learner, promotes
+//! a learner that has caught up, and removes a member that is not a target. It changes the voters only if a
+//! majority of the new voters is healthy, and never removes itself. Only a target of one node leaves a sole voter.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use kuroshio_proto::{
     InvalidRequest, NodeId, ReplyAddress, Response, ShardOperation, ShardReply, ShardStatus, UnknownReason,
@@ -32,6 +33,8 @@ pub(crate) struct Reconfiguration {
     review_us: u64,
     /// The commit index at the last two reviews. A member that holds the older one has caught up.
     commit_samples: [u64; 2],
+    /// The commit index when this leader's last promotion took effect, up to the index of that promotion.
+    pub promotion_indexes: Range<u64>,
 }
 
 impl Reconfiguration {
@@ -46,6 +49,7 @@ impl Replica {
             self.leadership.as_mut().filter(|_| first_version == self.membership.version + 1)
         {
             leadership.reconfiguration.applicant = Some((sender, first_version));
+            self.outages.record_reply(sender.node, self.clock.age_us);
         }
     }
 
@@ -190,8 +194,11 @@ impl Replica {
         {
             return Some(Membership { revision: *revision, target: target.clone(), ..current.clone() });
         }
-        if let Some(next) =
-            peers().filter(|peer| peer.is_unavailable).find_map(|peer| remove_member(peer.address))
+        let is_voter_stopping = self.has_stopping_voter(leadership);
+        if let Some(next) = peers()
+            .filter(|peer| peer.is_unavailable || self.is_peer_dead(peer, is_voter_stopping))
+            .filter(|peer| current.voters.len() > 2 || !current.has_voter(peer.address.id))
+            .find_map(|peer| remove_member(peer.address))
         {
             return Some(next);
         }
@@ -218,13 +225,8 @@ impl Replica {
         if current.voters.len() > current.target.len() {
             let surplus_voters = peers().map(|peer| peer.address).filter(|member| !is_target(member));
             let voter = surplus_voters.min_by_key(|&voter| self.is_member_healthy(voter));
-            if let Some(next) = voter.and_then(remove_member) {
-                return Some(next);
-            }
+            return voter.and_then(remove_member);
         }
-        peers()
-            .filter(|peer| self.clock.time_us - peer.contact_us >= self.config.timing.dead_member_timeout_us)
-            .filter(|peer| current.voters.len() > 2 || !current.has_voter(peer.address.id))
-            .find_map(|peer| remove_member(peer.address))
+        None
     }
 }

@@ -10,6 +10,9 @@
 //!    a log older than the newest reported, which contains every entry that it helped to commit.
 //! 4. That position may be uncommitted and may disappear, so it repeats the round while its log is older and
 //!    there is no leader.
+//! 5. One of two voters also repeats the round while there is no leader, to learn whether the other is lost.
+
+mod survivor;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -19,13 +22,13 @@ use raft::StateRole;
 use crate::Replica;
 use crate::entry_log::Position;
 use crate::membership::{Address, Identity, Membership, ReplicaId};
-use crate::message::{Body, RecoverReply};
+use crate::message::{Body, Recover, RecoverReply};
 
 /// A nonce that is forgotten only costs one more election.
 const REMEMBERED_NONCE_COUNT: usize = 64;
 
 struct Answer {
-    id: ReplicaId,
+    identity: Identity,
     term: u64,
     last: Position,
     pending: Option<Membership>,
@@ -36,6 +39,16 @@ struct Round {
     answers: BTreeMap<NodeId, Answer>,
     /// The time of the last request to each node.
     request_times_us: BTreeMap<NodeId, u64>,
+    /// The other of two voters, if it was known to be lost or absent before this round began.
+    lost_voter: Option<Address>,
+    /// The replicas whose own `Recover` was answered during this round.
+    requesters: BTreeSet<ReplicaId>,
+}
+
+impl Round {
+    fn has_answer_from(&self, member: Address) -> bool {
+        self.answers.get(&member.node).is_some_and(|answer| answer.identity.id == member.id)
+    }
 }
 
 #[derive(Default)]
@@ -47,6 +60,8 @@ pub(crate) struct Recovery {
     round: Option<Round>,
     first_heartbeat_us: Option<u64>,
     completed_us: u64,
+    /// The rounds that were completed since there was last a leader.
+    leaderless_round_count: u32,
     /// The nodes whose answer the operator has waived.
     waived_nodes: BTreeSet<NodeId>,
     answered_nonces: VecDeque<u64>,
@@ -56,24 +71,32 @@ pub(crate) struct Recovery {
 
 impl Replica {
     /// Completes the recovery without an answer from the nodes in `absent`. If this replica's disk is an old
-    /// copy, commits that only it and an absent node had acknowledged are lost.
+    /// copy, commits that only it and an absent node had acknowledged are lost. If the absent node is the other of
+    /// two voters, this replica becomes the sole voter.
     pub fn force_recovery(&mut self, now: Now, absent: &[NodeId]) {
         self.update_time(now);
         if self.recovery.round.is_some() {
             tracing::warn!(shard = %self.config.shard, ?absent, "the operator waived answers to Recover");
+            if let Some(voter) = self.find_other_voter().filter(|voter| absent.contains(&voter.node)) {
+                self.begin_round(Some(voter));
+            }
             self.recovery.waived_nodes.extend(absent);
         }
     }
 
     pub(crate) fn begin_recovery(&mut self) {
         self.recovery.is_blocking = true;
-        self.begin_round();
+        self.begin_round(None);
     }
 
-    fn begin_round(&mut self) {
+    fn begin_round(&mut self, lost_voter: Option<Address>) {
+        // With two voters a waiver makes this one the sole voter, so it applies to a single round.
+        if self.find_other_voter().is_some() {
+            self.recovery.waived_nodes.clear();
+        }
         let nonce = self.random.draw_number();
-        self.recovery.round =
-            Some(Round { nonce, answers: BTreeMap::new(), request_times_us: BTreeMap::new() });
+        let (answers, request_times_us, requesters) = Default::default();
+        self.recovery.round = Some(Round { nonce, answers, request_times_us, lost_voter, requesters });
     }
 
     /// Records a heartbeat that arrived during the first round. Returns whether a leader has worked without this
@@ -90,11 +113,20 @@ impl Replica {
         age_us.is_some_and(|age_us| age_us < self.config.timing.election_timeout_us)
     }
 
-    pub(crate) fn handle_recover(&mut self, sender: Address, nonce: u64, first_version: u64) {
+    pub(crate) fn handle_recover(&mut self, sender: Address, request: Recover) {
+        let Recover { nonce, first_version, replacement_version } = request;
         if (Identity { id: sender.id, first_version: Some(first_version) })
             .is_retired(&self.history.committed)
         {
             return self.send_membership_notice(sender.node);
+        }
+        if let Some(round) = &mut self.recovery.round {
+            round.requesters.insert(sender.id);
+        }
+        if self.identity.first_version.is_none() && replacement_version > Some(self.history.committed.version)
+        {
+            self.metrics.admission_count += 1;
+            self.replace_identity(replacement_version);
         }
         if self.identity.first_version.is_some() && !self.recovery.answered_nonces.contains(&nonce) {
             self.recovery.answered_nonces.truncate(REMEMBERED_NONCE_COUNT);
@@ -117,14 +149,18 @@ impl Replica {
         let last = if self.is_voter() { self.get_last_position() } else { Position::default() };
         let committed = Some(self.history.committed.clone()).filter(Membership::is_valid);
         let pending = self.history.pending.clone().map(|(_, membership)| membership);
-        let reply = Body::RecoverReply(RecoverReply { nonce, last, committed, pending });
+        let first_version = self.identity.first_version;
+        let reply = Body::RecoverReply(RecoverReply { nonce, first_version, last, committed, pending });
         self.writes.hold_message(sender, self.raft.term, reply);
     }
 
     pub(crate) fn handle_recover_reply(&mut self, sender: Address, term: u64, reply: RecoverReply) {
-        let RecoverReply { nonce, last, committed, pending } = reply;
+        let RecoverReply { nonce, first_version, last, committed, pending } = reply;
         let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) else { return };
-        round.answers.insert(sender.node, Answer { id: sender.id, term, last, pending });
+        round.answers.insert(
+            sender.node,
+            Answer { identity: Identity { id: sender.id, first_version }, term, last, pending },
+        );
         self.adopt_membership(committed.unwrap_or_default());
     }
 
@@ -140,11 +176,8 @@ impl Replica {
     pub(crate) fn list_awaited_nodes(&self) -> Vec<NodeId> {
         let Some(round) = &self.recovery.round else { return Vec::new() };
         let is_waived = |voter: Address| self.recovery.waived_nodes.contains(&voter.node);
-        let is_present = |voter: Address| {
-            voter.id == self.raft.id
-                || is_waived(voter)
-                || round.answers.get(&voter.node).is_some_and(|answer| answer.id == voter.id)
-        };
+        let is_present =
+            |voter: Address| voter.id == self.raft.id || is_waived(voter) || round.has_answer_from(voter);
         // A node that has lost its replica counts as an answer, unless a majority has: then the shard has either
         // lost its quorum or moved to other nodes, whose leader readmits this replica.
         let has_quorum =
@@ -173,17 +206,23 @@ impl Replica {
         let (timing, time_us) = (self.config.timing, self.clock.time_us);
         if !self.recovery.is_blocking {
             let idle_us = self.get_leaderless_us().min(time_us - self.recovery.completed_us);
-            if self.get_last_position() >= self.recovery.minimum_position || self.get_leader().is_some() {
+            let has_leader = self.get_leader().is_some();
+            if has_leader {
+                self.recovery.leaderless_round_count = 0;
+            }
+            let is_log_current = self.get_last_position() >= self.recovery.minimum_position;
+            if has_leader || (is_log_current && self.find_other_voter().is_none()) {
                 self.recovery.round = None;
                 self.recovery.waived_nodes.clear();
             } else if self.recovery.round.is_none()
                 && idle_us
                     >= (6 * timing.election_timeout_us)
-                        << self.metrics.recovery_count.saturating_sub(1).min(4)
+                        << self.recovery.leaderless_round_count.saturating_sub(1).min(4)
             {
-                self.begin_round();
+                self.begin_round(None);
             }
         }
+        self.advance_survivor();
         let awaited_nodes = self.list_awaited_nodes();
         let (Some(round), Some(first_version)) = (&mut self.recovery.round, self.identity.first_version)
         else {
@@ -199,20 +238,24 @@ impl Replica {
                 .is_none_or(|sent_us| time_us - sent_us >= timing.retransmit_timeout_us)
             {
                 round.request_times_us.insert(node, time_us);
-                self.outbox.send_to_node(
-                    node,
-                    self.raft.term,
-                    &Body::Recover { nonce: round.nonce, first_version },
-                );
+                let is_lost = round.lost_voter.is_some_and(|voter| voter.node == node);
+                let replacement_version = is_lost.then(|| self.history.get_latest().version + 1);
+                let request = Recover { nonce: round.nonce, first_version, replacement_version };
+                self.outbox.send_to_node(node, self.raft.term, &Body::Recover(request));
             }
         }
     }
 
+    /// Returns the newest position that a voter has reported in `round`.
+    fn find_newest_position(&self, round: &Round) -> Position {
+        let is_voter = |id| self.iter_relevant_memberships(round).any(|membership| membership.has_voter(id));
+        let answers = round.answers.values().filter(|answer| is_voter(answer.identity.id));
+        answers.map(|answer| answer.last).max().unwrap_or_default()
+    }
+
     fn complete_round(&mut self) {
         let Some(round) = self.recovery.round.take() else { return };
-        let is_voter = |id| self.iter_relevant_memberships(&round).any(|membership| membership.has_voter(id));
-        let positions = round.answers.values().filter(|answer| is_voter(answer.id)).map(|answer| answer.last);
-        let minimum_position = positions.max().unwrap_or_default();
+        let minimum_position = self.find_newest_position(&round);
         self.adopt_term(round.answers.values().map(|answer| answer.term).max().unwrap_or(0));
         if self.raft.vote == raft::INVALID_ID {
             // A vote for itself, without a candidacy, excludes any other vote in this term.
@@ -222,6 +265,7 @@ impl Replica {
         self.recovery.minimum_position = minimum_position;
         self.recovery.is_blocking = false;
         self.recovery.completed_us = self.clock.time_us;
+        self.recovery.leaderless_round_count += 1;
         self.metrics.recovery_count += 1;
         tracing::info!(shard = %self.config.shard, term = self.raft.term, ?minimum_position, "recovered");
         self.election.pre_vote_count = 0;

@@ -18,10 +18,12 @@ use crate::election::Election;
 use crate::entry_log::{EntryLog, Position};
 use crate::failure_detector::{DecayingMaximum, FailureDetector};
 use crate::follower::Follower;
+use crate::handover::Handover;
 use crate::job::{Completion, JobResult};
 use crate::leader::Leadership;
 use crate::membership::{Address, Identity, Membership, MembershipHistory, ReplicaId};
 use crate::message::{Body, Header, decode_message};
+use crate::outage::{ConnectionFailure, Outages};
 use crate::outbox::{Outbox, ReplicaOutput};
 use crate::recovery::Recovery;
 use crate::requests::Requests;
@@ -57,6 +59,9 @@ pub struct Replica {
     pub(crate) admission: Admission,
     pub(crate) election: Election,
     pub(crate) detector: FailureDetector,
+    pub(crate) outages: Outages,
+    /// Present once the host is shutting down.
+    pub(crate) handover: Option<Handover>,
     pub(crate) follower: Follower,
     pub(crate) incoming_snapshot: Option<IncomingSnapshot>,
     /// By recipient. A transfer outlives the leadership that began it.
@@ -90,6 +95,7 @@ impl Replica {
         };
         tracing::trace!(shard = %self.config.shard, %from, header.term, ?body, "received a message");
         self.admission.record_peer(from);
+        self.outages.record_message(from, self.clock.age_us);
         let sender = Address { node: from, id: header.sender };
         let is_addressed = header.recipient == self.raft.id && sender.id != self.raft.id;
         // These messages are neither heartbeats nor answers to one, so they say nothing about its delay.
@@ -103,7 +109,7 @@ impl Replica {
             self.outbox.mark_urgent(from, self.clock.age_us);
         }
         match body {
-            Body::Recover { nonce, first_version } => self.handle_recover(sender, nonce, first_version),
+            Body::Recover(request) => self.handle_recover(sender, request),
             Body::RecoverReply(reply) => self.handle_recover_reply(sender, header.term, reply),
             Body::MembershipQuery => self.send_membership_notice(from),
             Body::MembershipNotice { membership, is_invitation } => {
@@ -136,13 +142,23 @@ impl Replica {
         }
     }
 
-    /// Processes the reset or the refusal of the connection to `node`. If it led the shard, an election starts
-    /// without a timeout; the pre-vote fails if the other voters still hear from it.
+    /// Processes the failure of the connection to `node`. If it is in this region and led the shard, an election
+    /// starts without a timeout; the pre-vote fails if the other voters still hear from it. Between regions the
+    /// failure may be a short stall, so it only ends the quiescence.
     pub fn handle_peer_disconnected(&mut self, now: Now, node: NodeId) {
         self.update_time(now);
-        self.suspect_leader(node);
-        self.suspect_follower(node);
-        self.suspect_snapshot_sender(node);
+        let is_local = node.get_region() == self.config.node.get_region();
+        if is_local {
+            self.suspect_leader(node);
+            self.suspect_follower(node);
+            self.suspect_snapshot_sender(node);
+        }
+        if self.membership.has_node(node) {
+            let failure = if is_local { ConnectionFailure::Reset } else { ConnectionFailure::Stall };
+            self.outages.record_failure(node, failure, self.clock.age_us);
+            self.handle_heartbeat_request();
+            self.request_heartbeat();
+        }
     }
 
     /// Processes the durability of the `AppendLog` with `write_id`, and of all earlier ones.
@@ -259,6 +275,7 @@ impl Replica {
         let Some(peer) = peer.filter(|peer| peer.address == sender) else { return false };
         peer.record_contact(&self.clock, header.wall_ms);
         self.detector.watch_follower(sender.node, self.clock.time_us);
+        self.outages.record_reply(sender.node, self.clock.age_us);
         true
     }
 

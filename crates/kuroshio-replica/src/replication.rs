@@ -38,6 +38,8 @@ pub(crate) struct Peer {
     pub is_disk_full: bool,
     /// Whether the peer became quiescent in `answered_round`.
     pub is_quiescent: bool,
+    /// The last round that had begun when the peer reported that it is stopping.
+    pub stop_round: Option<u64>,
     /// Whether the peer's node has reported it lost or unable to recover.
     pub is_unavailable: bool,
     is_disconnected: bool,
@@ -67,6 +69,7 @@ impl Peer {
             storage_delay_us: 0,
             is_disk_full: false,
             is_quiescent: false,
+            stop_round: None,
             is_unavailable: false,
             is_disconnected: false,
             install: InstallState::None,
@@ -203,6 +206,7 @@ impl Replica {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
             (peer.is_disk_full, peer.storage_delay_us) = (reply.is_disk_full, reply.storage_delay_us);
             peer.is_quiescent = reply.is_quiescent;
+            peer.stop_round = reply.is_stopping.then(|| peer.stop_round.unwrap_or(leadership.round));
             if reply.round > peer.installed_round {
                 peer.record_install(self.clock.time_us, reply.install);
             }
@@ -346,7 +350,9 @@ impl Replica {
         leadership.heartbeat_us = time_us + timing.heartbeat_interval_us.max(reply_timeout_us);
         let commit_index = self.raft.raft_log.committed;
         let matched_indexes = leadership.peers.keys().map(|&id| self.get_matched_index(id));
-        self.store.replicated_index = matched_indexes.fold(commit_index, u64::min);
+        // A member that was removed as dead returns with its data, and needs the log from where it left.
+        let absent_index = self.membership.iter_absent_nodes().next().map(|_| self.store.replicated_index);
+        self.store.replicated_index = matched_indexes.chain(absent_index).fold(commit_index, u64::min);
         let late_us = timing.heartbeat_interval_us + timing.retransmit_timeout_us;
         for peer in leadership.peers.values() {
             if time_us - peer.contact_us >= late_us {
@@ -359,6 +365,7 @@ impl Replica {
                 replicated_index: self.store.replicated_index,
                 releasable_index: self.store.releasable_index,
                 is_quiescent,
+                permits_stop: peer.stop_round.is_some_and(|round| self.permits_stop(&leadership, round)),
             };
             self.outbox.send_message(peer.address, leadership.term, &Body::Heartbeat(heartbeat));
         }

@@ -24,6 +24,7 @@ use crate::clock::{Clock, Random};
 use crate::entry_log::{Entry, EntryLog, Position};
 use crate::failure_detector::FailureDetector;
 use crate::membership::{Identity, Membership, MembershipHistory};
+use crate::outage::Outages;
 use crate::outbox::Outbox;
 use crate::records::{self, AppliedState, HardState, StoreState, convert_read_error, decode_record};
 use crate::replication::MAX_INFLIGHT_MESSAGE_COUNT;
@@ -139,6 +140,8 @@ impl Replica {
             store: Store::new(store, &config, applied.position, durable_index, is_installing),
             admission: Admission::new(peers, has_stored_data),
             detector: FailureDetector::new(config.timing),
+            outages: Outages::new(config.timing),
+            handover: None,
             throttle: Throttle::new(config.snapshot_bytes_per_s),
             config,
             random,

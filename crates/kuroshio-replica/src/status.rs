@@ -47,10 +47,12 @@ pub struct ReplicaStatus {
     pub is_installing_snapshot: bool,
     /// The nodes whose answer the recovery needs.
     pub waiting_for: Vec<NodeId>,
-    /// On a leader, the nodes of the members that do not answer or have not caught up.
+    /// On a leader, the members and target nodes that do not answer or have not caught up.
     pub unhealthy_members: Vec<NodeId>,
     /// On a leader, whether another voter could take over.
     pub has_successor: bool,
+    /// After `Replica::begin_handover`, whether no dead member remains that could be removed before the stop.
+    pub can_stop: bool,
     /// The index up to which the log is truncated.
     pub compacted_index: u64,
     /// The index of the last entry.
@@ -76,6 +78,8 @@ pub struct ReplicaMetrics {
     pub admission_count: u64,
     /// Memberships proposed.
     pub membership_change_count: u64,
+    /// Memberships that it appended as the survivor of two voters.
+    pub imposed_membership_count: u64,
     /// Requests refused because they waited too long for the leader's CPU.
     pub shed_request_count: u64,
     /// Apply jobs completed.
@@ -141,6 +145,7 @@ impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         let has_recent_leader = self.get_leaderless_us() < 2 * self.detector.timeout_us;
         let unhealthy_peers = self.iter_peers().filter(|&peer| !self.is_member_healthy(peer));
+        let absent_nodes = self.membership.iter_absent_nodes().filter(|_| self.leadership.is_some());
         ReplicaStatus {
             role: self.get_role(),
             replica_id: self.raft.id,
@@ -151,7 +156,8 @@ impl Replica {
             is_ready: self.is_caught_up() && self.is_voter() && has_recent_leader,
             is_installing_snapshot: self.store.is_installing,
             waiting_for: self.list_awaited_nodes(),
-            unhealthy_members: unhealthy_peers.map(|peer| peer.node).collect(),
+            unhealthy_members: unhealthy_peers.map(|peer| peer.node).chain(absent_nodes).collect(),
+            can_stop: self.can_stop(),
             has_successor: self.find_successor(u64::MAX).is_some(),
             compacted_index: self.raft.store().get_base().index,
             last_index: self.get_last_position().index,

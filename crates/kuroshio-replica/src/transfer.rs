@@ -35,13 +35,6 @@ pub(crate) struct StallBackoff {
 }
 
 impl Replica {
-    /// Prepares a shutdown: the replica stops campaigning, and a leader finishes its work and transfers the
-    /// leadership as soon as a follower can take it. The host waits, with a timeout, until the role has changed.
-    pub fn begin_handover(&mut self, now: Now) {
-        self.update_time(now);
-        self.election.is_handing_over = true;
-    }
-
     /// Ends the leader's epoch because a stage of its pipeline has failed. It discards all speculative state.
     pub fn abort_epoch(&mut self, now: Now) {
         self.update_time(now);
@@ -99,7 +92,7 @@ impl Replica {
             self.stall_backoff.exponent = 0;
         }
         let timeout_us = timing.stall_timeout_us << self.stall_backoff.exponent;
-        let is_handing_over = self.election.is_handing_over;
+        let is_handing_over = self.handover.is_some();
         if job_delay_us.max(storage_delay_us) < timeout_us && !is_handing_over {
             return;
         }

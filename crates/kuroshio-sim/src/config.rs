@@ -201,7 +201,9 @@ pub(crate) fn draw_members(
 fn draw_replica_config(defaults: ReplicaConfig, random: &mut Random) -> ReplicaConfig {
     let mut timing = defaults.timing;
     timing.stall_timeout_us = random.choose_value(&[300_000, timing.stall_timeout_us]);
-    timing.dead_member_timeout_us = random.choose_value(&[1_500_000, 600_000_000, 600_000_000]);
+    timing.reset_member_timeout_us = random.choose_value(&[0, timing.reset_member_timeout_us]);
+    timing.silent_member_timeout_us =
+        random.choose_value(&[500_000, 1_500_000, timing.silent_member_timeout_us]);
     ReplicaConfig {
         timing,
         pipeline: draw_pipeline_config(random),

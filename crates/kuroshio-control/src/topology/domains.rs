@@ -264,6 +264,9 @@ impl Catalog {
     ) -> Option<DeficitReport> {
         let topology = self.get_topology();
         let record = topology.shards.get(&shard)?;
+        // A member that the leader has removed as dead stays in the record, and is reported as unhealthy.
+        let has_departing_voter = voters.iter().any(|voter| !record.members.contains(voter));
+        let voters = if has_departing_voter { voters } else { &record.members };
         let deficit = topology.find_domain_deficit(record, voters)?;
         // Shards are never removed, so a retirement can leave empty ones that cannot receive a database.
         let is_closed = deficit.zone.is_none() && !topology.supports_region_survival();

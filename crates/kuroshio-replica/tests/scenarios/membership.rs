@@ -69,18 +69,18 @@ fn no_voter_is_removed_at_the_cost_of_the_quorum() {
     for (revision, target) in [(1, &[0, 2][..]), (2, &[0, 2, 3])] {
         cluster.set_members(revision, target).unwrap();
         cluster.run_for(10 * SECOND);
-        assert_eq!(cluster.get_status(0).voters.len(), 3);
+        assert_eq!(cluster.get_status(0).voters, [0, 1].map(get_node_id));
         cluster.commit_once();
     }
 }
 
 #[test]
-fn dead_voter_is_dropped_after_ten_minutes_and_added_when_it_returns() {
+fn dead_voter_is_removed_after_one_second_and_added_when_it_returns() {
     let mut cluster = Cluster::start(3, |_| {});
     cluster.kill_node(2);
-    cluster.run_for(590 * SECOND);
+    cluster.run_for(900 * MS);
     assert_eq!(cluster.get_status(0).voters.len(), 3);
-    cluster.run_for(20 * SECOND);
+    cluster.run_for(400 * MS);
     cluster.restart_node(1);
     cluster.assert_convergence(&[0, 1]);
     cluster.start_node(2);

@@ -125,7 +125,7 @@ fn operator_overrides_the_wait_for_a_dead_voter() {
 fn leader_readmits_a_replica_that_waits_for_a_dead_voter_without_a_snapshot() {
     let mut cluster = Cluster::start(5, |_| {});
     cluster.commit_many(3);
-    cluster.kill_node(4);
+    cluster.power_off(4);
     cluster.restart_node(3);
     cluster.wait_until(|cluster| cluster.get_status(3).is_ready);
     let metrics = cluster.get_metrics(3);

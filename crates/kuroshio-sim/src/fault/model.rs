@@ -1,12 +1,12 @@
-//! The promised fault model: at any time, a minority of a shard's voters may have lost data.
+//! The promised fault model: at any time, a minority of a shard's voters, or one of two, may have lost data.
 //!
 //! A node is damaged from a destructive fault until a later process of it has caught up with the shard or has
 //! left it. Faults that lose no synced data are not limited.
 //!
-//! A leader that does not know of recent or latent damage may propose a membership of which the damaged voters are
-//! half. To stay within the model, the simulator kills that leader before it writes the proposal.
+//! A leader that does not know of recent or latent damage may propose a membership with more damaged voters than
+//! that. To stay within the model, the simulator kills that leader before it writes the proposal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::{EntryContent, ReplicaOutput, decode_log_entry};
@@ -21,6 +21,12 @@ pub(crate) struct FaultModel {
     damaged_replicas: BTreeMap<(ShardId, NodeId), u64>,
     /// The target of each `SetMembers` that has not been acknowledged.
     pub requested_targets: BTreeMap<ShardId, Vec<NodeId>>,
+    /// The shards in which the operator has chosen one survivor of two voters. A second override could choose the other.
+    pub forced_shards: BTreeSet<ShardId>,
+}
+
+fn is_tolerated(damaged_count: usize, voter_count: usize) -> bool {
+    2 * damaged_count < voter_count || (damaged_count, voter_count) == (1, 2)
 }
 
 impl FaultModel {
@@ -66,8 +72,10 @@ impl FaultModel {
             let Some((_, EntryContent::Membership { voters, .. })) = decode_log_entry(payload.clone()) else {
                 return true;
             };
-            2 * voters.iter().filter(|&&voter| self.damaged_replicas.contains_key(&(shard, voter))).count()
-                < voters.len()
+            let damaged_count =
+                voters.iter().filter(|&&voter| self.damaged_replicas.contains_key(&(shard, voter))).count();
+            // The survivor of two voters depends on the learners and on the voter that was removed last.
+            2 * damaged_count < voters.len() || self.tolerates_damage(shard, None, &voters)
         })
     }
 
@@ -75,12 +83,12 @@ impl FaultModel {
         self.damaged_replicas.keys().filter(|(_, other)| *other == node).map(|&(shard, _)| shard).collect()
     }
 
-    /// Returns whether the damaged nodes of `shard`, with `failed_node`, are a minority of `voters`. Damaged former
+    /// Returns whether the damaged nodes of `shard`, with `failed_node`, are few enough for `voters`. Damaged former
     /// members count too, because an old disk makes them voters in their own view.
-    pub fn is_minority(&self, shard: ShardId, failed_node: Option<NodeId>, voters: &[NodeId]) -> bool {
+    pub fn tolerates_damage(&self, shard: ShardId, failed_node: Option<NodeId>, voters: &[NodeId]) -> bool {
         let damaged_nodes = self.damaged_replicas.range((shard, NodeId(0))..=(shard, NodeId(u32::MAX)));
         let other_count = damaged_nodes.filter(|((_, node), _)| Some(*node) != failed_node).count();
-        2 * (other_count + usize::from(failed_node.is_some())) < voters.len()
+        is_tolerated(other_count + usize::from(failed_node.is_some()), voters.len())
     }
 
     /// Returns whether `failed_node` may lose its data of `shard`, in every membership that the shard may come to have.
@@ -88,7 +96,7 @@ impl FaultModel {
         audit
             .iter_voter_sets()
             .chain(self.iter_targets(shard, audit))
-            .all(|voters| self.is_minority(shard, Some(failed_node), voters))
+            .all(|voters| self.tolerates_damage(shard, Some(failed_node), voters))
     }
 
     fn iter_targets<'a>(

@@ -14,10 +14,15 @@ use crate::config::draw_members;
 use crate::environment::Environment;
 use crate::node::NOMINAL_RATE;
 use crate::random::{Draw, Random};
-use crate::{DiskImage, IoFault, JobFault, LinkFault, NetworkConditions, RollbackScope, Simulation};
+use crate::{
+    DiskImage, IoFault, JobFault, LinkFault, NetworkConditions, RarePath, RollbackScope, Simulation,
+};
 
 /// The range of the duration of a fault, from below a heartbeat interval to above the readmission timeout.
 const FAULT_DURATION_US: std::ops::RangeInclusive<u64> = 20_000..=6_000_000;
+/// The range of the time between two failures, from before the removal of the first node to well after it.
+const SECOND_FAILURE_DELAY_US: std::ops::RangeInclusive<u64> = 250_000..=2_000_000;
+const OVERRIDE_DELAY: Duration = Duration::from_millis(2600);
 const MAX_TRANSITION_DELAY_US: u64 = 60_000;
 const HOUR_MS: i64 = 3_600_000;
 
@@ -30,6 +35,7 @@ pub enum FaultKind {
     PowerLossDuringWrite,
     ClusterPowerLoss,
     GracefulRestart,
+    SecondFailure,
     Pause,
     Partition,
     OneWayPartition,
@@ -59,9 +65,18 @@ pub enum FaultKind {
     BackgroundJobPause,
 }
 
-const MEMBERSHIP_FAULT_KINDS: [FaultKind; 7] = {
+const MEMBERSHIP_FAULT_KINDS: [FaultKind; 8] = {
     use FaultKind::*;
-    [MembershipChange, MembershipChange, RolledBackDisk, EmptyDisk, Partition, PowerLoss, LossyNetwork]
+    [
+        MembershipChange,
+        MembershipChange,
+        SecondFailure,
+        RolledBackDisk,
+        EmptyDisk,
+        Partition,
+        PowerLoss,
+        LossyNetwork,
+    ]
 };
 
 pub(crate) struct FaultSchedule {
@@ -181,6 +196,7 @@ impl Simulation {
             BitFlip | StoreCorruption | EmptyDisk | RolledBackDisk => {
                 self.inject_destructive_fault(kind, target)?
             }
+            SecondFailure => self.inject_second_failure(target),
             ClockJump | ClockDrift => self.inject_clock_fault(kind, target),
             MembershipChange | LeadershipTransfer | ForcedRecovery => {
                 self.inject_operator_action(kind, target)?
@@ -375,7 +391,7 @@ impl Simulation {
                 let survive = spec.shards.iter().find(|founded| founded.id == shard)?.survive;
                 let nodes = draw_members(spec, shard.get_region(), survive, random);
                 let is_pending = fault_model.requested_targets.contains_key(&shard);
-                (!is_pending && fault_model.is_minority(shard, None, &nodes))
+                (!is_pending && fault_model.tolerates_damage(shard, None, &nodes))
                     .then(|| self.set_members(shard, nodes))
             }
             FaultKind::LeadershipTransfer => {
@@ -383,13 +399,55 @@ impl Simulation {
                 self.transfer_leadership(shard, successor);
                 Some(())
             }
-            // The override is safe if the disk is current, which the operator must know.
-            _ if fault_model.list_damaged_shards(node).contains(&shard) => None,
-            _ => {
-                let absent = self.get_status(shard, node)?.waiting_for.clone();
-                (!absent.is_empty()).then(|| self.force_recovery(shard, node, absent))
-            }
+            _ => self.inject_forced_recovery(shard, node),
         }
+    }
+
+    fn inject_forced_recovery(&mut self, shard: ShardId, node: NodeId) -> Option<()> {
+        let status = self.get_status(shard, node)?;
+        let (absent, voters) = (status.waiting_for.clone(), status.voters.clone());
+        let Environment { fault_model, auditor, coverage, .. } = &mut self.environment;
+        // The override is safe if the disk is current, which the operator must know.
+        let is_disk_current = !fault_model.list_damaged_shards(node).contains(&shard);
+        (is_disk_current && !absent.is_empty() && !fault_model.forced_shards.contains(&shard))
+            .then_some(())?;
+        if voters.len() == 2
+            && let Some(&other) = voters.iter().find(|voter| absent.contains(voter))
+        {
+            // The command refuses a node that answers. Its disk then lacks a membership, like an old copy.
+            let is_down = self.nodes.get(&other)?.process.is_none();
+            (is_down && fault_model.permits_damage(shard, other, auditor.get_shard(shard))).then_some(())?;
+            fault_model.record_damage(shard, other, self.nodes[&other].start_count);
+            fault_model.forced_shards.insert(shard);
+            coverage.record_path(RarePath::SoleVoterForced);
+        }
+        self.force_recovery(shard, node, absent);
+        Some(())
+    }
+
+    /// Stops `node` until the leader has had time to remove it, and then injects a fault on a remaining voter.
+    fn inject_second_failure(&mut self, Target { shard, node, duration }: Target) {
+        use FaultKind::*;
+        self.kill_node(node);
+        let delay = Duration::from_micros(self.get_random().random_range(SECOND_FAILURE_DELAY_US));
+        let downtime = delay.mul_f64(self.get_random().random_range(0.7..1.0)) + duration;
+        self.schedule_start(node, downtime);
+        self.schedule_action(delay, move |simulation| {
+            let Environment { random, auditor, .. } = &mut simulation.environment;
+            let node = random.choose_value(&auditor.get_shard(shard).voters);
+            let kind = random.choose_value(&[Crash, GracefulRestart, EmptyDisk, EmptyDisk, RolledBackDisk]);
+            if simulation.fault_schedule.is_some() && simulation.list_nodes().contains(&node) {
+                simulation.inject_fault(kind, Target { shard, node, duration });
+            }
+        });
+        // By this time, a voter that is left without a quorum names the node for which it waits.
+        self.schedule_action(delay + OVERRIDE_DELAY, move |simulation| {
+            let Environment { random, auditor, .. } = &mut simulation.environment;
+            let node = random.choose_value(&auditor.get_shard(shard).voters);
+            if simulation.fault_schedule.is_some() {
+                simulation.inject_forced_recovery(shard, node);
+            }
+        });
     }
 
     fn inject_stage_fault(&mut self, kind: FaultKind, Target { shard, node, duration }: Target) {

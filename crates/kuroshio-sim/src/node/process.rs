@@ -158,10 +158,8 @@ impl Process {
         match input {
             ProcessInput::Message(sender, message) => self.router.handle_message(now, sender, message),
             ProcessInput::Disconnect(peer) => {
-                if peer.get_region() == self.id.node.get_region() {
-                    for host in self.replicas.values_mut() {
-                        host.push_input(ReplicaInput::PeerDisconnected(peer), environment);
-                    }
+                for host in self.replicas.values_mut() {
+                    host.push_input(ReplicaInput::PeerDisconnected(peer), environment);
                 }
                 self.router.handle_peer_disconnected(now, peer);
             }
@@ -404,7 +402,8 @@ impl Process {
         let template = environment.config.replica.clone();
         let timing = Timing {
             stall_timeout_us: template.timing.stall_timeout_us,
-            dead_member_timeout_us: template.timing.dead_member_timeout_us,
+            reset_member_timeout_us: template.timing.reset_member_timeout_us,
+            silent_member_timeout_us: template.timing.silent_member_timeout_us,
             ..Timing::for_round_trip(Duration::from_micros(2 * max_one_way_us))
         };
         let seed = environment.random.random();

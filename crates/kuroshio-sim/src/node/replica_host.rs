@@ -110,6 +110,10 @@ impl ReplicaHost {
         }
         let mut outputs = Vec::new();
         self.replica.advance(now, &mut outputs)?;
+        let previous = std::mem::replace(&mut self.status, self.replica.get_status());
+        if self.status.is_ready && !previous.is_ready {
+            environment.fault_model.record_repair(self.key.shard, self.process);
+        }
         let is_permitted = |output| environment.fault_model.permits_output(self.key.shard, output);
         if self.replica.get_role() == Role::Leader && !outputs.iter().all(is_permitted) {
             return Err(StopCause::ProposalOutsideFaultModel);
@@ -124,7 +128,6 @@ impl ReplicaHost {
             self.status
         );
 
-        let previous = std::mem::replace(&mut self.status, self.replica.get_status());
         self.audit_outputs(&outputs, environment);
         self.audit_state(&previous, store, environment);
         self.record_transition(&previous, environment);
@@ -215,9 +218,7 @@ impl ReplicaHost {
         if status.role == Role::Leader {
             self.epoch_metrics = self.replica.get_metrics().pipeline;
         }
-        if status.is_ready && !previous.is_ready {
-            environment.fault_model.record_repair(self.key.shard, self.process);
-        } else if status.role == Role::Learner {
+        if status.role == Role::Learner {
             let audit = environment.auditor.get_shard(self.key.shard);
             environment.fault_model.record_non_voter(self.key.shard, self.process, audit);
         }

@@ -7,6 +7,7 @@ mod feed;
 mod membership;
 mod moves;
 mod reads;
+mod restarts;
 mod retries;
 mod scenario;
 mod snapshots;

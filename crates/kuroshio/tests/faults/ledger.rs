@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use kuroshio_checker::{HistoryOptions, Summary};
-use kuroshio_client::{BundleBuilder, Client, ClientConfig, generate_request_id};
+use kuroshio_client::{
+    BundleBuilder, Client, ClientConfig, DatabaseDefinition, Survive, generate_request_id,
+};
 use kuroshio_node::{Faults, NodeStatus};
 use kuroshio_proto::{
     Commit, Consistency, Operation, Outcome, ReadRequest, RequestError, Response, Value, key,
@@ -44,14 +46,21 @@ impl Load {
 impl Ledger {
     /// Creates the database in the first region.
     pub async fn create(cluster: &TestCluster) -> Arc<Self> {
+        Self::create_with_survival(cluster, Survive::Zone).await
+    }
+
+    pub async fn create_with_survival(cluster: &TestCluster, survive: Survive) -> Arc<Self> {
         let region = &cluster.file.regions[0];
-        cluster.create_database(DATABASE_NAME, region).await;
+        let client = cluster.connect_client(region).await;
+        let definition =
+            DatabaseDefinition { survive: Some(survive), ..DatabaseDefinition::new(DATABASE_NAME, region) };
+        client.create_databases(vec![definition]).await.unwrap();
         let clock = RunClock::start();
         let options =
             HistoryOptions { clock: Some(clock.build_bounds(1000, None)), ..HistoryOptions::default() };
         Arc::new(Self {
             database: RecordedDatabase::new(DATABASE_NAME, clock, options),
-            client: cluster.connect_client(region).await,
+            client,
             expected_total: AtomicI64::new(0),
             committed_call_count: AtomicI64::new(0),
         })

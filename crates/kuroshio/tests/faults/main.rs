@@ -7,4 +7,5 @@ mod failover;
 mod ledger;
 mod outages;
 mod restart;
+mod second_failure;
 mod verify_command;

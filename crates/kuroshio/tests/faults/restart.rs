@@ -123,13 +123,12 @@ async fn whole_cluster_recovers_from_sigkill_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restart_beside_a_dead_node_stops_until_the_operator_overrides() {
+async fn restart_at_the_time_of_a_death_stops_until_the_operator_overrides() {
     let mut cluster = TestCluster::start(&["--regions=1"]).await;
     let ledger = Ledger::create(&cluster).await;
     let [survivor, restarted, dead] = cluster.list_roles().await;
-    cluster.kill_node(&dead).await;
     ledger.commit_additions(100).await;
-    cluster.kill_node(&restarted).await;
+    tokio::join!(cluster.kill_node(&dead), cluster.kill_node(&restarted));
     cluster.restart_node(&restarted);
     assert_unavailable(&cluster, &ledger, [&restarted, &survivor]).await;
     wait_until("every replica waits for the dead node only", async || {

@@ -66,7 +66,14 @@ async fn status_names_the_awaited_node_and_the_override_resumes_commits() {
     deployment.wait_for_problem("n2: the node is unreachable").await;
     deployment.wait_for_problem("n2: its replicas do not answer").await;
     assert_failure(&run_override(&deployment, &["--absent=n2"]), "no reachable node waits for n2");
-    deployment.stop_node(1).await;
+    deployment.start_node(2);
+    deployment.wait_until_healthy().await;
+
+    // Two nodes that fail together leave no quorum that could remove either.
+    (1..3).for_each(|index| deployment.signal_node(index, Signal::KILL));
+    for index in 1..3 {
+        deployment.wait_for_exit(index).await;
+    }
     deployment.start_node(1);
     deployment.wait_for_problem("n1: shard 0.1 is recovering and waits for n2").await;
     let table = String::from_utf8(deployment.run_client_command(&["status"]).stdout).unwrap();

@@ -328,7 +328,12 @@ impl<'a> Planner<'a> {
             let (revision, nodes) = (shard.revision, shard.members.clone());
             self.plan.operations.push((shard.id, ShardOperation::SetMembers { revision, nodes }));
         }
-        let is_awaited = |node: &NodeId| !status.voters.contains(node) && !self.has_failed(status, *node);
+        // A member that the leader of a stable shard has removed as dead receives nothing until it is a learner.
+        let is_awaited = |node: &NodeId| {
+            !status.voters.contains(node)
+                && !self.has_failed(status, *node)
+                && (shard.state != ShardState::Stable || status.learners.contains(node))
+        };
         let awaited_nodes: Vec<_> = shard.members.iter().copied().filter(is_awaited).collect();
         let has_departing_node =
             status.voters.iter().chain(&status.learners).any(|node| !shard.members.contains(node));

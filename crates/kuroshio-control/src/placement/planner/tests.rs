@@ -316,6 +316,18 @@ fn silent_node_is_replaced_in_its_zone_only_after_the_delay() {
 }
 
 #[test]
+fn member_that_its_leaders_have_removed_does_not_delay_its_drain() {
+    let (mut model, failed_node) = (Model::new(&[9]), NodeId(4));
+    model.stopped_nodes.insert(failed_node);
+    model.statuses.values_mut().for_each(|status| status.voters.retain(|&voter| voter != failed_node));
+    model.topology.nodes.get_mut(&failed_node).unwrap().is_draining = true;
+    model.run_for(10_000);
+    assert!(!model.topology.nodes[&failed_node].is_dead && model.transfer_count > 0);
+    model.run_until_quiet();
+    assert_eq!((model.count_replicas(failed_node), model.count_min_zones()), (0, 3));
+}
+
+#[test]
 fn member_that_its_leader_hears_is_kept_without_reports() {
     let mut model = Model::new(&[6]);
     let mut observation = model.observe_cluster();

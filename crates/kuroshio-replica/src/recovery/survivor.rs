@@ -1,0 +1,106 @@
+//! Continues a shard with two voters, one of which has lost its replica. No election can succeed in that state.
+//!
+//! 1. A round finds that the other voter's node answers with another id.
+//! 2. A second round asks the learners, and the members of an uncommitted membership's predecessor. Only with one
+//!    of them can the lost voter have committed without the survivor. Their answers in the first round may precede
+//!    such commits; those in the second cannot, because the lost id needs the survivor's answer before it acts again.
+//! 3. If all of them have their replicas and no voter among them has a newer log, the survivor holds every commit.
+//!    In a term above all of theirs, it appends a membership with the node's new id instead of the lost one.
+//!
+//! The two then elect the survivor as usual, so every commit is still on two disks. Only if the operator has waived
+//! the other voter's answer does the survivor become the sole voter.
+
+use super::Round;
+use crate::Replica;
+use crate::entry_log::Entry;
+use crate::membership::{Address, Membership};
+
+impl Replica {
+    /// Returns the other voter, if this replica is one of two.
+    pub(super) fn find_other_voter(&self) -> Option<Address> {
+        match self.history.get_latest().voters[..] {
+            [own, other] | [other, own] if own.id == self.raft.id => Some(other),
+            _ => None,
+        }
+    }
+
+    /// Returns the other voter if its node has answered `round` with a replica that no membership includes.
+    fn find_lost_voter(&self, round: &Round) -> Option<Address> {
+        let voter = self.find_other_voter()?;
+        let id = round.answers.get(&voter.node)?.identity.id;
+        let mut memberships = self.iter_relevant_memberships(round);
+        memberships.all(|membership| membership.find_member(id).is_none()).then_some(voter)
+    }
+
+    /// Returns whether the other voter is an uncommitted replacement, and its node answers with another id again.
+    fn is_replacement_lost(&self) -> bool {
+        let (Some(round), Some(voter)) = (&self.recovery.round, self.find_other_voter()) else {
+            return false;
+        };
+        self.history.committed.voters.iter().any(|former| former.node == voter.node && former.id != voter.id)
+            && round.answers.get(&voter.node).is_some_and(|answer| answer.identity.id != voter.id)
+    }
+
+    pub(super) fn advance_survivor(&mut self) {
+        if self.is_replacement_lost() && self.writes.is_durable() {
+            // No log without the replacement can win an election, so it is as good as committed. That retires the
+            // node's present id, which may be the former one on a disk that has returned.
+            self.adopt_membership(self.history.get_latest().clone());
+        }
+        let Some(round) = &self.recovery.round else { return };
+        let absent_voter = self.find_other_voter().filter(|&voter| {
+            round.lost_voter == Some(voter) && self.recovery.waived_nodes.contains(&voter.node)
+        });
+        let Some(lost_voter) = self.find_lost_voter(round).or(absent_voter) else { return };
+        if round.requesters.contains(&lost_voter.id) {
+            // The node may have regained its disk after the answer.
+            self.begin_round(None);
+        } else if round.lost_voter != Some(lost_voter) {
+            self.begin_round(Some(lost_voter));
+        } else if self.holds_every_commit(round, lost_voter)
+            && let Some(membership) = self.plan_survivor_membership(round, lost_voter)
+        {
+            self.complete_round();
+            self.impose_membership(&membership);
+        }
+    }
+
+    fn holds_every_commit(&self, round: &Round, lost_voter: Address) -> bool {
+        let (node, memberships) = (self.config.node, || self.iter_relevant_memberships(round));
+        let is_complete = memberships()
+            .flat_map(Membership::iter_members)
+            .filter(|member| member.node != node && member.node != lost_voter.node)
+            .all(|member| round.has_answer_from(member));
+        // With such a target the lost voter may have removed this one, and committed alone.
+        let may_be_removed =
+            |membership: &Membership| matches!(membership.target[..], [other] if other != node);
+        is_complete
+            && !memberships().any(may_be_removed)
+            && !self.store.is_installing
+            && self.get_last_position() >= self.find_newest_position(round)
+    }
+
+    /// Returns `None` while the node of `lost_voter` answers, but has no id that the next membership can add.
+    fn plan_survivor_membership(&self, round: &Round, lost_voter: Address) -> Option<Membership> {
+        let mut membership = self.history.get_latest().clone();
+        membership.version += 1;
+        membership.voters.retain(|&voter| voter != lost_voter);
+        if let Some(answer) = round.answers.get(&lost_voter.node) {
+            (answer.identity.first_version == Some(membership.version)).then_some(())?;
+            membership.voters.push(Address { node: lost_voter.node, id: answer.identity.id });
+        }
+        Some(membership).filter(Membership::is_valid)
+    }
+
+    /// Appends `membership` in a term of its own. No leader has that term, because it would need this vote.
+    fn impose_membership(&mut self, membership: &Membership) {
+        tracing::warn!(shard = %self.config.shard, ?membership, "continuing without the other of two voters");
+        self.metrics.imposed_membership_count += 1;
+        let (term, index) = (self.raft.term + 1, self.get_last_position().index + 1);
+        self.become_follower(term);
+        self.raft.vote = self.raft.id;
+        self.raft.raft_log.append(&[Entry::from_membership(term, membership).into_raft_entry(index)]);
+        self.absorb_raft_changes();
+        self.campaign_within(0);
+    }
+}
