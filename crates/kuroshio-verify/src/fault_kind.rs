@@ -13,6 +13,8 @@ pub(crate) enum FaultKind {
     KillAll,
     /// SIGKILL of one node or of a whole region, for long enough that the controllers replace its replicas.
     Outage,
+    /// SIGKILL of one node, and a restart of a second in its region. Every region must commit before the first returns.
+    SecondFailure,
     /// SIGSTOP of one node.
     Pause,
     /// A node, a pair of nodes or a region is cut off, in both directions.
@@ -41,9 +43,12 @@ impl FaultKind {
     /// Returns the number of regions, and of nodes in each, that the fault needs.
     pub(crate) fn get_min_cluster_size(self) -> (usize, usize) {
         match self {
-            Self::EmptyDisk | Self::OldDisk | Self::BitFlip | Self::ClockJump | Self::ReplaceNode => {
-                (1, REPLICA_COUNT)
-            }
+            Self::EmptyDisk
+            | Self::OldDisk
+            | Self::BitFlip
+            | Self::ClockJump
+            | Self::ReplaceNode
+            | Self::SecondFailure => (1, REPLICA_COUNT),
             Self::Move => (2, 1),
             _ => (1, 1),
         }
@@ -52,7 +57,10 @@ impl FaultKind {
     /// Returns whether the fault may be the second of an episode.
     pub(crate) fn can_overlap(self) -> bool {
         !self.is_destructive()
-            && !matches!(self, Self::ClockJump | Self::KillAll | Self::Outage | Self::ReplaceNode)
+            && !matches!(
+                self,
+                Self::ClockJump | Self::KillAll | Self::Outage | Self::ReplaceNode | Self::SecondFailure
+            )
     }
 
     pub(crate) fn is_destructive(self) -> bool {
@@ -62,7 +70,7 @@ impl FaultKind {
     /// Faults that need running nodes come first, and a pause last, because stopping a node resumes it.
     pub(crate) fn get_injection_order(self) -> u8 {
         match self {
-            Self::Move | Self::ReplaceNode => 0,
+            Self::Move | Self::ReplaceNode | Self::SecondFailure => 0,
             Self::Partition
             | Self::OneWayPartition
             | Self::DiskStall

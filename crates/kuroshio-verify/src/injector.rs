@@ -31,6 +31,8 @@ use crate::run::Run;
 const MOVES_PER_FAULT: usize = 6;
 /// In the temporary cluster, this is the time after which the adoption of a region's shards has begun.
 const OUTAGE_DURATION: Duration = Duration::from_secs(13);
+/// The time after the death of a node from which a second one may be killed.
+const SECOND_KILL_DELAY: Duration = Duration::from_secs(5);
 /// The exits after which a node with a flipped bit gets an empty disk, as an operator would give it.
 const MAX_CORRUPT_EXIT_COUNT: u32 = 3;
 
@@ -139,7 +141,7 @@ impl Injector {
 
     async fn inject_fault(&mut self, kind: FaultKind) -> Result<()> {
         let index = match self.corrupt_node {
-            Some((index, _)) if kind.is_destructive() => index,
+            Some((index, _)) if kind.is_destructive() || kind == FaultKind::SecondFailure => index,
             _ => self.random.random_range(0..self.nodes.file.nodes.len()),
         };
         let name = self.nodes.get_name(index).to_owned();
@@ -150,6 +152,7 @@ impl Injector {
                 self.stop_nodes(&self.list_nodes(), Signal::KILL).await.map(|()| "all".into())?
             }
             FaultKind::Outage => self.hold_outage(index).await?,
+            FaultKind::SecondFailure => self.restart_beside_dead_node(index).await?,
             FaultKind::Pause => self.nodes.signal_node(index, Signal::STOP).map(|()| name)?,
             FaultKind::Partition | FaultKind::OneWayPartition => {
                 self.partition_network(index, kind == FaultKind::Partition).await?
@@ -187,6 +190,30 @@ impl Injector {
         self.stop_nodes(&indexes, Signal::KILL).await?;
         sleep(OUTAGE_DURATION).await;
         Ok(format!("{names} for the last {OUTAGE_DURATION:?}"))
+    }
+
+    /// Kills the node at `dead_index`, restarts another of its region, and requires commits without the first.
+    async fn restart_beside_dead_node(&mut self, dead_index: usize) -> Result<String> {
+        let (nodes, mut indexes) = (&self.nodes.file.nodes, self.list_nodes());
+        indexes.retain(|&index| index != dead_index && nodes[index].region == nodes[dead_index].region);
+        let index = *indexes.choose(&mut self.random).context("the region has no second node")?;
+        self.stop_nodes(&[dead_index], Signal::KILL).await?;
+        let action = if self.random.random_ratio(1, 3) {
+            self.stop_nodes(&[index], Signal::TERM).await.map(|()| "terminated")?
+        } else {
+            sleep(SECOND_KILL_DELAY).await;
+            match self.corrupt_node.is_none() && self.random.random() {
+                true => self.erase_disk(index).await.map(|()| "erased")?,
+                false => self.stop_nodes(&[index], Signal::KILL).await.map(|()| "killed")?,
+            }
+        };
+        self.sleep_randomly(0..2000).await;
+        self.stopped_nodes.retain(|&other| other != index);
+        self.nodes.start_node(index)?;
+        let description =
+            format!("{} was {action} beside {}", self.nodes.get_name(index), self.nodes.get_name(dead_index));
+        self.run.probe_regions().await.with_context(|| description.clone())?;
+        Ok(description)
     }
 
     /// Returns at a random step of the moves, at which the episode's next fault then occurs.
@@ -340,6 +367,8 @@ impl Injector {
             self.nodes.signal_node(index, Signal::CONT)?;
         }
         for index in std::mem::take(&mut self.stopped_nodes) {
+            // A new process holds no faults, and does not listen yet.
+            self.active_faults.remove(&index);
             self.nodes.start_node(index)?;
         }
         for index in std::mem::take(&mut self.active_faults).into_keys() {
