@@ -25,9 +25,12 @@ use crate::format::request_record::{
 const MAX_RECORD_COUNT: usize = 65_536;
 /// The size of the feed or request records that a run scans.
 const MAX_SCANNED_BYTES: u64 = 256 << 20;
-/// The number and the size of the overdue keys of a run. Later bundles of the database wait for their removal.
-const MAX_OVERDUE_KEY_COUNT: usize = 8000;
-const MAX_OVERDUE_KEY_BYTES: usize = 1 << 20;
+/// The overdue keys of a run in a database that writes no deadlines. Its later bundles wait for their removal.
+const MIN_OVERDUE_KEY_COUNT: usize = 8000;
+/// The size of the overdue keys of a run.
+const MAX_OVERDUE_KEY_BYTES: usize = 4 << 20;
+/// The overdue keys that a run puts into one system bundle, which is evaluated in a turn of its own.
+pub(crate) const EXPIRY_BUNDLE_KEY_COUNT: usize = 250;
 /// The size of the purged records that a run writes.
 const MAX_PURGE_WRITE_BYTES: usize = 1 << 20;
 const DESCRIPTOR_PAGE_COUNT: usize = 4096;
@@ -119,6 +122,7 @@ impl Floors {
 pub(crate) struct MaintenanceScan {
     applied: Descriptor,
     time_ms: u64,
+    max_overdue_key_count: usize,
     pub overdue_keys: Vec<Key>,
     /// Whether further keys are overdue.
     pub has_expiry_backlog: bool,
@@ -126,7 +130,9 @@ pub(crate) struct MaintenanceScan {
 }
 
 impl MaintenanceScan {
-    pub fn new(applied: Descriptor, time_ms: u64) -> Self {
+    /// A run grows with the `written_deadline_count` during the previous one, so that removals outpace writes.
+    pub fn new(applied: Descriptor, time_ms: u64, written_deadline_count: usize) -> Self {
+        let max_overdue_key_count = (MIN_OVERDUE_KEY_COUNT + written_deadline_count).min(MAX_RECORD_COUNT);
         let (revision, contents) = (applied.header.revision, applied.contents.clone());
         let plan = TrimPlan {
             revision,
@@ -135,7 +141,14 @@ impl MaintenanceScan {
             trimmed_request_bytes: 0,
             contents,
         };
-        Self { applied, time_ms, overdue_keys: Vec::new(), has_expiry_backlog: false, plan }
+        Self {
+            applied,
+            time_ms,
+            max_overdue_key_count,
+            overdue_keys: Vec::new(),
+            has_expiry_backlog: false,
+            plan,
+        }
     }
 
     pub fn scan_records(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
@@ -162,7 +175,7 @@ impl MaintenanceScan {
         view.scan_section(Section::Deadlines, &start, None, Direction::Forward, |suffix, _| {
             let (deadline_ms, key) = split_suffix(suffix)?;
             let is_full =
-                self.overdue_keys.len() == MAX_OVERDUE_KEY_COUNT || key_bytes > MAX_OVERDUE_KEY_BYTES;
+                self.overdue_keys.len() == self.max_overdue_key_count || key_bytes > MAX_OVERDUE_KEY_BYTES;
             if deadline_ms > self.time_ms || is_full {
                 self.has_expiry_backlog = deadline_ms <= self.time_ms;
                 self.plan.contents.earliest_deadline_ms = Some(deadline_ms);

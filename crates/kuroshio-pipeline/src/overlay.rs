@@ -293,7 +293,8 @@ impl Overlay {
             self.evictable_sequence
         );
         self.evictable_sequence = sequence;
-        if self.unused_index_write_count > MAX_UNUSED_INDEX_WRITE_COUNT {
+        let releases_all = self.undo_log.back().is_none_or(|record| record.sequence <= sequence);
+        if releases_all || self.unused_index_write_count > MAX_UNUSED_INDEX_WRITE_COUNT {
             self.written_keys = None;
         }
         while let Some(record) = self.undo_log.pop_front_if(|record| record.sequence <= sequence) {
@@ -307,8 +308,7 @@ impl Overlay {
                 written_keys.remove(&record.key[..]);
             }
         }
-        if self.undo_log.is_empty() {
-            self.written_keys = None;
+        if releases_all {
             self.undo_log.shrink_to(4);
         }
     }

@@ -14,7 +14,7 @@ use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header};
 use crate::format::entry::BatchKind;
 use crate::gate::Query;
-use crate::maintenance::TrimPlan;
+use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan};
 use crate::record_limit::{RecordUsage, compute_max_record_bytes};
 use crate::requests::{Request, RequestIndex, RequestTable};
 
@@ -214,6 +214,7 @@ impl Sequencer {
                 Input::Expiry(keys, queries) => {
                     batch.outputs.extend(queries.into_iter().map(GatedOutput::RepeatedRead));
                     if self.header.is_active() {
+                        let is_full_bundle = keys.len() >= EXPIRY_BUNDLE_KEY_COUNT;
                         cost_bytes += keys.iter().map(|key| size_of::<Key>() + key.len()).sum::<usize>();
                         let versionstamp = self.issue_versionstamp(time_ms, context.term);
                         batch.bundles.push(StampedWork {
@@ -221,6 +222,9 @@ impl Sequencer {
                             versionstamp,
                             request: None,
                         });
+                        if is_full_bundle {
+                            break;
+                        }
                     }
                 }
                 Input::Trim(plan) => {

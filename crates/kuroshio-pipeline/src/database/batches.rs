@@ -15,14 +15,14 @@ use kuroshio_storage::StorageError;
 use super::Database;
 use crate::chains::ChainGroup;
 use crate::context::Context;
-use crate::evaluator::{Access, Evaluation, Missing, ScanWork};
+use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
 use crate::export::LoggedBatch;
 use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
 use crate::format::entry::{BatchKind, Position};
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::job::Task;
-use crate::maintenance::{Floors, compute_expiry_delay_ms};
+use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
 use crate::record_limit::RecordUsage;
 use crate::requests::RequestIndex;
@@ -30,7 +30,7 @@ use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
 
 /// The bundles, writes and range keys that a database evaluates before the other databases get a turn.
 const TURN_OPERATION_COUNT: usize = 8192;
-/// The operations that a row of a range or of a system bundle counts, because it also changes ordered indexes.
+/// The operations that a row of a range counts, because it also changes ordered indexes.
 const RANGE_ROW_OPERATION_COUNT: usize = 4;
 
 /// A stamped batch that is not completely evaluated.
@@ -73,6 +73,12 @@ pub(super) struct EvaluatedBatch {
     outputs: Vec<GatedOutput>,
     kind: BatchKind,
     ends_maintenance: bool,
+}
+
+/// Returns the operations that starting or evaluating `bundle` counts if it is a system bundle. A full one ends the turn.
+fn count_expiry_operations(bundle: &StampedWork) -> usize {
+    let Work::Expiry(keys) = &bundle.work else { return 0 };
+    keys.len() * TURN_OPERATION_COUNT / EXPIRY_BUNDLE_KEY_COUNT
 }
 
 impl Database {
@@ -123,6 +129,7 @@ impl Database {
         self.overlay.prefetch_slots(bundles.iter().flat_map(|bundle| bundle.work.iter_written_keys()));
         let (mut keys, mut ranges) = (Vec::new(), Vec::new());
         for bundle in &bundles {
+            *operation_count += count_expiry_operations(bundle);
             bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
                 Access::Key { key, needs_value } => {
                     if self.overlay.pin_key(key, needs_value, header.sequence) {
@@ -228,8 +235,7 @@ impl Database {
                 // Concurrent evaluation assumed that this bundle's writes apply.
                 batch.evaluations.clear();
             }
-            let write_operation_count = if bundle.request.is_some() { 1 } else { RANGE_ROW_OPERATION_COUNT };
-            *operation_count += 1 + write_operation_count * evaluation.writes.len();
+            *operation_count += 1 + count_expiry_operations(bundle) + evaluation.writes.len();
             self.record_evaluation(bundle, evaluation, first_sequence, max_size_bytes, &mut floors, context);
             batch.next_index += 1;
             let is_full = context.writer.builder.get_size_bytes() >= context.config.max_entry_bytes;
@@ -349,6 +355,7 @@ impl Database {
             if deadline_ms != old_deadline_ms {
                 builder.replace_deadline(&key, old_deadline_ms, deadline_ms);
                 if let Some(deadline_ms) = deadline_ms {
+                    self.written_deadline_count += usize::from(self.maintenance_floors.is_some());
                     let delay_ms = compute_expiry_delay_ms(deadline_ms.saturating_sub(time_ms));
                     let is_first = contents.earliest_deadline_ms.is_none();
                     contents.expiry_delay_ms =

@@ -12,7 +12,6 @@ mod reads;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::{ReadError, ReadMode, StorageError};
 
@@ -26,7 +25,7 @@ use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::StoreView;
 use crate::gate::Query;
 use crate::job::{PipelineJob, Task};
-use crate::maintenance::{Floors, MaintenanceScan};
+use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, MaintenanceScan};
 use crate::overlay::Overlay;
 use crate::recent_ids::RecentIds;
 use crate::requests::RequestTable;
@@ -85,6 +84,8 @@ pub(crate) struct Database {
     maintenance_floors: Option<Floors>,
     /// Whether the latest maintenance run left overdue keys for the next one.
     has_expiry_backlog: bool,
+    /// The deadlines that were written during the latest maintenance run.
+    written_deadline_count: usize,
     move_state: Option<Box<MoveState>>,
     /// Whether the database is in `Context::databases_awaiting_apply`.
     awaits_apply: bool,
@@ -125,6 +126,7 @@ impl Database {
             inline_read_count: 0,
             maintenance_floors: None,
             has_expiry_backlog: false,
+            written_deadline_count: 0,
             move_state: None,
             awaits_apply: false,
             in_flight_bytes: 0,
@@ -280,7 +282,7 @@ impl Database {
             }
             Task::ScanForMaintenance(scan) => {
                 self.has_expiry_backlog = scan.has_expiry_backlog;
-                for keys in scan.overdue_keys.chunks(MAX_MUTATION_COUNT).map(<[Key]>::to_vec) {
+                for keys in scan.overdue_keys.chunks(EXPIRY_BUNDLE_KEY_COUNT).map(<[Key]>::to_vec) {
                     self.sequencer.push_input(Input::Expiry(keys, Vec::new()));
                 }
                 self.sequencer.push_input(Input::Trim(Box::new(scan.plan)));
@@ -302,7 +304,11 @@ impl Database {
         }
         let floors = self.evaluated_batches.iter().map(|batch| batch.floors);
         self.maintenance_floors = Some(floors.fold(Floors::default(), Floors::merge_floors));
-        let scan = MaintenanceScan::new(self.applied.clone(), context.quorum_time_ms);
+        let scan = MaintenanceScan::new(
+            self.applied.clone(),
+            context.quorum_time_ms,
+            std::mem::take(&mut self.written_deadline_count),
+        );
         self.dispatch_task(Task::ScanForMaintenance(Box::new(scan)), None, context)
     }
 

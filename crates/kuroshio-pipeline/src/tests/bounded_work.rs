@@ -36,6 +36,7 @@ fn build_head_read() -> ReadRequest {
 struct Work {
     row_count: u64,
     max_turn_row_count: u64,
+    max_turn_expired_key_count: u64,
     job_count: u64,
     max_in_flight_bytes: usize,
     max_cache_bytes: usize,
@@ -61,6 +62,8 @@ impl Host {
                 + (after.fetched_key_count - before.fetched_key_count);
             work.row_count += row_count;
             work.max_turn_row_count = work.max_turn_row_count.max(row_count);
+            work.max_turn_expired_key_count =
+                work.max_turn_expired_key_count.max(after.expired_key_count - before.expired_key_count);
             work.job_count += after.job_count - before.job_count;
             work.max_in_flight_bytes = work.max_in_flight_bytes.max(self.budget.get_in_flight_bytes());
             work.max_cache_bytes = work.max_cache_bytes.max(self.budget.get_cache_bytes());
@@ -124,11 +127,9 @@ fn range_operations_visit_cached_expired_rows_once_in_slices_and_load_no_others(
         assert!(work.row_count <= max_row_count && work.max_turn_row_count <= MAX_TURN_ROW_COUNT, "{work:?}");
 
         host.advance_time(5000);
-        host.run_until_idle();
-        while host.pipeline.get_metrics().expired_key_count < BACKLOG_ROW_COUNT {
-            let expired_key_count = host.pipeline.get_metrics().expired_key_count;
-            host.run_until_idle();
-            assert!(host.pipeline.get_metrics().expired_key_count > expired_key_count);
+        for _ in 0..BACKLOG_ROW_COUNT.div_ceil(8000) {
+            host.advance_pipeline();
+            assert!(host.measure_work().max_turn_expired_key_count <= 250);
         }
         assert_eq!(host.replica.list_records(Table::Data), []);
     }

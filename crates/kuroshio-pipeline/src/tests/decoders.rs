@@ -92,7 +92,7 @@ proptest! {
             Row::load_record(view, &get_key()).is_ok(),
             find_records(view, &list_ids()).is_ok(),
             feed_read.read_page(view).is_ok(),
-            MaintenanceScan::new(descriptor, u64::MAX).scan_records(view).is_ok(),
+            MaintenanceScan::new(descriptor, u64::MAX, 0).scan_records(view).is_ok(),
             ScheduleScan::default().scan_descriptors(view).is_ok(),
         ];
         if damage.0.is_empty() && damage.1.is_none() {

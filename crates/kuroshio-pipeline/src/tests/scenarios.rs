@@ -367,7 +367,7 @@ fn new_leader_removes_overdue_keys_of_an_idle_database_in_few_bundles() {
     let Ok(Response::Changes(page)) = host.execute_operation(build_changes(2500)) else {
         panic!("no feed page")
     };
-    assert_eq!(page.events.iter().map(|event| event.changes.len()).collect::<Vec<_>>(), [1000, 1000, 500]);
+    assert_eq!(page.events.iter().map(|event| event.changes.len()).collect::<Vec<_>>(), [250; 10]);
 }
 
 #[test]
