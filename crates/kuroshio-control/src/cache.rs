@@ -193,16 +193,17 @@ impl CatalogCache {
         }
     }
 
-    /// Returns the whole copy as one update, or `None` before the first snapshot.
+    /// Returns the whole copy as one update in key order, or `None` before the first snapshot.
     pub(crate) fn export_snapshot(&self) -> Option<CatalogUpdate> {
-        let (sequence, records) = {
+        let (sequence, mut records) = {
             let state = self.state.read();
             (state.sequence?, state.records.values().cloned().collect::<Vec<_>>())
         };
         let mut databases: Vec<_> = self.databases.iter().map(|record| record.clone()).collect();
-        databases.sort_by_cached_key(|record| record.route.database);
-        let changes =
-            databases.into_iter().map(Record::Database).chain(records).map(RecordChange::Put).collect();
+        databases.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        let index = records.partition_point(|record| record.build_key() < Table::Database.get_range().start);
+        records.splice(index..index, databases.into_iter().map(Record::Database));
+        let changes = records.into_iter().map(RecordChange::Put).collect();
         Some(CatalogUpdate { sequence, is_snapshot: true, changes })
     }
 }

@@ -6,14 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    DatabaseId, FencedRoute, InvalidRequest, Operation, RegionId, RequestError, Response, ShardId,
+    DatabaseId, FencedRoute, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response, ShardId,
     ShardOperation, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
@@ -21,6 +21,7 @@ use parking_lot::RwLock;
 
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, build_catalog_error};
+use crate::change_finisher::FinishAttempts;
 use crate::coalesced_reader::CoalescedReader;
 use crate::confirmation::ConfirmationQueue;
 use crate::database::PlannedChange;
@@ -28,7 +29,7 @@ use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::record::{Record, Table};
-use crate::replication::{Replicator, load_stored_copy};
+use crate::replication::{EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
     Grant, MAX_DATABASE_NAME_BYTES, ShardState, Survive, TokenHash, Topology, validate_database_name,
@@ -41,22 +42,25 @@ const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
 /// The time after which a description reports that the shard has no leader.
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The polls for 10 s, which covers the fallback from a silent relay.
+/// The polls for 10 s, which covers the change from a silent parent to another.
 const REPLICATION_POLL_COUNT: usize = 500;
 
 /// The databases, tokens and topology of the cluster, as one node sees and changes them.
 pub struct Catalog {
+    pub(crate) node: NodeId,
     pub(crate) spec: Arc<ClusterSpec>,
     pub(crate) admin_token_hashes: RwLock<[Option<TokenHash>; 2]>,
     pub(crate) client: CatalogClient,
     pub(crate) cache: Arc<CatalogCache>,
     /// Separate from `database_reader`, so that invalid tokens cannot displace lookups of databases.
     pub(crate) token_reader: CoalescedReader,
-    database_reader: CoalescedReader,
+    pub(crate) database_reader: CoalescedReader,
+    pub(crate) finish_attempts: FinishAttempts,
     pub(crate) lifecycle: Lifecycle,
-    storage: Arc<dyn ControlStorage>,
-    /// The region whose relay this node follows. [`Self::run_placement`], which runs the relay, sets it.
-    pub(crate) relay_region: Arc<OnceLock<RegionId>>,
+    pub(crate) storage: Arc<dyn ControlStorage>,
+    pub(crate) event_log: EventLog,
+    pub(crate) peers: Arc<PeerClient>,
+    pub(crate) server: PeerServer,
     pub(crate) confirmations: ConfirmationQueue,
 }
 
@@ -92,8 +96,9 @@ pub fn validate_list_limit(limit: usize) -> Result<(), InvalidRequest> {
 }
 
 impl Catalog {
-    /// Loads the stored copy, which serves lookups at once. Spawn [`Self::run_replication`] next.
+    /// Loads the stored copy of `node`, which serves lookups at once. Spawn [`Self::run_replication`] next.
     pub fn new(
+        node: NodeId,
         spec: Arc<ClusterSpec>,
         cluster: Arc<dyn ClusterClient>,
         storage: Arc<dyn ControlStorage>,
@@ -101,33 +106,32 @@ impl Catalog {
         let client = CatalogClient::new(cluster);
         let cache = Arc::new(CatalogCache::new(Topology::from_spec(&spec)));
         load_stored_copy(&*storage, &cache);
+        let peers =
+            Arc::new(PeerClient::new(client.clone(), get_initial_source(&cache.get_topology(), node)));
         Arc::new(Self {
-            token_reader: CoalescedReader::new(client.clone()),
-            database_reader: CoalescedReader::new(client.clone()),
+            node,
+            token_reader: CoalescedReader::new(client.clone(), peers.clone()),
+            database_reader: CoalescedReader::new(client.clone(), peers.clone()),
+            finish_attempts: FinishAttempts::default(),
+            event_log: EventLog::new(cache.get_sequence()),
             lifecycle: Lifecycle { client: client.clone(), cache: cache.clone() },
             admin_token_hashes: [Some(spec.admin_token_hash), spec.standby_admin_token_hash].into(),
             spec,
             client,
             cache,
             storage,
-            relay_region: Arc::default(),
+            peers,
+            server: PeerServer::new(),
             confirmations: ConfirmationQueue::new(),
         })
     }
 
-    /// Bootstraps the catalog, follows and persists it, and finishes abandoned changes. It never returns, and
+    /// Bootstraps the catalog, follows, persists and serves it, and finishes abandoned changes. It never returns, and
     /// must run once per `Catalog`.
     pub async fn run_replication(&self) {
-        let replicator = Replicator::new(
-            self.client.clone(),
-            self.cache.clone(),
-            self.spec.clone(),
-            self.storage.clone(),
-            self.relay_region.clone(),
-            self.confirmations.sender.clone(),
-        );
-        future::join3(
-            replicator.run_forever(),
+        future::join4(
+            self.run_bootstrap(),
+            self.replicate_copy(),
             self.lifecycle.run_reconciliation(),
             self.run_move_reconciliation(),
         )
@@ -210,7 +214,7 @@ impl Catalog {
         self.cache.merge_database(&record);
         if matches!(record.state, DatabaseState::Creating | DatabaseState::Deleting) {
             // Other nodes may be routing to the shard, so this answer must agree with the shard's.
-            self.lifecycle.finish_changes(&[name]).await?;
+            self.cache.merge_database(&self.finish_change(name.into(), record.revision).await?);
         }
         Ok(self.get_cached_database(name))
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
+use futures::future::{self, Either};
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_KEY_COUNT};
 use kuroshio_proto::{
     Bundle, Check, Commit, DatabaseId, Entry, Key, KeyRange, Operation, OperationResult, Outcome, RangeRead,
@@ -18,6 +19,7 @@ use kuroshio_proto::{
 };
 use kuroshio_routing::{ClusterClient, ResultSink, Submission, decode_result};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::cluster_clock::ClusterClock;
 use crate::record::Record;
@@ -32,7 +34,7 @@ const WINDOW_OPERATION_COUNT: usize = 20_000;
 const WINDOW_BYTES: usize = 4 << 20;
 
 /// A record with the versionstamp that a compare-and-swap must check.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Stored<T> {
     pub(crate) record: T,
     pub(crate) versionstamp: Versionstamp,
@@ -104,6 +106,18 @@ impl CatalogClient {
         self.cluster
             .sleep_for(Duration::from_millis(minimum_ms + self.generate_random_below(minimum_ms)))
             .await;
+    }
+
+    /// Returns the output of `task`, or `None` if it has not completed after `timeout`.
+    pub(crate) async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        task: impl Future<Output = T>,
+    ) -> Option<T> {
+        match future::select(std::pin::pin!(task), self.cluster.sleep_for(timeout)).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
     }
 
     /// Performs the requests in large windows, and returns their results in order.

@@ -23,7 +23,7 @@ use crate::catalog_client::build_response_type_error;
 use crate::record::Record;
 use crate::regional::RegionalDatabase;
 
-/// Covers a node's fallback from a silent relay to the catalog itself.
+/// Covers a node's change from a silent parent to another.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(7);
 const REGIONAL_TIMEOUT: Duration = Duration::from_millis(1500);
 

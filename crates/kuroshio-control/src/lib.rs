@@ -1,15 +1,16 @@
 //! The control plane: the [`ClusterSpec`] from which a cluster is founded, the [`Catalog`] of its databases,
 //! tokens and topology, and the regional controllers that place replicas.
 //!
-//! The catalog is a system database on the ordinary pipeline. Every node follows its change feed and persists
-//! a copy, so the catalog is never on the commit path. This crate names no async runtime: it reaches shards,
-//! clocks and randomness only through `ClusterClient`, and the disk only through [`ControlStorage`].
+//! The catalog is a system database on the ordinary pipeline. Every node follows it through a tree of peers and
+//! persists a copy, so the catalog is never on the commit path. This crate names no async runtime: it reaches
+//! shards, peers, clocks and randomness only through `ClusterClient`, and the disk only through [`ControlStorage`].
 
 mod authentication;
 mod bootstrap;
 mod cache;
 mod catalog;
 mod catalog_client;
+mod change_finisher;
 mod cluster_clock;
 mod coalesced_reader;
 mod confirmation;
@@ -21,11 +22,11 @@ mod membership;
 mod move_driver;
 mod move_transfer;
 mod moves;
+mod notifier;
 mod placement;
 mod plan;
 mod record;
 mod regional;
-mod relay;
 mod replication;
 mod retirement;
 mod shard_probe;

@@ -110,7 +110,11 @@ impl Lifecycle {
     pub(crate) async fn run_reconciliation(&self) {
         let mut previous_revisions = BTreeMap::new();
         loop {
+            // The choice is for the next interval, so that the other nodes never copy the pending revisions.
             let is_chosen = self.wait_for_reconciliation().await;
+            if !is_chosen && previous_revisions.is_empty() {
+                continue;
+            }
             let revisions = self.cache.get_pending_revisions();
             let mut names: Vec<&str> = revisions
                 .iter()
@@ -123,12 +127,11 @@ impl Lifecycle {
                 names.truncate(MAX_RECONCILED_COUNT);
             }
             if !names.is_empty()
-                && is_chosen
                 && let Err(error) = self.finish_changes(&names).await
             {
                 tracing::warn!(%error, database_count = names.len(), "cannot finish pending database changes");
             }
-            previous_revisions = revisions;
+            previous_revisions = if is_chosen { revisions } else { BTreeMap::new() };
         }
     }
 

@@ -127,6 +127,15 @@ pub(crate) enum RecordChange {
     Remove(Key),
 }
 
+impl RecordChange {
+    pub(crate) fn build_key(&self) -> Key {
+        match self {
+            Self::Put(record) => record.build_key(),
+            Self::Remove(key) => key.clone(),
+        }
+    }
+}
+
 /// Changes that bring a copy of the catalog to its state at `sequence`. It is the unit of persistence.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CatalogUpdate {

@@ -11,8 +11,7 @@ use crate::{MAX_REGION_COUNT, get_control_shard};
 pub(crate) enum RegionalDatabase {
     /// The latest report of each node.
     Reports = 1,
-    /// The catalog's recent events, for the region's nodes to follow.
-    Relay = 2,
+    // The value 2 is reserved: an existing control shard may hold an unused database with that id.
 }
 
 impl RegionalDatabase {

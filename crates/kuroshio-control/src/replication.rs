@@ -1,37 +1,42 @@
-//! Keeps a node's copy of the catalog current and durable.
+//! Keeps a node's copy of the catalog current and durable, through a tree of peers.
 //!
-//! A node without a copy, or with one that is older than the retained feed, reads the catalog in pages. The
-//! pages come from different sequence numbers, so it adds the feed from the first page's number to the last
-//! page's, and installs the result as a whole. Then it follows the feed, through its region's relay while that
-//! works. The copy therefore only passes through states that the catalog had, in order.
+//! The two roots of each region follow the catalog, and every other node follows its parent's copy (`tree`,
+//! `selection`). Both kinds of source give the same pages (`source`), so a transfer continues at another after a failure.
+//!
+//! A node without a copy, or with one that is older than its source's events, reads the records in pages. The pages
+//! come from different sequence numbers, so it adds the events from the first page's number to the highest, and installs
+//! the result as a whole. Then it follows the events. The copy therefore only passes through states that the catalog
+//! had, in order.
 
-use std::io;
-use std::sync::{Arc, OnceLock};
+mod event_log;
+mod message;
+mod peer_client;
+mod persistence;
+mod selection;
+mod server;
+mod source;
+mod tree;
 
-use futures::channel::mpsc::UnboundedSender;
-use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
-use kuroshio_proto::{
-    Change, ChangesRequest, FeedEvent, Key, KeyRange, Operation, RegionId, RequestError, Response, Unknown,
-    UnknownReason, codec,
-};
+use futures::future;
+use kuroshio_proto::{Key, RequestError, UnknownReason};
 
-use crate::bootstrap::bootstrap_catalog;
-use crate::cache::CatalogCache;
-use crate::catalog_client::{
-    CATALOG_ROUTE, CatalogClient, LOOKUP_TIMEOUT, build_catalog_error, build_response_type_error,
-};
-use crate::record::{CatalogUpdate, Record, RecordChange};
-use crate::relay::RelayFollower;
-use crate::{ClusterSpec, ControlStorage};
+use self::event_log::EncodedEvent;
+pub(crate) use self::event_log::EventLog;
+pub(crate) use self::message::{PeerReply, PeerRequest};
+pub(crate) use self::peer_client::PeerClient;
+use self::persistence::CopyWriter;
+pub(crate) use self::persistence::load_stored_copy;
+pub(crate) use self::selection::get_initial_source;
+use self::selection::{Selection, SourceSelector};
+pub(crate) use self::server::PeerServer;
+use self::source::Source;
+use crate::Catalog;
+use crate::record::CatalogUpdate;
 
-/// Short enough that a lost reply delays a revocation by much less than 10 s.
-pub(crate) const FEED_WAIT_MS: u32 = 3_000;
-pub(crate) const FEED_EVENT_LIMIT: u32 = 1_000;
-/// The stored copy is rewritten once the appended frames exceed both this size and that of the snapshot.
-const MIN_COMPACTION_BYTES: usize = 1 << 20;
+const FEED_EVENT_LIMIT: u32 = 1_000;
 
-/// The number of events to request. After a bulk creation, full pages for all nodes can take the catalog's leader longer
-/// than the timeout to send. If every node then asked for a full page again, none would ever arrive in time.
+/// The number of events to request. After a bulk creation, a full page can take a slow leader or link longer than the
+/// timeout. If the node then asked for a full page again, none would ever arrive in time.
 struct PageLimit(u32);
 
 impl PageLimit {
@@ -48,184 +53,117 @@ impl PageLimit {
     }
 }
 
-pub(crate) struct Replicator {
-    client: CatalogClient,
-    cache: Arc<CatalogCache>,
-    spec: Arc<ClusterSpec>,
-    storage: Arc<dyn ControlStorage>,
-    relay: RelayFollower,
-    /// Whether the latest page from the catalog itself had several events, so that more may follow.
-    is_catching_up: bool,
+/// A snapshot in transfer.
+struct PartialSnapshot {
+    /// Its `sequence` is the lowest that a page may have. The events after it complete the snapshot.
+    update: CatalogUpdate,
+    /// The highest sequence number of a page, or `None` before the first.
+    target_sequence: Option<u64>,
+    /// `None` after the last page.
+    next_start: Option<Key>,
+}
+
+impl PartialSnapshot {
+    fn new(min_sequence: u64) -> Self {
+        let update = CatalogUpdate { sequence: min_sequence, is_snapshot: true, changes: Vec::new() };
+        Self { update, target_sequence: None, next_start: Some(Key::default()) }
+    }
+}
+
+struct Replicator<'a> {
+    catalog: &'a Catalog,
     page_limit: PageLimit,
-    /// The bytes that may be appended before a rewrite, or `None` if the stored copy may differ from the cache.
-    append_budget_bytes: Option<usize>,
-    confirmation_sender: UnboundedSender<u64>,
-    /// Whether the cache has a `ConfirmationRequest` that the stored copy lacks.
-    is_confirmation_due: bool,
+    snapshot: Option<PartialSnapshot>,
 }
 
-/// Fills `cache` from the stored copy. A damaged copy is ignored, and the first snapshot replaces it.
-pub(crate) fn load_stored_copy(storage: &dyn ControlStorage, cache: &CatalogCache) {
-    let updates = storage.load_frames().and_then(|frames| {
-        let updates = frames.iter().map(|frame| codec::decode(frame).map_err(io::Error::other));
-        updates.collect::<io::Result<Vec<CatalogUpdate>>>()
-    });
-    match updates {
-        Ok(updates) => updates.into_iter().for_each(|update| cache.apply_update(update)),
-        Err(error) => tracing::warn!(%error, "discarding the stored copy of the catalog"),
+impl Catalog {
+    /// Follows, stores and serves the copy. It never returns.
+    pub(crate) async fn replicate_copy(&self) {
+        let snapshot = (!self.is_ready()).then(|| PartialSnapshot::new(0));
+        let replicator = Replicator { catalog: self, page_limit: PageLimit(FEED_EVENT_LIMIT), snapshot };
+        future::join3(replicator.run_forever(), self.serve_peers(), CopyWriter::new(self).run_forever())
+            .await;
     }
 }
 
-/// Returns the changes of each event in the page of the catalog's feed that follows `after`.
-pub(crate) async fn fetch_events(
-    client: &CatalogClient,
-    after: u64,
-    limit: u32,
-    wait_ms: u32,
-) -> Result<Vec<Vec<RecordChange>>, Unknown> {
-    let request = ChangesRequest { after: Some(after), limit, wait_ms, prefix: None, min_revision: 0 };
-    let page = match client
-        .cluster
-        .call_operation(CATALOG_ROUTE, &Operation::Changes(request), LOOKUP_TIMEOUT)
-        .await
-    {
-        Ok(Response::Changes(page)) => page,
-        Ok(_) => return Err(build_response_type_error()),
-        Err(RequestError::Unknown(error)) if error.reason == UnknownReason::FeedTrimmed => return Err(error),
-        Err(error) => return Err(build_catalog_error(error)),
-    };
-    let decode_change = |change: Change| match change.value {
-        Some(value) => Ok(Record::decode_value(&value)?.map(RecordChange::Put)),
-        None => Ok(Some(RecordChange::Remove(change.key))),
-    };
-    let decode_event = |event: FeedEvent| {
-        event.changes.into_iter().map(decode_change).filter_map(Result::transpose).collect()
-    };
-    page.events.into_iter().map(decode_event).collect()
-}
-
-impl Replicator {
-    pub(crate) fn new(
-        client: CatalogClient,
-        cache: Arc<CatalogCache>,
-        spec: Arc<ClusterSpec>,
-        storage: Arc<dyn ControlStorage>,
-        relay_region: Arc<OnceLock<RegionId>>,
-        confirmation_sender: UnboundedSender<u64>,
-    ) -> Self {
-        let relay = RelayFollower::new(relay_region);
-        Self {
-            client,
-            cache,
-            spec,
-            storage,
-            relay,
-            is_catching_up: false,
-            page_limit: PageLimit(FEED_EVENT_LIMIT),
-            append_budget_bytes: None,
-            confirmation_sender,
-            is_confirmation_due: false,
-        }
-    }
-
-    pub(crate) async fn run_forever(mut self) {
-        let mut failure_count = 0u32;
+impl Replicator<'_> {
+    async fn run_forever(mut self) {
+        let (mut selector, mut failure_count) = (SourceSelector::new(self.catalog), 0u32);
         loop {
-            match self.fetch_update().await {
-                Ok(update) => {
+            let selection = selector.select_source().await;
+            match self.advance_copy(selection).await {
+                Ok(()) => {
                     if std::mem::take(&mut failure_count) > 0 {
-                        tracing::info!(sequence = update.sequence, "catalog replication resumed");
+                        tracing::info!(source = ?selection.source, "catalog replication resumed");
                     }
-                    self.install_update(update).await;
                 }
                 Err(error) => {
                     if failure_count == 0 {
                         tracing::warn!(%error, "catalog replication is interrupted");
                     }
-                    self.client.sleep_backoff(failure_count).await;
+                    selector.record_failure();
+                    self.catalog.client.sleep_backoff(failure_count).await;
                     failure_count = failure_count.saturating_add(1);
                 }
             }
         }
     }
 
-    async fn fetch_update(&mut self) -> Result<CatalogUpdate, Unknown> {
-        let Some(sequence) = self.cache.get_sequence() else {
-            bootstrap_catalog(&self.client, &self.spec).await?;
-            return self.fetch_snapshot().await;
-        };
-        let mut update = CatalogUpdate { sequence, is_snapshot: false, changes: Vec::new() };
-        if !self.is_catching_up && self.relay.extend_update(&self.client, &mut update).await {
-            return Ok(update);
-        }
-        let wait_ms = if self.is_catching_up || self.relay.is_connected() { 0 } else { FEED_WAIT_MS };
-        let previous_sequence = update.sequence;
-        let result = self.extend_from_feed(&mut update, wait_ms).await;
-        self.is_catching_up = update.sequence > previous_sequence + 1;
-        match result {
-            Err(error) if error.reason == UnknownReason::FeedTrimmed => self.fetch_snapshot().await,
-            result => result.map(|()| update),
-        }
-    }
-
-    async fn fetch_snapshot(&mut self) -> Result<CatalogUpdate, Unknown> {
-        let all_keys = KeyRange { start: Key::default(), end: Key(vec![0xff].into()) };
-        let mut page = self.client.read_page(all_keys, MAX_READ_ENTRY_COUNT).await?;
-        let mut update = CatalogUpdate { sequence: page.sequence, is_snapshot: true, changes: Vec::new() };
-        loop {
-            for entry in &page.entries {
-                update.changes.extend(Record::decode_value(&entry.value)?.map(RecordChange::Put));
+    /// Performs one request to the source.
+    async fn advance_copy(&mut self, selection: Selection) -> Result<(), RequestError> {
+        if let Some(snapshot) = &mut self.snapshot
+            && let Some(start) = snapshot.next_start.clone()
+        {
+            let is_first_page = snapshot.target_sequence.is_none();
+            let min_sequence =
+                snapshot.update.sequence.max(if is_first_page { selection.min_sequence } else { 0 });
+            let page = selection.source.fetch_page(self.catalog, start, min_sequence).await?;
+            if is_first_page {
+                snapshot.update.sequence = page.sequence;
             }
-            let Some(remainder) = page.remainder else { break };
-            page = self.client.read_page(remainder, MAX_READ_ENTRY_COUNT).await?;
+            snapshot.target_sequence = snapshot.target_sequence.max(Some(page.sequence));
+            snapshot.update.changes.extend(page.changes);
+            snapshot.next_start = page.next_start;
+        } else {
+            self.follow_events(selection.source).await?;
         }
-        while update.sequence < page.sequence {
-            self.extend_from_feed(&mut update, FEED_WAIT_MS).await?;
+        let is_complete = |snapshot: &mut PartialSnapshot| {
+            snapshot.next_start.is_none() && Some(snapshot.update.sequence) >= snapshot.target_sequence
+        };
+        if let Some(PartialSnapshot { update, .. }) = self.snapshot.take_if(is_complete) {
+            let sequence = update.sequence;
+            self.catalog.cache.apply_update(update);
+            self.catalog.event_log.reset_events(sequence);
         }
-        Ok(update)
-    }
-
-    /// Adds the next page of the catalog's own feed to `update`.
-    async fn extend_from_feed(&mut self, update: &mut CatalogUpdate, wait_ms: u32) -> Result<(), Unknown> {
-        let result = fetch_events(&self.client, update.sequence, self.page_limit.0, wait_ms).await;
-        self.page_limit.record_page(result.as_ref().ok().map(Vec::len));
-        let events = result?;
-        update.sequence += events.len() as u64;
-        update.changes.extend(events.into_iter().flatten());
         Ok(())
     }
 
-    /// Applies `update` in memory first, so that a slow or failed disk does not delay it.
-    async fn install_update(&mut self, update: CatalogUpdate) {
-        if update.is_snapshot {
-            self.append_budget_bytes = None;
-        } else if update.changes.is_empty() && self.append_budget_bytes.is_some() {
-            // The stored copy lacks only events without records, which it can read again after a restart.
-            return self.cache.apply_update(update);
-        }
-        self.is_confirmation_due |= update.changes.contains(&RecordChange::Put(Record::ConfirmationRequest));
-        let append = self.append_budget_bytes.take().and_then(|budget_bytes| {
-            let frame = codec::encode(&update);
-            Some((budget_bytes.checked_sub(frame.len())?, frame))
-        });
-        let sequence = update.sequence;
-        self.cache.apply_update(update);
-        let (budget_bytes, write) = match append {
-            Some((budget_bytes, frame)) => (budget_bytes, self.storage.append_frame(frame)),
-            None => {
-                let frame = codec::encode(&self.cache.export_snapshot().expect("an update was just applied"));
-                (frame.len().max(MIN_COMPACTION_BYTES), self.storage.replace_frames(frame))
+    async fn follow_events(&mut self, source: Source) -> Result<(), RequestError> {
+        let after = self.snapshot.as_ref().map(|snapshot| snapshot.update.sequence);
+        let after =
+            after.or(self.catalog.get_replicated_sequence()).expect("a node without a copy reads a snapshot");
+        match source.fetch_events(self.catalog, after, self.page_limit.0).await {
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::FeedTrimmed => {
+                self.snapshot = Some(PartialSnapshot::new(after + 1));
+                Ok(())
             }
-        };
-        match write.await {
-            Ok(()) => {
-                self.append_budget_bytes = Some(budget_bytes);
-                if std::mem::take(&mut self.is_confirmation_due) {
-                    self.confirmation_sender.unbounded_send(sequence).expect("the catalog owns the receiver");
-                }
+            result => {
+                self.page_limit.record_page(result.as_ref().ok().map(Vec::len));
+                self.apply_events(after, result?)
             }
-            Err(error) => tracing::warn!(%error, "cannot store the copy of the catalog"),
         }
+    }
+
+    fn apply_events(&mut self, after: u64, events: Vec<EncodedEvent>) -> Result<(), RequestError> {
+        let update = CatalogUpdate::from_events(after, &events)?;
+        if let Some(snapshot) = &mut self.snapshot {
+            snapshot.update.sequence = update.sequence;
+            snapshot.update.changes.extend(update.changes);
+        } else {
+            self.catalog.cache.apply_update(update);
+            self.catalog.event_log.append_events(events);
+        }
+        Ok(())
     }
 }
 

@@ -273,7 +273,7 @@ impl Topology {
 
     /// Returns the active nodes of `region`, or all if none is active. Consecutive ones are in different
     /// zones, so that the loss of a zone leaves every gateway an ingress.
-    fn list_ingress_nodes(&self, region: RegionId) -> Vec<NodeId> {
+    pub(crate) fn list_ingress_nodes(&self, region: RegionId) -> Vec<NodeId> {
         let has_active_node = self.iter_region_nodes(region).any(NodeRecord::is_active);
         let mut zone_counts = BTreeMap::new();
         let mut ranked_nodes = Vec::new();

@@ -10,8 +10,8 @@ use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{NodeId, Now};
 use kuroshio_replica::Replica;
 use kuroshio_routing::{
-    ClusterClient, GatewayAffinity, ResultSink, Router, RouterOutput, Submission, is_bulk_request,
-    is_result_message,
+    ClusterClient, GatewayAffinity, ResultSink, Router, RouterOutput, Submission, encode_control_message,
+    is_bulk_request, is_result_message,
 };
 use kuroshio_transport::{MessageHandler, Priority, Transport};
 use rand::RngCore;
@@ -140,6 +140,9 @@ impl Node {
                 RouterOutput::ReplicaMessage(sender, shard, message) => {
                     self.deliver_replica_message(sender, shard, message);
                 }
+                RouterOutput::ControlMessage(sender, message) => {
+                    self.get_catalog().handle_control_message(sender, message);
+                }
                 RouterOutput::LeaderQuery(shard) => {
                     self.send_shard_input(shard, ShardInput::Call(Box::new(Replica::handle_leader_query)));
                 }
@@ -168,6 +171,14 @@ impl ClusterClient for Node {
                 router.submit_request(now, caller, request, timeout.as_micros() as u64);
             }
         });
+    }
+
+    fn send_control_message(&self, peer: NodeId, message: Bytes) {
+        self.get_transport().send_messages(
+            peer,
+            select_priority(&message),
+            vec![encode_control_message(&message)],
+        );
     }
 
     fn get_gateway_affinity(&self) -> Option<Arc<GatewayAffinity>> {
@@ -203,6 +214,7 @@ impl MessageHandler for Node {
 
     fn handle_disconnect(&self, peer: NodeId) {
         self.broadcast_shard_input(|| ShardInput::PeerDisconnected(peer));
+        self.get_catalog().handle_peer_disconnected(peer);
         self.update_router(|router, now| router.handle_peer_disconnected(now, peer));
     }
 }

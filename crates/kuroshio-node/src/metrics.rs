@@ -167,6 +167,9 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_counter "router_malformed_messages" "Messages that could not be decoded" = router.malformed_count;
         add_gauge "router_pending_requests" "Requests without a result" = router.pending_count;
     });
+    register_metrics!(registry, [(Labels::new(), node.get_catalog())], |catalog| {
+        add_gauge "catalog_sequence" "The sequence number of the node's copy of the catalog" = catalog.get_replicated_sequence().unwrap_or(0);
+    });
     let topology = node.get_catalog().get_topology();
     let links =
         node.get_transport().list_links().into_iter().filter(|(_, link)| link.is_warm || link.is_connected);

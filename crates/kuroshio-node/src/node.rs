@@ -151,7 +151,7 @@ impl Node {
             config,
         });
         let catalog_storage = Arc::new(FileControlStorage::new(node.directory.get_catalog_path()));
-        node.catalog.get_or_init(|| Catalog::new(node.spec.clone(), node.clone(), catalog_storage));
+        node.catalog.get_or_init(|| Catalog::new(id, node.spec.clone(), node.clone(), catalog_storage));
         let catalog = Some(node.get_catalog().clone());
         let mut move_config = MoveConfig::default();
         if let Some(rate) = node.config.tuning.move_mib_per_s {

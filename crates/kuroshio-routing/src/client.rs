@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use kuroshio_proto::{
-    FencedRoute, Now, Operation, OperationResult, ShardRequest, Unknown, UnknownReason, codec,
+    FencedRoute, NodeId, Now, Operation, OperationResult, ShardRequest, Unknown, UnknownReason, codec,
 };
 
 use crate::GatewayAffinity;
@@ -33,6 +33,9 @@ pub trait ClusterClient: Send + Sync + 'static {
     /// Routes `submissions`, with retransmission and through failovers. `sink` receives exactly one result
     /// for each, at the latest `timeout` (plus the request's `wait_ms`) later.
     fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>);
+
+    /// Sends `message` to the control plane of `peer`, without retransmission.
+    fn send_control_message(&self, peer: NodeId, message: Bytes);
 
     /// Returns the gateways that clients should prefer, if this node serves clients and knows the topology.
     fn get_gateway_affinity(&self) -> Option<Arc<GatewayAffinity>> {

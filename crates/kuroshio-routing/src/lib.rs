@@ -21,7 +21,7 @@ mod token_map;
 
 pub use affinity::GatewayAffinity;
 pub use client::*;
-pub use message::{encode_replica_message, is_bulk_request, is_result_message};
+pub use message::{encode_control_message, encode_replica_message, is_bulk_request, is_result_message};
 pub use router::*;
 
 /// A hash map whose iteration order depends only on its history, as the simulator requires.

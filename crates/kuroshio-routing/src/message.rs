@@ -63,6 +63,8 @@ pub(crate) enum Header {
     /// Asks for a `Pong`, to learn whether a silent ingress is back.
     Ping,
     Pong,
+    /// The payload is a message between the control planes of two nodes.
+    Control,
 }
 
 impl Header {
@@ -104,6 +106,11 @@ pub fn is_bulk_request(message: &[u8]) -> bool {
 /// Returns whether a router's `message` carries the result of a request.
 pub fn is_result_message(message: &[u8]) -> bool {
     matches!(codec::decode_prefix(message), Ok((Header::Done { .. }, _)))
+}
+
+/// Wraps `message`, so that the receiving router delivers it to its node's control plane.
+pub fn encode_control_message(message: &[u8]) -> Bytes {
+    Header::Control.encode_message(message)
 }
 
 /// Wraps a replica's `message`, so that the receiving router delivers it to its replica of `shard`.

@@ -129,7 +129,9 @@ impl Network {
                         self.queried_nodes.insert(node);
                         self.query_count += 1;
                     }
-                    RouterOutput::ReplicaMessage(..) => panic!("no replica sends messages"),
+                    RouterOutput::ReplicaMessage(..) | RouterOutput::ControlMessage(..) => {
+                        panic!("only routers send messages")
+                    }
                 }
             }
         }

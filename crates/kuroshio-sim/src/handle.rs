@@ -26,7 +26,8 @@ pub(crate) struct Submissions {
 }
 
 pub(crate) enum Command {
-    Submit(NodeId, Submissions),
+    /// An input for the current process of the node.
+    NodeInput(NodeId, ProcessInput),
     Input(ProcessId, ProcessInput),
     WakeAt(u64, oneshot::Sender<()>),
 }
@@ -120,7 +121,13 @@ pub(crate) struct NodeClient {
 
 impl ClusterClient for NodeClient {
     fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>) {
-        self.handle.push_command(Command::Submit(self.node, Submissions { submissions, timeout, sink }));
+        let input = ProcessInput::Submit(Submissions { submissions, timeout, sink });
+        self.handle.push_command(Command::NodeInput(self.node, input));
+    }
+
+    fn send_control_message(&self, peer: NodeId, message: Bytes) {
+        self.handle
+            .push_command(Command::NodeInput(self.node, ProcessInput::SendControlMessage(peer, message)));
     }
 
     fn read_clock(&self) -> Now {

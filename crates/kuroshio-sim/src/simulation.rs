@@ -97,6 +97,11 @@ impl Simulation {
         self.get_process(node)?.catalog.clone()
     }
 
+    /// Returns the number of requests that the catalog's replica on `node` has received since its process started.
+    pub fn count_catalog_requests(&self, node: NodeId) -> u64 {
+        self.get_process(node).map_or(0, |process| process.catalog_request_count)
+    }
+
     /// Returns the committed steps of all moves, in order.
     pub fn list_move_steps(&self) -> &[RarePath] {
         &self.environment.auditor.moves.steps
@@ -218,9 +223,7 @@ impl Simulation {
             }
             for command in commands {
                 match command {
-                    Command::Submit(node, submissions) => {
-                        self.send_input(node, ProcessInput::Submit(submissions))
-                    }
+                    Command::NodeInput(node, input) => self.send_input(node, input),
                     Command::Input(process, input) => self.environment.schedule_input(0, process, input),
                     Command::WakeAt(time_us, sender) => {
                         self.environment.queue.push_event(time_us, Event::Wake(sender))

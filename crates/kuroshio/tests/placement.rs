@@ -386,6 +386,54 @@ async fn databases_commit_without_the_catalog_across_a_node_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn empty_disk_gets_the_catalog_from_a_peer_and_then_refuses_a_removed_node() {
+    let mut cluster = start_cluster(3, 4).await;
+    let region = cluster.file.regions[2].clone();
+    let topology = cluster.fetch_topology().await;
+    let names: Vec<_> =
+        topology.rank_tree_nodes(RegionId(2)).into_iter().map(|node| topology.get_node_name(node)).collect();
+    // In the founding topology, the removed node is the preferred parent of the erased one.
+    let (removed_name, witness_names, erased_name) = (&names[0], &names[1..3], &names[3]);
+    cluster.run_command(&format!("drain {removed_name}")).await.unwrap();
+    // It does not run during its removal, so its copy lacks that.
+    cluster.kill_node(removed_name).await;
+    let removed_node = cluster.get_node(removed_name).clone();
+    cluster.run_command(&format!("remove {removed_name}")).await.unwrap();
+    commit_value(&cluster.create_database("game", &region).await, 1, 0).await;
+    cluster.wait_for_placement("the placement is stable", |_| true).await;
+    for node in cluster.file.nodes.iter().filter(|node| node.name != *erased_name) {
+        cluster.kill_node(&node.name).await;
+    }
+    cluster.destroy_node(erased_name).await;
+    cluster.file.nodes.push(removed_node);
+    cluster.restart_node(removed_name);
+    cluster.restart_node(erased_name);
+
+    let fetch_answer = async |cluster: &TestCluster| {
+        let status: serde_json::Value = cluster.get_json(removed_name, "/v1/cluster/status").await?;
+        status["nodes"].as_array()?.iter().find(|node| node["name"] == **erased_name).cloned()
+    };
+    let is_connected = async || fetch_answer(&cluster).await.filter(|answer| answer["status"].is_object());
+    wait_until("the removed node reaches the erased one", is_connected).await;
+    // This request takes 5 s, in which the erased node must not copy its only peer.
+    assert_eq!(cluster.send_request(erased_name, "GET", "/v1/databases/game", None).await.0, 503);
+    assert_eq!(cluster.read_metric(erased_name, "kuroshio_catalog_sequence").await, 0.0);
+
+    witness_names.iter().for_each(|name| cluster.restart_node(name));
+    let reply = wait_until("the erased node serves the database", async || {
+        let body = Some(json!({"keys": [["value", 1]]}));
+        let (status, reply) =
+            cluster.send_request(erased_name, "POST", "/v1/databases/game/read", body).await;
+        (status == 200).then_some(reply)
+    })
+    .await;
+    assert_eq!(reply["entries"][0]["value"], json!({"int": 1}));
+    let is_refused = async || fetch_answer(&cluster).await.filter(|answer| answer["status"].is_null());
+    wait_until("the erased node refuses the removed one", is_refused).await;
+    cluster.wait_for_problem("catalog: shard 0.0 has no quorum").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn region_survivable_databases_outlive_their_home_region() {
     let cluster = start_cluster(3, 3).await;
     let regions = cluster.file.regions.clone();

@@ -22,7 +22,6 @@ use kuroshio_proto::{DatabaseId, DiskId, InvalidRequest, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Catalog;
-use crate::relay::run_relay;
 
 /// The fraction of a hot rate, or of a large size, that is not worth a move.
 const NEGLIGIBLE_LOAD_FRACTION: f64 = 1.0 / 24.0;
@@ -147,13 +146,10 @@ struct Placement<'a> {
 }
 
 impl Catalog {
-    /// Reports on `node`, and whenever it leads the control shard, controls its region and relays the catalog to
-    /// it. It never returns.
+    /// Reports on `node`, and whenever it leads the control shard, controls its region. It never returns.
     pub async fn run_placement(&self, node: NodeId, config: PlacementConfig, host: Arc<dyn PlacementHost>) {
-        self.relay_region.get_or_init(|| node.get_region());
         let placement = Placement { catalog: self, node, config, host };
         let reporting = future::join(placement.synchronize_clock(), placement.run_reporting());
-        let relay = run_relay(self, node.get_region(), &*placement.host);
-        future::join4(reporting, placement.run_controller(), relay, self.run_confirmation(node)).await;
+        future::join3(reporting, placement.run_controller(), self.run_confirmation(node)).await;
     }
 }

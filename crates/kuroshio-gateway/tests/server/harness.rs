@@ -62,7 +62,8 @@ impl TestGateway {
         let region = RegionSpec { name: "home".into(), rtt_ms: vec![0.0] };
         let spec = Arc::new(ClusterSpec::plan_cluster(vec![region], vec![node], 1, ADMIN_TOKEN).unwrap());
         let cluster = LocalCluster::start();
-        let catalog = Catalog::new(spec.clone(), cluster.clone(), Arc::new(MemoryControlStorage::default()));
+        let catalog =
+            Catalog::new(NODE, spec.clone(), cluster.clone(), Arc::new(MemoryControlStorage::default()));
         let replication = tokio::spawn({
             let catalog = catalog.clone();
             async move {

@@ -13,6 +13,7 @@ use tonic::Code;
 
 use crate::grpc::{Fixture, authorize_request, build_read, get_reason};
 use crate::harness::*;
+use crate::local_cluster::NODE;
 
 const GAME: &str = "/v1/databases/game";
 
@@ -61,7 +62,7 @@ async fn token_of_one_name_does_not_reach_a_later_database() {
             gateway.replication.abort();
         }
         let storage = Arc::new(MemoryControlStorage::default());
-        let other_node = Catalog::new(gateway.spec.clone(), gateway.cluster.clone(), storage);
+        let other_node = Catalog::new(NODE, gateway.spec.clone(), gateway.cluster.clone(), storage);
         other_node.delete_database("game", Some(1)).await.unwrap();
         other_node.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
         let mutations = json!([{"op": "set", "key": ["a"], "value": {"string": "secret"}}]);

@@ -149,6 +149,10 @@ impl ClusterClient for LocalCluster {
         }
     }
 
+    fn send_control_message(&self, peer: NodeId, _: bytes::Bytes) {
+        panic!("peer is {peer}, expected no message in a cluster of one node");
+    }
+
     fn read_clock(&self) -> Now {
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         Now { monotonic_us: self.started_at.elapsed().as_micros() as u64, wall_ms }

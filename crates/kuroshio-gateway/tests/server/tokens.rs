@@ -10,12 +10,13 @@ use tokio::net::TcpStream;
 
 use crate::grpc::{Fixture, authorize_request};
 use crate::harness::{TestGateway, WAIT_TIMEOUT, fetch_json, wait_until};
+use crate::local_cluster::NODE;
 
 #[tokio::test]
 async fn new_token_is_not_accepted_with_the_record_of_a_deleted_database() {
     let gateway = TestGateway::start().await;
     let storage = Arc::new(MemoryControlStorage::default());
-    let catalog = Catalog::new(gateway.spec.clone(), gateway.cluster.clone(), storage);
+    let catalog = Catalog::new(NODE, gateway.spec.clone(), gateway.cluster.clone(), storage);
     let find_revision = || catalog.get_cached_database("game").map(|record| record.get_confirmed_revision());
     // The copy advances only while this future is polled.
     let mut replication = Box::pin(catalog.run_replication());

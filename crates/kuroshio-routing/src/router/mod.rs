@@ -86,6 +86,8 @@ pub enum RouterOutput<C> {
     Request(ReplyAddress, ShardRequest),
     /// Give a message from the node to this node's replica of the shard, and open one if there is none.
     ReplicaMessage(NodeId, ShardId, Bytes),
+    /// Give a message from the node to this node's control plane.
+    ControlMessage(NodeId, Bytes),
     /// Tell this node's replica of the shard that a router has requests which the leader has not answered.
     LeaderQuery(ShardId),
     /// Give the encoded `OperationResult` to the caller.
@@ -239,6 +241,7 @@ impl<C> Router<C> {
         (peer.last_message_us, peer.is_suspect) = (now_us, false);
         match header {
             Header::Replica(shard) => self.outputs.push(RouterOutput::ReplicaMessage(sender, shard, payload)),
+            Header::Control => self.outputs.push(RouterOutput::ControlMessage(sender, payload)),
             Header::Request { relay, route, .. }
                 if !self.knows_removed_nodes && (relay.is_some() || route.shard != ShardId::CATALOG) => {}
             Header::Ping if !self.knows_removed_nodes => {}

@@ -16,7 +16,9 @@ use kuroshio_replica::{
     Job, JobKind, JobResult, MessagePriority, Replica, ReplicaConfig, ReplicaOutput, Role, Timing,
     should_open_replica,
 };
-use kuroshio_routing::{ClusterClient, Router, RouterOutput, Submission, encode_replica_message};
+use kuroshio_routing::{
+    ClusterClient, Router, RouterOutput, Submission, encode_control_message, encode_replica_message,
+};
 use kuroshio_storage::{LogRecord, MemoryStore, RecoveredShard, StorageError};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -47,6 +49,7 @@ pub(crate) enum ProcessInput {
     Message(NodeId, Bytes),
     Disconnect(NodeId),
     Submit(Submissions),
+    SendControlMessage(NodeId, Bytes),
     /// Each timer carries the time for which it was set.
     RouterTimer(u64),
     ReplicaTimer(ReplicaKey, u64),
@@ -79,6 +82,8 @@ pub(crate) struct Process {
     pub job_faults: BTreeMap<JobKind, JobFault>,
     /// The shards that this process has opened.
     pub opened_shards: BTreeSet<ShardId>,
+    /// The requests that its replica of the catalog has received.
+    pub catalog_request_count: u64,
     move_driver: Arc<MoveDriver>,
     clock: Arc<Mutex<Clock>>,
     disk: DiskId,
@@ -104,7 +109,7 @@ impl Process {
         let catalog_storage = Arc::new(disk.catalog_storage.clone());
         let spec = environment.joined_specs.get(&id.node).unwrap_or(&environment.spec);
         let catalog =
-            config.runs_catalog.then(|| Catalog::new(spec.clone(), client.clone(), catalog_storage));
+            config.runs_catalog.then(|| Catalog::new(id.node, spec.clone(), client.clone(), catalog_storage));
         let mut process = Self {
             id,
             replicas: BTreeMap::new(),
@@ -114,6 +119,7 @@ impl Process {
             catalog,
             job_faults: BTreeMap::new(),
             opened_shards: BTreeSet::new(),
+            catalog_request_count: 0,
             clock,
             disk: disk.id,
             store: disk.store.clone(),
@@ -161,7 +167,12 @@ impl Process {
                 for host in self.replicas.values_mut() {
                     host.push_input(ReplicaInput::PeerDisconnected(peer), environment);
                 }
+                self.catalog.iter().for_each(|catalog| catalog.handle_peer_disconnected(peer));
                 self.router.handle_peer_disconnected(now, peer);
+            }
+            ProcessInput::SendControlMessage(peer, message) => {
+                let message = encode_control_message(&message);
+                environment.send_message(self.id.node, peer, MessagePriority::Normal, message);
             }
             ProcessInput::Submit(Submissions { submissions, timeout, sink }) => {
                 for Submission { tag, request } in submissions {
@@ -234,11 +245,18 @@ impl Process {
                     environment.send_message(self.id.node, peer, MessagePriority::Normal, message);
                     continue;
                 }
+                RouterOutput::ControlMessage(sender, message) => {
+                    if let Some(catalog) = &self.catalog {
+                        catalog.handle_control_message(sender, message);
+                    }
+                    continue;
+                }
                 RouterOutput::Result(caller, result) => {
                     caller.deliver_result(result);
                     continue;
                 }
                 RouterOutput::Request(address, request) => {
+                    self.catalog_request_count += u64::from(request.route.shard == ShardId::CATALOG);
                     (request.route.shard, ReplicaInput::Request(address, request))
                 }
                 RouterOutput::LeaderQuery(shard) => {
