@@ -13,7 +13,7 @@ use futures::future;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    DatabaseId, FencedRoute, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response, ShardId,
+    DatabaseId, FencedRoute, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response,
     ShardOperation, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
@@ -32,7 +32,7 @@ use crate::record::{Record, Table};
 use crate::replication::{EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
-    Grant, MAX_DATABASE_NAME_BYTES, ShardState, Survive, TokenHash, Topology, validate_database_name,
+    Grant, MAX_DATABASE_NAME_BYTES, Survive, TokenHash, Topology, validate_database_name,
 };
 
 /// The definitions in one call of [`Catalog::create_databases`].
@@ -169,13 +169,6 @@ impl Catalog {
         let cache = self.cache.clone();
         let changes = cache.subscribe_topology_changes();
         stream::iter([()]).chain(changes).map(move |()| cache.get_topology()).boxed()
-    }
-
-    /// Returns whether a message from another replica may open one of `shard` on this node. A node whose copy
-    /// lacks the shard may be one of its founders, and must not answer as a replica that has lost its data.
-    pub fn permits_replica(&self, shard: ShardId) -> bool {
-        let state = self.get_topology().shards.get(&shard).map(|record| record.state);
-        state.map_or(!self.is_ready(), |state| state != ShardState::Abandoned)
     }
 
     /// Returns the name of a region.

@@ -8,9 +8,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kuroshio_control::DatabaseSample;
-use kuroshio_proto::{RegionId, ShardRequest};
+use kuroshio_proto::RegionId;
 use kuroshio_replica::{Job, JobKind, JobResult};
-use kuroshio_routing::{is_ok_result, is_tenant_commit};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -25,20 +24,6 @@ const BUSIEST_DATABASE_COUNT: usize = 10;
 pub(crate) type Histogram = hdrhistogram::Histogram<u64>;
 /// The latencies of the commits to each home region.
 pub(crate) type RegionHistograms = BTreeMap<RegionId, Histogram>;
-
-/// The submission of a tenant's commit.
-#[derive(Clone, Copy)]
-pub(crate) struct CommitStart {
-    home_region: RegionId,
-    time_us: u64,
-}
-
-impl CommitStart {
-    /// Returns `None` unless `request` is a commit to a tenant's database.
-    pub fn from_request(request: &ShardRequest, time_us: u64) -> Option<Self> {
-        is_tenant_commit(request).then(|| Self { home_region: request.route.shard.get_region(), time_us })
-    }
-}
 
 /// The measurements of the last complete window.
 #[derive(Clone, Default)]
@@ -102,13 +87,11 @@ pub(crate) fn read_memory_bytes() -> u64 {
 }
 
 impl Activity {
-    /// Records the commits whose encoded result is an outcome. Refusals and timeouts have their own counters.
-    pub fn record_commits<'a>(&self, now_us: u64, results: impl Iterator<Item = (CommitStart, &'a [u8])>) {
-        let mut latencies = None;
-        for (start, _) in results.filter(|(_, result)| is_ok_result(result)) {
-            let latencies = latencies.get_or_insert_with(|| self.current_latencies.lock());
-            let histogram = latencies.entry(start.home_region).or_insert_with(create_histogram);
-            histogram.saturating_record(now_us.saturating_sub(start.time_us));
+    /// Records the home region and the latency of each commit.
+    pub fn record_commits(&self, commits: &[(RegionId, u64)]) {
+        let mut latencies = self.current_latencies.lock();
+        for &(home_region, latency_us) in commits {
+            latencies.entry(home_region).or_insert_with(create_histogram).saturating_record(latency_us);
         }
     }
 
@@ -170,29 +153,14 @@ impl Activity {
 
 #[cfg(test)]
 mod tests {
-    use kuroshio_proto::*;
-
     use super::*;
 
     #[test]
-    fn only_outcomes_of_tenant_commits_are_recorded_and_totals_outlive_windows() {
-        let route = Route { shard: ShardId::new(RegionId(2), 1), database: DatabaseId(u64::from(u32::MAX)) };
-        let request_id: RequestId = "id".parse().unwrap();
-        let commit = Operation::new_commit(request_id.clone(), Bundle::default());
-        let find_start = |route, operation: &Operation| {
-            CommitStart::from_request(&ShardRequest::new(route, operation), 1000)
-        };
-        assert!(find_start(route, &Operation::Cancel(request_id)).is_none());
-        assert!(find_start(Route { database: DatabaseId(0), ..route }, &commit).is_none());
-
-        let start = find_start(route, &commit).unwrap();
-        let success = codec::encode(&Ok::<_, RequestError>(()));
-        let refusal =
-            codec::encode(&OperationResult::Err(Unknown::new(UnknownReason::Overloaded, "").into()));
+    fn totals_outlive_windows() {
         let activity = Activity::default();
-        activity.record_commits(151_000, [(start, &success[..]), (start, &refusal[..])].into_iter());
+        activity.record_commits(&[(RegionId(2), 150_000)]);
         activity.end_window(WINDOW_DURATION, Duration::ZERO);
-        activity.record_commits(301_000, [(start, &success[..])].into_iter());
+        activity.record_commits(&[(RegionId(2), 300_000)]);
         let recent = &activity.get_recent_window().latencies[&RegionId(2)];
         assert!(recent.len() == 1 && recent.equivalent(recent.max(), 150_000));
         assert_eq!(activity.sum_latencies()[&RegionId(2)].len(), 2);

@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
+use kuroshio_core::ShardInput;
 use kuroshio_gateway::HttpError;
 use kuroshio_json::convert_to_exact_json;
 use kuroshio_proto::{InvalidRequest, NodeId};
@@ -13,7 +14,6 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::node::Node;
-use crate::shard_task::ShardInput;
 use crate::status::{ClusterStatus, NodeStatus};
 
 type StatusResult = Result<Json<NodeStatus>, HttpError>;

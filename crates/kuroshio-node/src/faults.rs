@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use kuroshio_core::ShardInput;
 use kuroshio_proto::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
-use crate::shard_task::ShardInput;
 
 /// A delay that outlasts any test.
 const PERMANENT_DELAY: Duration = Duration::from_secs(24 * 3600);

@@ -91,7 +91,7 @@ impl Node {
     }
 
     fn list_replica_reports(&self, topology: &Topology) -> Vec<ReplicaReport> {
-        let reports = self.list_shard_reports();
+        let reports = self.core.list_shard_reports();
         reports
             .iter()
             .map(|(&shard, report)| {

@@ -1,14 +1,14 @@
-//! The server process. It owns the clocks, threads, sockets and files, and connects the sans-I/O cores:
+//! The server process. It owns the clocks, threads, sockets and files, and hosts the sans-I/O `kuroshio-core`:
 //!
 //! ```text
-//! gateway --ClusterClient--> router <--messages--> transport
+//! gateway --ClusterClient--> core <--messages--> transport
 //!                              |
 //!                     one task per shard replica --> log writer (group commit)
 //!                              `--> blocking jobs: evaluation, apply, flush, snapshots --> RocksDB
 //! ```
 //!
-//! The router has no task of its own: whichever task has input for it runs it under a lock (`dispatch`). With
-//! one worker thread, a request therefore crosses a node without waking another thread.
+//! The core has no task of its own: whichever task has an input calls it (`dispatch`). With one worker thread, a
+//! request therefore crosses a node without waking another thread.
 
 mod activity;
 mod admin;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::node::Node;
-use crate::shard_task::ShardInput;
 use crate::status::DiskReport;
 
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -45,17 +44,7 @@ impl Node {
                 Err(error) => tracing::warn!(%error, "cannot measure the free disk space"),
             }
             let disk = *self.disk.lock();
-            // A flush releases the log, and starts the compactions that release deleted data.
-            let flushed_shards = match disk.is_full() {
-                true => self.list_shard_reports().into_keys().collect(),
-                false => self.log_writer.get_reader().get_pinning_shards(),
-            };
-            for shard in flushed_shards {
-                self.send_shard_input(
-                    shard,
-                    ShardInput::Call(Box::new(|replica, _| replica.request_compaction())),
-                );
-            }
+            self.update_core(|core, _, outputs| core.release_disk_space(disk.is_full(), outputs));
             let log_bytes = self.log_writer.get_statistics().written_bytes;
             let is_idle = log_bytes - std::mem::replace(&mut previous_log_bytes, log_bytes) < IDLE_LOG_BYTES;
             let interval = match disk.free_bytes.checked_sub(disk.reserve_bytes) {

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use crate::activity::read_memory_bytes;
 use crate::node::Node;
-use crate::shard_task::ShardInput;
 
 /// The program, the threads' stacks and allocator pages, and the buffers of the log, of flushes and of compactions.
 const FIXED_BYTES: usize = 192 << 20;
@@ -50,17 +49,6 @@ impl MemoryShares {
 }
 
 impl Node {
-    /// Gives each replica an equal part of their share. Call it when their number has changed.
-    pub(crate) fn divide_replica_memory(&self) {
-        let shards = self.shards.read();
-        for handle in shards.values() {
-            let memory_bytes = (self.memory.replica_bytes / shards.len()) as u64;
-            handle.send_input(ShardInput::Call(Box::new(move |replica, _| {
-                replica.set_memory_bytes(memory_bytes)
-            })));
-        }
-    }
-
     /// Calls `release_freed_memory` while the resident memory is near `memory_mib`. The allocator keeps freed memory
     /// otherwise, so the resident memory would be the sum of the peaks of all sizes of allocations.
     pub(crate) async fn monitor_memory(&self, release_freed_memory: fn()) {

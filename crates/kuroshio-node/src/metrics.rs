@@ -100,7 +100,7 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
 
 fn register_shard_metrics(registry: &mut Registry, node: &Node) {
     let (mut reports, mut deficits) = (Vec::new(), Vec::new());
-    for (shard, report) in node.list_shard_reports() {
+    for (shard, report) in node.core.list_shard_reports() {
         let labels = vec![("shard", shard.to_string())];
         deficits.push((labels.clone(), node.assess_voters(shard, &report.status)));
         reports.push((labels, report));
@@ -157,15 +157,17 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
 }
 
 fn register_network_metrics(registry: &mut Registry, node: &Node) {
-    register_metrics!(registry, [(Labels::new(), node.router_state.lock().router.get_metrics())], |router| {
+    register_metrics!(registry, [(Labels::new(), node.core.get_router_metrics())], |router| {
         add_counter "router_submitted_requests" "Requests of this node's clients" = router.submitted_count;
         add_counter "router_relayed_requests" "Requests handled as an ingress" = router.relayed_count;
         add_counter "router_retransmissions" "Requests sent again" = router.retransmitted_count;
         add_counter "router_refusals" "Requests refused for memory or congestion" = router.refused_count;
         add_counter "router_shed_requests" "Requests refused because earlier ones were queueing" = router.shed_count;
         add_counter "router_timeouts" "Requests that reached their deadline" = router.timeout_count;
-        add_counter "router_malformed_messages" "Messages that could not be decoded" = router.malformed_count;
         add_gauge "router_pending_requests" "Requests without a result" = router.pending_count;
+    });
+    register_metrics!(registry, [(Labels::new(), &node.core)], |core| {
+        add_counter "router_malformed_messages" "Messages that could not be decoded" = core.get_malformed_message_count();
     });
     register_metrics!(registry, [(Labels::new(), node.get_catalog())], |catalog| {
         add_gauge "catalog_sequence" "The sequence number of the node's copy of the catalog" = catalog.get_replicated_sequence().unwrap_or(0);

@@ -1,25 +1,24 @@
-//! The state that all tasks of a node share, and the set of replicas that it hosts.
+//! The state that all tasks of a node share.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU8, NonZeroUsize};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use kuroshio_control::{Catalog, ClusterSpec, FileControlStorage, MoveConfig, MoveDriver, Topology};
+use kuroshio_core::{CoreConfig, NodeCore};
 use kuroshio_gateway::GatewayMemory;
 use kuroshio_pipeline::NodeBudget;
-use kuroshio_proto::{NodeId, ShardId};
-use kuroshio_replica::{Replica, ReplicaConfig, Timing, should_open_replica};
+use kuroshio_proto::{DiskId, NodeId, ShardId};
+use kuroshio_replica::Replica;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
-use kuroshio_routing::{GatewayAffinity, Router, RouterConfig};
+use kuroshio_routing::{GatewayAffinity, RouterConfig};
 use kuroshio_storage::{
     Log, LogOptions, LogWriter, LogWriterOptions, OsFileSystem, RecoveredShard, StorageError,
 };
 use kuroshio_transport::Transport;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::activity::Activity;
@@ -27,13 +26,11 @@ use crate::clock::Clock;
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
-use crate::dispatch::RouterState;
 use crate::files::read_versioned_file;
 use crate::memory::MemoryShares;
 use crate::scheduling::{ThreadClass, set_thread_class};
-use crate::shard_task::{ShardHandle, ShardInput, ShardReport, spawn_shard_task};
 use crate::status::DiskReport;
-use crate::status_survey::{SURVEY_ADDRESS, StatusSurvey};
+use crate::status_survey::StatusSurvey;
 
 pub(crate) type RecoveredShards = BTreeMap<ShardId, RecoveredShard>;
 
@@ -50,12 +47,11 @@ pub(crate) struct Node {
     pub memory: MemoryShares,
     pub budget: Arc<NodeBudget>,
     pub gateway_memory: GatewayMemory,
-    pub router_state: Mutex<RouterState>,
+    pub core: NodeCore,
     /// Wakes the router's timer task for an earlier deadline.
     pub router_timer: Notify,
     /// The latest table, with the topology from which it was built.
     pub gateway_affinity: Mutex<Option<(Arc<Topology>, Arc<GatewayAffinity>)>>,
-    pub shards: RwLock<foldhash::HashMap<ShardId, ShardHandle>>,
     pub is_stopping: AtomicBool,
     pub credentials: Arc<Credentials>,
     pub activity: Activity,
@@ -113,9 +109,9 @@ impl Node {
         let log_writer = LogWriter::start(log, log_options);
         set_thread_class(ThreadClass::Latency);
         let memory = MemoryShares::new(config.memory_mib);
-        let router_config = RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing };
-        let mut router = Router::new(id, router_config, rand::random());
-        router.set_knows_removed_nodes(false);
+        let (store, budget) = (Arc::new(store), NodeBudget::new(memory.pipeline_bytes));
+        let core_config = build_core_config(id, directory.get_disk(), &config, &memory);
+        let core = NodeCore::new(core_config, store.clone(), log_writer.get_reader(), budget.clone());
         let background_pool = tokio::runtime::Builder::new_current_thread()
             .thread_name("background")
             .on_thread_start(|| set_thread_class(ThreadClass::Throughput))
@@ -125,20 +121,15 @@ impl Node {
             spec,
             clock: Clock::new(),
             directory,
-            store: Arc::new(store),
+            store,
             log_writer,
             background_pool,
-            budget: NodeBudget::new(memory.pipeline_bytes),
+            budget,
             gateway_memory: GatewayMemory::new(memory.gateway_in_flight_bytes),
             memory,
-            router_state: Mutex::new(RouterState {
-                router,
-                timer_deadline_us: u64::MAX,
-                next_link_poll_us: 0,
-            }),
+            core,
             router_timer: Notify::new(),
             gateway_affinity: Mutex::default(),
-            shards: RwLock::default(),
             is_stopping: AtomicBool::new(false),
             credentials,
             activity: Activity::default(),
@@ -170,76 +161,9 @@ impl Node {
         self.transport.wait()
     }
 
-    /// Opens the replica of `shard` unless it is open. `recovered` is its content in the log, and `sender` a
-    /// node that has a replica of it.
-    pub fn open_replica(&self, shard: ShardId, recovered: Option<RecoveredShard>, sender: Option<NodeId>) {
-        let mut shards = self.shards.write();
-        if shards.contains_key(&shard) {
-            return;
-        }
-        let topology = self.get_catalog().get_topology();
-        let (founders, peers) = (topology.get_founders(shard), topology.list_replica_peers(shard, sender));
-        let config = self.build_replica_config(shard, measure_max_rtt(&topology, &peers));
-        let (store, log_reader, budget) =
-            (self.store.clone(), self.log_writer.get_reader(), self.budget.clone());
-        let replica = Replica::open(
-            config,
-            founders,
-            &peers,
-            recovered,
-            store,
-            log_reader,
-            budget,
-            self.clock.read_now(),
-        )
-        .unwrap_or_else(|error| self.stop_on_storage_error(&error));
-        let node = self.self_reference.upgrade().expect("the caller holds a reference");
-        shards.insert(shard, spawn_shard_task(node, shard, replica));
-        drop(shards);
-        self.divide_replica_memory();
-    }
-
-    fn build_replica_config(&self, shard: ShardId, max_rtt: Duration) -> ReplicaConfig {
-        let mut config = ReplicaConfig::new(shard, self.id, self.directory.get_disk(), rand::random());
-        let tuning = &self.config.tuning;
-        config.timing = Timing::for_round_trip(max_rtt);
-        config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
-        config.snapshot_bytes_per_s = u64::from(self.config.placement.snapshot_mib_per_s) << 20;
-        config.pipeline.max_database_job_count =
-            tuning.max_database_job_count.map_or(config.pipeline.max_database_job_count, NonZeroUsize::get);
-        config.apply_interval_us =
-            tuning.apply_interval_ms.map_or(config.apply_interval_us, |ms| u64::from(ms) * 1000);
-        config
-    }
-
-    /// Delivers a message of another replica. A message for an unknown shard opens an empty replica, which
-    /// takes part in recovery or is admitted as a learner.
-    pub fn deliver_replica_message(&self, sender: NodeId, shard: ShardId, message: Bytes) {
-        if let Some(handle) = self.shards.read().get(&shard) {
-            return handle.send_input(ShardInput::Message(sender, message));
-        }
-        if shard == SURVEY_ADDRESS {
-            self.handle_survey_message(sender, &message);
-        } else if should_open_replica(&message) && self.get_catalog().permits_replica(shard) {
-            self.open_replica(shard, None, Some(sender));
-            self.send_shard_input(shard, ShardInput::Message(sender, message));
-        }
-    }
-
-    /// Drops `input` if the replica was removed; routers send requests again.
-    pub fn send_shard_input(&self, shard: ShardId, input: ShardInput) {
-        if let Some(handle) = self.shards.read().get(&shard) {
-            handle.send_input(input);
-        }
-    }
-
-    /// Returns the latest report of each replica, in shard order.
-    pub fn list_shard_reports(&self) -> BTreeMap<ShardId, Arc<ShardReport>> {
-        self.shards.read().iter().map(|(&shard, handle)| (shard, handle.get_report())).collect()
-    }
-
-    pub fn broadcast_shard_input(&self, build_input: impl Fn() -> ShardInput) {
-        self.shards.read().values().for_each(|handle| handle.send_input(build_input()));
+    /// Returns a reference that a task or a callback can keep.
+    pub fn share_node(&self) -> Arc<Self> {
+        self.self_reference.upgrade().expect("the caller holds a reference")
     }
 
     /// Ends the process, because the node can no longer trust its disk. After corruption the next start
@@ -270,9 +194,25 @@ pub(crate) fn exit_process(exit_code: i32) -> ! {
     unsafe { libc::_exit(exit_code) }
 }
 
-/// Returns the highest configured round-trip time between two of `nodes`.
-fn measure_max_rtt(topology: &Topology, nodes: &[NodeId]) -> Duration {
-    let pairs = nodes.iter().flat_map(|from| nodes.iter().map(|to| (from.get_region(), to.get_region())));
-    let rtts = pairs.map(|(from, to)| topology.get_rtt_ms(from, to));
-    Duration::from_secs_f64(rtts.fold(0.0, f64::max) / 1000.0)
+fn build_core_config(id: NodeId, disk: DiskId, config: &NodeConfig, memory: &MemoryShares) -> CoreConfig {
+    let defaults = CoreConfig::new(id, disk, rand::random());
+    let (tuning, snapshot_mib_per_s) = (config.tuning.clone(), config.placement.snapshot_mib_per_s);
+    CoreConfig {
+        router: RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing },
+        router_count: config.worker_thread_count.try_into().unwrap_or(NonZeroU8::MAX),
+        replica_memory_bytes: Some(memory.replica_bytes),
+        max_request_interval_us: tuning
+            .max_request_interval_us
+            .map_or(defaults.max_request_interval_us, u64::from),
+        adjust_replica_config: Box::new(move |config| {
+            config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
+            config.snapshot_bytes_per_s = u64::from(snapshot_mib_per_s) << 20;
+            config.pipeline.max_database_job_count = tuning
+                .max_database_job_count
+                .map_or(config.pipeline.max_database_job_count, NonZeroUsize::get);
+            config.apply_interval_us =
+                tuning.apply_interval_ms.map_or(config.apply_interval_us, |ms| u64::from(ms) * 1000);
+        }),
+        ..defaults
+    }
 }

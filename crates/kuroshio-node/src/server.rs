@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kuroshio_core::TopologyView;
 use kuroshio_gateway::{GatewayContext, GatewayLimits, serve_clients};
 use kuroshio_transport::{Transport, TransportConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -65,10 +66,8 @@ async fn serve_node(config: NodeConfig, release_freed_memory: fn()) -> Result<()
         format!("cannot listen on client_listen_address {}", config.client_listen_address)
     })?;
 
-    // The replicas in the log open before any message can arrive, which would open them as empty.
-    for (shard, recovered) in recovered_shards {
-        node.open_replica(shard, Some(recovered), None);
-    }
+    let view = TopologyView::from_catalog(node.get_catalog());
+    node.update_core(|core, _, outputs| core.restore_shards(recovered_shards, view, outputs));
     let transport_config = TransportConfig {
         node: node.id,
         listen_address: config.peer_listen_address,
@@ -82,7 +81,7 @@ async fn serve_node(config: NodeConfig, release_freed_memory: fn()) -> Result<()
         transport.set_peer_address(peer, record.spec.peer_address.clone());
     }
     node.transport.get_or_init(|| transport);
-    node.apply_topology(&node.get_catalog().get_topology());
+    node.apply_topology();
 
     start_watchdog()?;
     spawn_task(&node, |node| async move { node.run_router_timer().await });

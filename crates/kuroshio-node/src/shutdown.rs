@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
+use kuroshio_core::ShardInput;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
-use crate::shard_task::ShardInput;
 
 /// The time for which a stopping node waits for other nodes to take over its shards and to remove dead members.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -40,10 +40,10 @@ impl Node {
         let start_time = Instant::now();
         let mut successor_time = start_time;
         // A replica that is opened later does not begin a handover.
-        let initial_reports = self.list_shard_reports();
+        let initial_reports = self.core.list_shard_reports();
         self.broadcast_shard_input(|| ShardInput::Call(Box::new(|replica, now| replica.begin_handover(now))));
         loop {
-            let mut reports = self.list_shard_reports();
+            let mut reports = self.core.list_shard_reports();
             reports.retain(|shard, report| {
                 let is_leader = report.status.leader == Some(self.id) && report.status.voters.len() > 1;
                 initial_reports.contains_key(shard) && (is_leader || !report.status.can_stop)

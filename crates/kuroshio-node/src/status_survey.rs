@@ -8,9 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use kuroshio_proto::{NodeId, RegionId, ShardId};
-use kuroshio_routing::encode_replica_message;
+use kuroshio_proto::NodeId;
+use kuroshio_routing::encode_status_message;
 use kuroshio_transport::Priority;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -19,8 +18,6 @@ use tokio::time::Instant;
 use crate::node::Node;
 use crate::status::{ClusterStatus, NodeAnswer, NodeStatus};
 
-/// The address of a survey's messages, which travel in the envelope of replica messages. No shard has this id.
-pub(crate) const SURVEY_ADDRESS: ShardId = ShardId::new(RegionId(u16::MAX), u16::MAX);
 /// Covers a handshake and a round trip to the most distant region.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
@@ -87,8 +84,8 @@ impl Node {
     }
 
     fn send_survey_message(&self, peer: NodeId, message: &SurveyMessage) {
-        let payload = Bytes::from(serde_json::to_vec(message).expect("every map key is a string"));
-        let message = encode_replica_message(SURVEY_ADDRESS, &payload);
+        let payload = serde_json::to_vec(message).expect("every map key is a string");
+        let message = encode_status_message(&payload);
         self.get_transport().send_messages(peer, Priority::Normal, vec![message]);
     }
 }

@@ -20,7 +20,9 @@ pub enum MessagePriority {
     Urgent,
     /// Any other message.
     Normal,
-    /// Part of a snapshot.
+    /// A large request or result, which smaller messages may overtake.
+    Large,
+    /// Part of a snapshot or of a move.
     Bulk,
 }
 

@@ -1,6 +1,6 @@
 //! Carries a request from the node that accepted it to the leader of its shard, and the reply back.
 //!
-//! Every node runs one [`Router`], which performs no I/O. A router that is outside the shard's home region
+//! A [`Router`] performs no I/O. A router that is outside the shard's home region
 //! acts as the *gateway*: it relays the request to an *ingress* in that region, and retransmits it, to another
 //! ingress if the first is silent. A router in the home region, or on a node with a replica, sends the
 //! request directly to the leader. It holds requests while the shard has no leader, and sends them to the new
@@ -21,7 +21,7 @@ mod token_map;
 
 pub use affinity::GatewayAffinity;
 pub use client::*;
-pub use message::{encode_control_message, encode_replica_message, is_bulk_request, is_result_message};
+pub use message::*;
 pub use router::*;
 
 /// A hash map whose iteration order depends only on its history, as the simulator requires.

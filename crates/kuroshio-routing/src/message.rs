@@ -10,6 +10,9 @@ const HEADER_CAPACITY_BYTES: usize = 48;
 /// The size above which a request that waits by design is a bulk transfer.
 const BULK_REQUEST_BYTES: usize = 128 * 1024;
 
+/// The size above which a result leaves the redundant datagram path, and is announced by `ResultFollows`.
+const LARGE_RESULT_BYTES: usize = 100 * 1024;
+
 /// What a replica knows about its Raft group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupView {
@@ -65,6 +68,8 @@ pub(crate) enum Header {
     Pong,
     /// The payload is a message between the control planes of two nodes.
     Control,
+    /// The payload is a message of a status survey.
+    Status,
 }
 
 impl Header {
@@ -76,11 +81,62 @@ impl Header {
     }
 }
 
-pub(crate) fn decode_message(mut message: Bytes) -> Result<(Header, Bytes), DecodeError> {
+/// A received message, by its recipient.
+pub enum Message {
+    /// For the replica of the shard.
+    Replica(ShardId, Bytes),
+    /// For the control plane.
+    Control(Bytes),
+    /// For the status survey.
+    Status(Bytes),
+    /// For a router.
+    Router(RouterMessage),
+}
+
+/// A message between two routers.
+#[derive(Clone)]
+pub struct RouterMessage(pub(crate) Header, pub(crate) Bytes);
+
+/// What a [`RouterMessage`] concerns, which selects its recipient on a node with several routers.
+pub enum Subject {
+    /// A new request, or a query, for the shard.
+    Shard(ShardId),
+    /// The pending request with the token.
+    Token(u64),
+    /// Something that every router should know.
+    Cluster,
+    /// A question that any router can answer.
+    Node,
+}
+
+impl RouterMessage {
+    /// Returns what the message concerns.
+    pub fn get_subject(&self) -> Subject {
+        match self.0 {
+            Header::Request { route: Route { shard, .. }, .. } | Header::QueryGroup(shard) => {
+                Subject::Shard(shard)
+            }
+            Header::Done { token, .. }
+            | Header::NotLeader { token, .. }
+            | Header::Moved { token, .. }
+            | Header::ResultFollows { token } => Subject::Token(token),
+            Header::Group(..) | Header::Pong => Subject::Cluster,
+            Header::Ping | Header::Replica(_) | Header::Control | Header::Status => Subject::Node,
+        }
+    }
+}
+
+/// Decodes the header of `message`.
+pub fn decode_message(mut message: Bytes) -> Result<Message, DecodeError> {
     let (header, payload) = codec::decode_prefix(&message)?;
     let header_bytes = message.len() - payload.len();
     bytes::Buf::advance(&mut message, header_bytes);
-    Ok((header, message))
+    Ok(match header {
+        Header::Replica(shard) => Message::Replica(shard, message),
+        Header::Control => Message::Control(message),
+        Header::Status => Message::Status(message),
+        header => Message::Router(RouterMessage(header, message)),
+    })
 }
 
 pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> Bytes {
@@ -88,12 +144,29 @@ pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRe
     Header::Request { token, relay, route, max_revision, allows_follower, wait_ms }.encode_message(operation)
 }
 
-pub(crate) fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
-    match *reply {
-        ShardReply::Done(ref result) => Header::Done { token, leader: None }.encode_message(result),
-        ShardReply::NotLeader(leader) => Header::NotLeader { token, leader }.encode_message(&[]),
-        ShardReply::Moved(forwarding) => Header::Moved { token, forwarding }.encode_message(&[]),
-    }
+fn announce_large_result(token: u64, result: &[u8]) -> Option<Bytes> {
+    (result.len() > LARGE_RESULT_BYTES).then(|| Header::ResultFollows { token }.encode_message(&[]))
+}
+
+/// Returns the messages that carry `result`, which `leader` produced.
+pub(crate) fn encode_result(
+    token: u64,
+    leader: Option<NodeId>,
+    result: &[u8],
+) -> impl Iterator<Item = Bytes> + use<> {
+    announce_large_result(token, result)
+        .into_iter()
+        .chain([Header::Done { token, leader }.encode_message(result)])
+}
+
+/// Returns the messages that carry a replica's `reply` to the router of another node.
+pub fn encode_reply(token: u64, reply: &ShardReply) -> impl Iterator<Item = Bytes> + use<> {
+    let (header, payload) = match *reply {
+        ShardReply::Done(ref result) => (Header::Done { token, leader: None }, &result[..]),
+        ShardReply::NotLeader(leader) => (Header::NotLeader { token, leader }, &[][..]),
+        ShardReply::Moved(forwarding) => (Header::Moved { token, forwarding }, &[][..]),
+    };
+    announce_large_result(token, payload).into_iter().chain([header.encode_message(payload)])
 }
 
 /// Returns whether a router's `message` is a large request that tolerates delay, such as a chunk of a move. The
@@ -108,12 +181,17 @@ pub fn is_result_message(message: &[u8]) -> bool {
     matches!(codec::decode_prefix(message), Ok((Header::Done { .. }, _)))
 }
 
-/// Wraps `message`, so that the receiving router delivers it to its node's control plane.
+/// Wraps `message`, so that the receiving node delivers it to its control plane.
 pub fn encode_control_message(message: &[u8]) -> Bytes {
     Header::Control.encode_message(message)
 }
 
-/// Wraps a replica's `message`, so that the receiving router delivers it to its replica of `shard`.
+/// Wraps a replica's `message`, so that the receiving node delivers it to its replica of `shard`.
 pub fn encode_replica_message(shard: ShardId, message: &[u8]) -> Bytes {
     Header::Replica(shard).encode_message(message)
+}
+
+/// Wraps `message`, so that the receiving node delivers it to its status survey.
+pub fn encode_status_message(message: &[u8]) -> Bytes {
+    Header::Status.encode_message(message)
 }

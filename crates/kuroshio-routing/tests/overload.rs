@@ -101,7 +101,7 @@ impl Model {
         );
         while let Some((_, address)) = self.replies.pop_front_if(|(due_ms, _)| *due_ms <= self.time_ms) {
             let reply = ShardReply::Done(codec::encode(&Ok::<_, RequestError>(())));
-            self.router.handle_replica_reply(self.get_now(), address, reply);
+            self.router.handle_local_reply(self.get_now(), address.token, reply);
         }
         self.router.handle_timeout(self.get_now());
         for output in self.router.take_outputs() {

@@ -21,6 +21,12 @@ fn build_config() -> RouterConfig {
     RouterConfig { prefers_leader: true, ..RouterConfig::default() }
 }
 
+fn deliver_message(router: &mut Router<u64>, now: Now, sender: NodeId, message: Bytes) {
+    if let Ok(Message::Router(message)) = decode_message(message) {
+        router.handle_message(now, sender, message);
+    }
+}
+
 #[derive(Default)]
 struct Network {
     now: Now,
@@ -106,6 +112,12 @@ impl Network {
         ShardReply::Done(operation)
     }
 
+    fn send_message(&mut self, node: NodeId, peer: NodeId, message: Bytes) {
+        let delay_us = if peer.get_region() == node.get_region() { 1 } else { RTT_US / 2 };
+        let delay_us = delay_us + if peer == GATEWAY { self.queue_delay_us } else { 0 };
+        self.in_flight.push((self.now.monotonic_us + delay_us, node, peer, message));
+    }
+
     fn perform_outputs(&mut self, node: NodeId) {
         while let outputs = self.get_router(node).take_outputs()
             && !outputs.is_empty()
@@ -113,14 +125,15 @@ impl Network {
             for output in outputs {
                 let now = self.now;
                 match output {
-                    RouterOutput::Send(peer, message) => {
-                        let delay_us = if peer.get_region() == node.get_region() { 1 } else { RTT_US / 2 };
-                        let delay_us = delay_us + if peer == GATEWAY { self.queue_delay_us } else { 0 };
-                        self.in_flight.push((now.monotonic_us + delay_us, node, peer, message));
-                    }
+                    RouterOutput::Send(peer, message) => self.send_message(node, peer, message),
                     RouterOutput::Request(address, request) => {
                         let reply = self.answer_request(node, request);
-                        self.get_router(node).handle_replica_reply(now, address, reply);
+                        if address.node == node {
+                            self.get_router(node).handle_local_reply(now, address.token, reply);
+                        } else {
+                            encode_reply(address.token, &reply)
+                                .for_each(|message| self.send_message(node, address.node, message));
+                        }
                     }
                     RouterOutput::Result(caller, result) => {
                         assert_eq!(self.results.insert(caller, (now.monotonic_us, result)), None);
@@ -128,9 +141,6 @@ impl Network {
                     RouterOutput::LeaderQuery(_) => {
                         self.queried_nodes.insert(node);
                         self.query_count += 1;
-                    }
-                    RouterOutput::ReplicaMessage(..) | RouterOutput::ControlMessage(..) => {
-                        panic!("only routers send messages")
                     }
                 }
             }
@@ -144,7 +154,7 @@ impl Network {
                 self.in_flight.extract_if(.., |message| message.0 <= now.monotonic_us).collect();
             for (_, sender, receiver, message) in due {
                 if !self.silent_nodes.contains(&receiver) {
-                    self.get_router(receiver).handle_message(now, sender, message);
+                    deliver_message(self.get_router(receiver), now, sender, message);
                 }
             }
             for node in self.routers.keys().copied().collect::<Vec<_>>() {
@@ -386,10 +396,11 @@ fn congested_link_gets_no_retransmission_until_it_recovers() {
     network.get_router(GATEWAY).set_link_status(MEMBERS[0], RTT_US, true);
     for _ in 0..20 {
         let now = network.now;
-        network.get_router(GATEWAY).handle_message(
+        deliver_message(
+            network.get_router(GATEWAY),
             now,
             MEMBERS[0],
-            encode_replica_message(SHARD, b"heartbeat"),
+            encode_reply(u64::MAX, &ShardReply::NotLeader(None)).next().unwrap(),
         );
         assert_eq!(network.get_router(GATEWAY).take_outputs().len(), 1);
         network.run_for_ms(50);
@@ -428,13 +439,13 @@ fn large_result_of_a_replica_is_announced_and_defers_the_retransmission() {
         panic!()
     };
     let router = network.get_router(leader);
-    router.handle_message(Now::default(), MEMBERS[0], message);
+    deliver_message(router, Now::default(), MEMBERS[0], message);
     let Some(RouterOutput::Request(address, _)) = router.take_outputs().pop() else { panic!() };
-    router.handle_replica_reply(Now::default(), address, ShardReply::Done(vec![0; 1 << 20].into()));
-    let Ok([RouterOutput::Send(_, announcement), _]) = <[_; 2]>::try_from(router.take_outputs()) else {
+    let messages = Vec::from_iter(encode_reply(address.token, &ShardReply::Done(vec![0; 1 << 20].into())));
+    let Ok([announcement, _]) = <[_; 2]>::try_from(messages) else {
         panic!("expected an announcement and the result")
     };
-    network.get_router(MEMBERS[0]).handle_message(Now::default(), leader, announcement);
+    deliver_message(network.get_router(MEMBERS[0]), Now::default(), leader, announcement);
     network.run_for_ms(2900);
     assert_eq!(network.get_router(MEMBERS[0]).get_metrics().retransmitted_count, 0);
 }
@@ -465,11 +476,9 @@ proptest! {
     ) {
         let mut router = Router::new(GATEWAY, RouterConfig::default(), 1 << 60);
         for message in messages {
-            router.handle_message(Now::default(), NON_MEMBER, message.into());
+            deliver_message(&mut router, Now::default(), NON_MEMBER, message.into());
         }
-        router.take_outputs();
-        router.handle_message(Now::default(), NON_MEMBER, encode_replica_message(SHARD, b"vote"));
-        let expected_output = RouterOutput::<u64>::ReplicaMessage(NON_MEMBER, SHARD, Bytes::from_static(b"vote"));
-        prop_assert_eq!(router.take_outputs(), [expected_output]);
+        let decoded = decode_message(encode_replica_message(SHARD, b"vote"));
+        prop_assert!(matches!(decoded, Ok(Message::Replica(SHARD, payload)) if payload == "vote"));
     }
 }

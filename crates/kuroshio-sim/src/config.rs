@@ -1,6 +1,7 @@
 //! The parameters of a run. Each seed draws its own, mostly far smaller than in production, so that snapshots,
 //! evictions, trimming and refusals occur within seconds.
 
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use kuroshio_control::{
@@ -30,6 +31,10 @@ pub struct SimulationConfig {
     pub replica: ReplicaConfig,
     /// The settings of every router.
     pub router: RouterConfig,
+    /// The number of routers of every node.
+    pub router_count: NonZeroU8,
+    /// The longest time for which a request waits to share an entry with later ones.
+    pub max_request_interval_us: u64,
     /// The limits of every move driver.
     pub moves: MoveConfig,
     /// The sizes of every log.
@@ -89,6 +94,8 @@ impl SimulationConfig {
             placement: None,
             replica: ReplicaConfig::new(ShardId::CATALOG, NodeId(0), DiskId(0), 0),
             router: RouterConfig::default(),
+            router_count: NonZeroU8::MIN,
+            max_request_interval_us: 1_500,
             moves: MoveConfig::default(),
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
             max_in_flight_bytes: 256 << 20,
@@ -165,6 +172,8 @@ impl SimulationConfig {
             max_job_delay_us: random.choose_value(&[20, 1_000, 20_000]),
             max_turn_delay_us: random.choose_value(&[0, 100, 3_000]),
             max_restart_delay_us: random.choose_value(&[10_000, 2_000_000]),
+            router_count: NonZeroU8::MIN.saturating_add(random.random_range(0..3)),
+            max_request_interval_us: random.choose_value(&[0, 1_500]),
             max_event_count: 10_000_000,
             ..config
         }

@@ -143,12 +143,3 @@ impl ClusterClient for NodeClient {
         self.handle.0.random.lock().fill_bytes(output);
     }
 }
-
-/// A caller of a router: its sink, and its tag for the request.
-pub(crate) struct Caller(pub Arc<dyn ResultSink>, pub u64);
-
-impl Caller {
-    pub fn deliver_result(self, result: Bytes) {
-        self.0.deliver_results(vec![(self.1, result)]);
-    }
-}

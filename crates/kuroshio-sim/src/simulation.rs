@@ -82,7 +82,7 @@ impl Simulation {
 
     /// Returns the metrics of the replica of `shard` on `node`, if a process hosts one.
     pub fn get_metrics(&self, shard: ShardId, node: NodeId) -> Option<ReplicaMetrics> {
-        Some(self.get_process(node)?.replicas.get(&shard)?.replica.get_metrics())
+        Some(self.get_process(node)?.replicas.get(&shard)?.shard_loop.get_replica().get_metrics())
     }
 
     /// Returns the node that regards itself as the leader of `shard` in the highest term.

@@ -1,4 +1,4 @@
-//! The hosts, disks and network of one shard, in virtual time.
+//! The node cores, disks and network of one shard, in virtual time.
 //!
 //! Every commit adds 1 to one counter, so its result must equal its sequence number. The cluster checks that on
 //! every reply, and that no sequence number has two requests, no term has two leaders, and no strong read is stale.
@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kuroshio_control::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
+use kuroshio_core::*;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::*;
 use kuroshio_replica::*;
@@ -25,9 +27,9 @@ enum Event {
     Message(usize, Bytes),
     Disconnect(usize),
     LeaderQuery,
-    Sync(u64),
-    RunJob(Job),
-    FinishJob(JobResult),
+    Sync(Option<(Arc<ShardHandle>, u64)>),
+    RunJob(Arc<ShardHandle>, Job),
+    FinishJob(Arc<ShardHandle>, JobResult),
     Request(u64, ShardRequest),
 }
 
@@ -39,8 +41,8 @@ pub struct DiskImage {
 
 struct Process {
     log: Log,
-    replica: Option<Replica>,
-    deadline_us: u64,
+    core: NodeCore,
+    shard_loop: Option<ShardLoop>,
     last_sync_us: u64,
 }
 
@@ -64,7 +66,7 @@ pub struct Cluster {
     pub time_us: u64,
     pub random: StdRng,
     pub nodes: Vec<Node>,
-    founders: Vec<(NodeId, DiskId)>,
+    view: TopologyView,
     adjust_config: fn(&mut ReplicaConfig),
     /// The events by time and serial number, each with the node that it happens on.
     events: BTreeMap<(u64, u64), (usize, Event)>,
@@ -120,6 +122,23 @@ pub fn shorten_log(config: &mut ReplicaConfig) {
     config.snapshot_bytes_per_s = 200_000;
 }
 
+fn build_view(founder_count: usize) -> TopologyView {
+    let record = ShardRecord {
+        id: SHARD,
+        survive: Survive::Zone,
+        purpose: ShardPurpose::Shared,
+        state: ShardState::Stable,
+        founders: (0..founder_count).map(|index| (get_node_id(index), DiskId(index as u64))).collect(),
+        members: (0..founder_count).map(get_node_id).collect(),
+        departing_nodes: Vec::new(),
+        revision: 0,
+    };
+    TopologyView {
+        topology: Arc::new(Topology { shards: [(SHARD, record)].into(), ..Topology::default() }),
+        is_from_catalog: true,
+    }
+}
+
 impl Cluster {
     /// Starts `founder_count` founders and two spare nodes, and creates the database.
     pub fn start(founder_count: usize, adjust_config: fn(&mut ReplicaConfig)) -> Self {
@@ -149,7 +168,7 @@ impl Cluster {
             time_us: 0,
             random: StdRng::seed_from_u64(seed),
             nodes: (0..founder_count + 2).map(build_node).collect(),
-            founders: (0..founder_count).map(|index| (get_node_id(index), DiskId(index as u64))).collect(),
+            view: build_view(founder_count),
             adjust_config,
             events: BTreeMap::new(),
             serial_number: 0,
@@ -181,24 +200,21 @@ impl Cluster {
 
     pub fn start_node(&mut self, index: usize) {
         let options = LogOptions { segment_bytes: 64 << 10, ..LogOptions::default() };
-        let (log, mut shards) = Log::open(Arc::new(self.nodes[index].file_system.clone()), options).unwrap();
-        self.nodes[index].process = Some(Process { log, replica: None, deadline_us: 0, last_sync_us: 0 });
-        if index < self.founders.len() || shards.contains_key(&SHARD) {
-            self.open_replica(index, shards.remove(&SHARD));
-        }
-    }
-
-    fn open_replica(&mut self, index: usize, recovered: Option<RecoveredShard>) {
-        let now = self.get_now(index);
-        let node = &mut self.nodes[index];
-        let mut config = ReplicaConfig::new(SHARD, get_node_id(index), node.disk, self.random.random());
-        config.timing = Timing::for_round_trip(Duration::from_micros(self.round_trip_us));
-        (self.adjust_config)(&mut config);
-        let process = node.process.as_mut().unwrap();
-        let (store, reader, budget) = (node.store.clone(), process.log.get_reader(), node.budget.clone());
-        process.replica =
-            Some(Replica::open(config, &self.founders, &[], recovered, store, reader, budget, now).unwrap());
-        process.deadline_us = self.time_us;
+        let (node, adjust_config, round_trip_us) =
+            (&mut self.nodes[index], self.adjust_config, self.round_trip_us);
+        let (log, shards) = Log::open(Arc::new(node.file_system.clone()), options).unwrap();
+        let mut config = CoreConfig::new(get_node_id(index), node.disk, 0);
+        config.adjust_replica_config = Box::new(move |config| {
+            config.timing = Timing::for_round_trip(Duration::from_micros(round_trip_us));
+            adjust_config(config);
+        });
+        let core = NodeCore::new(config, node.store.clone(), log.get_reader(), node.budget.clone());
+        node.process = Some(Process { log, core, shard_loop: None, last_sync_us: 0 });
+        let view = self.view.clone();
+        self.update_core(index, |core, now, outputs| {
+            core.restore_shards(shards, view.clone(), outputs);
+            core.apply_topology(now, view, outputs);
+        });
     }
 
     /// Cuts the node's power, which its peers do not notice.
@@ -252,7 +268,7 @@ impl Cluster {
     }
 
     pub fn find_replica(&self, index: usize) -> Option<&Replica> {
-        self.nodes[index].process.as_ref()?.replica.as_ref()
+        self.nodes[index].process.as_ref()?.shard_loop.as_ref().map(ShardLoop::get_replica)
     }
 
     pub fn get_status(&self, index: usize) -> ReplicaStatus {
@@ -300,64 +316,106 @@ impl Cluster {
     }
 
     /// Passes an input to the node's replica, and performs its outputs.
-    pub fn call_replica(&mut self, index: usize, input: impl FnOnce(&mut Replica, Now)) {
-        let now = self.get_now(index);
-        let Some(Process { replica: Some(replica), deadline_us, .. }) = &mut self.nodes[index].process else {
-            return;
-        };
-        input(replica, now);
-        let mut outputs = Vec::new();
-        replica.advance(now, &mut outputs).unwrap();
-        *deadline_us = replica.get_next_deadline_us();
-        outputs.into_iter().for_each(|output| self.perform_output(index, output));
+    pub fn call_replica(&mut self, index: usize, call: impl FnOnce(&mut Replica, Now) + Send + 'static) {
+        self.update_core(index, |core, _, outputs| {
+            core.send_shard_input(SHARD, ShardInput::from_call(call), outputs)
+        });
     }
 
-    fn perform_output(&mut self, index: usize, output: ReplicaOutput) {
+    /// Passes an input to the node's core, and performs its outputs. A woken replica runs at once.
+    fn update_core(&mut self, index: usize, update: impl FnOnce(&NodeCore, Now, &mut Outputs)) {
+        let (now, mut outputs, mut is_woken) = (self.get_now(index), Outputs::default(), false);
+        let Some(process) = &self.nodes[index].process else { return };
+        update(&process.core, now, &mut outputs);
+        for output in outputs.into_outputs() {
+            is_woken |= matches!(output, NodeOutput::WakeShard(_));
+            self.perform_output(index, output);
+        }
+        if is_woken {
+            self.run_turn(index);
+        }
+    }
+
+    /// The tests take the place of the routers, so they see every reply of the replica.
+    fn run_turn(&mut self, index: usize) {
+        let (now, mut inputs, mut replica_outputs) = (self.get_now(index), Vec::new(), Vec::new());
+        let Some(Process { shard_loop: Some(shard_loop), .. }) = &mut self.nodes[index].process else {
+            return;
+        };
+        let handle = shard_loop.get_handle().clone();
+        handle.take_inputs(&mut inputs);
+        shard_loop.run_turn(now, &mut inputs, &mut replica_outputs).unwrap();
+        for output in &mut replica_outputs {
+            match *output {
+                ReplicaOutput::Replies(ref mut replies) => {
+                    for (address, reply) in replies.drain(..) {
+                        self.check_reply(address.token, &reply);
+                        self.replies.push((address.token, reply));
+                    }
+                }
+                ReplicaOutput::GroupChanged { term, leader: Some(leader), .. }
+                    if self.is_checking_history =>
+                {
+                    assert_eq!(
+                        *self.leaders.entry(term).or_insert(leader),
+                        leader,
+                        "term {term} has two leaders"
+                    );
+                }
+                _ => {}
+            }
+        }
+        let mut is_removed = false;
+        self.update_core(index, |core, now, outputs| {
+            is_removed = core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs).is_break();
+        });
+        if let Some(shard_loop) =
+            self.nodes[index].process.as_mut().unwrap().shard_loop.take_if(|_| is_removed)
+        {
+            self.update_core(index, |core, now, outputs| core.close_shard(now, shard_loop, outputs));
+        }
+    }
+
+    fn send_message(&mut self, from: usize, to: usize, priority: MessagePriority, message: Bytes) {
+        self.recorded_messages.iter_mut().for_each(|messages| messages.push((from, to, message.clone())));
+        if to < self.nodes.len()
+            && !self.blocked_links.contains(&(from, to))
+            && !self.random.random_bool(self.loss_probability)
+        {
+            if self.random.random_bool(self.duplicate_probability) {
+                let delay_us = self.random.random_range(0..2 * SECOND);
+                self.schedule_event(delay_us, to, Event::Message(from, message.clone()));
+            }
+            let delay_us = self.queue_message(from, to, priority, message.len());
+            self.deliver_message_after(delay_us, from, to, message);
+        }
+    }
+
+    fn perform_output(&mut self, index: usize, output: NodeOutput) {
+        let now = self.get_now(index);
         let node = &mut self.nodes[index];
         let process = node.process.as_mut().unwrap();
         match output {
-            ReplicaOutput::Send { to, priority, message } => {
-                let to = to.0 as usize;
-                self.recorded_messages
-                    .iter_mut()
-                    .for_each(|messages| messages.push((index, to, message.clone())));
-                if to < self.nodes.len()
-                    && !self.blocked_links.contains(&(index, to))
-                    && !self.random.random_bool(self.loss_probability)
-                {
-                    if self.random.random_bool(self.duplicate_probability) {
-                        let delay_us = self.random.random_range(0..2 * SECOND);
-                        self.schedule_event(delay_us, to, Event::Message(index, message.clone()));
-                    }
-                    let delay_us = self.queue_message(index, to, priority, message.len());
-                    self.deliver_message_after(delay_us, index, to, message);
-                }
+            NodeOutput::Send(to, priority, messages) => {
+                messages
+                    .into_iter()
+                    .for_each(|message| self.send_message(index, to.0 as usize, priority, message));
             }
-            ReplicaOutput::AppendLog { write_id, records, .. } => {
+            NodeOutput::AppendLog { records, waiter } => {
                 process.log.append_records(&records).unwrap();
                 process.last_sync_us = process.last_sync_us.max(self.time_us + node.fsync_us);
                 let delay_us = process.last_sync_us - self.time_us;
-                self.schedule_event(delay_us, index, Event::Sync(write_id));
+                self.schedule_event(delay_us, index, Event::Sync(waiter));
             }
-            ReplicaOutput::RunJob(job) => {
+            NodeOutput::RunJob(handle, job) => {
                 let duration_us = node.job_durations_us.get(&job.get_kind()).copied().unwrap_or(200);
-                self.schedule_event(duration_us, index, Event::RunJob(job));
+                self.schedule_event(duration_us, index, Event::RunJob(handle, job));
             }
-            ReplicaOutput::Replies(replies) => {
-                for (address, reply) in replies {
-                    self.check_reply(address.token, &reply);
-                    self.replies.push((address.token, reply));
-                }
+            NodeOutput::OpenShard(opening) => {
+                process.shard_loop =
+                    Some(process.core.open_shard(now, *opening, self.random.random()).unwrap());
             }
-            ReplicaOutput::GroupChanged { term, leader: Some(leader), .. } if self.is_checking_history => {
-                assert_eq!(
-                    *self.leaders.entry(term).or_insert(leader),
-                    leader,
-                    "term {term} has two leaders"
-                );
-            }
-            ReplicaOutput::GroupChanged { .. } | ReplicaOutput::DriveMove(_) => {}
-            ReplicaOutput::Removed => process.replica = None,
+            _ => {}
         }
     }
 
@@ -392,31 +450,35 @@ impl Cluster {
     fn handle_event(&mut self, index: usize, event: Event) {
         let Some(process) = &mut self.nodes[index].process else { return };
         match event {
-            Event::Message(from, message) => {
-                if process.replica.is_none() && should_open_replica(&message) {
-                    self.open_replica(index, None);
-                }
-                self.call_replica(index, |replica, now| {
-                    replica.handle_message(now, get_node_id(from), message)
-                });
-            }
+            Event::Message(from, message) => self.update_core(index, |core, now, outputs| {
+                core.handle_messages(now, get_node_id(from), vec![message], outputs);
+            }),
             Event::Disconnect(peer) => {
-                self.call_replica(index, |replica, now| {
-                    replica.handle_peer_disconnected(now, get_node_id(peer))
+                self.update_core(index, |core, now, outputs| {
+                    core.handle_disconnect(now, get_node_id(peer), outputs)
                 });
             }
             Event::LeaderQuery => self.call_replica(index, Replica::handle_leader_query),
-            Event::Sync(write_id) => {
+            Event::Sync(waiter) => {
                 process.log.sync_records().unwrap();
-                self.call_replica(index, |replica, now| replica.handle_log_durable(now, write_id));
+                if let Some((handle, write_id)) = waiter {
+                    self.update_core(index, |_, _, outputs| {
+                        handle.send_input(ShardInput::LogDurable(write_id), outputs)
+                    });
+                }
             }
-            Event::RunJob(job) => self.schedule_event(100, index, Event::FinishJob(job.run())),
-            Event::FinishJob(result) => {
-                self.call_replica(index, |replica, now| replica.handle_job_result(now, result).unwrap());
+            Event::RunJob(handle, job) => {
+                self.schedule_event(100, index, Event::FinishJob(handle, job.run()))
+            }
+            Event::FinishJob(handle, result) => {
+                self.update_core(index, |_, _, outputs| {
+                    handle.send_input(ShardInput::JobFinished(result), outputs)
+                });
             }
             Event::Request(token, request) => {
-                let address = ReplyAddress { node: get_node_id(index), token };
-                self.call_replica(index, |replica, now| replica.handle_request(now, address, request));
+                let input =
+                    ShardInput::Requests(vec![(ReplyAddress { node: get_node_id(index), token }, request)]);
+                self.update_core(index, |core, _, outputs| core.send_shard_input(SHARD, input, outputs));
             }
         }
     }
@@ -427,8 +489,8 @@ impl Cluster {
         let mut wake_count = 0;
         while !condition(self) {
             let timers = self.nodes.iter().enumerate().filter_map(|(index, node)| {
-                let process = node.process.as_ref().filter(|process| process.replica.is_some())?;
-                Some((process.deadline_us.max(node.paused_until_us), index))
+                let shard_loop = node.process.as_ref()?.shard_loop.as_ref()?;
+                Some((shard_loop.get_next_deadline_us().max(node.paused_until_us), index))
             });
             let (timer_us, timer_index) = timers.min().unwrap_or((u64::MAX, 0));
             let event_us = self.events.keys().next().map_or(u64::MAX, |key| key.0);
@@ -441,7 +503,7 @@ impl Cluster {
             if timer_us <= event_us {
                 wake_count += 1;
                 assert!(wake_count < 1_000, "the deadline of node {timer_index} does not advance");
-                self.call_replica(timer_index, |_, _| {});
+                self.run_turn(timer_index);
             } else if let Some((_, (index, event))) = self.events.pop_first() {
                 match self.nodes[index].paused_until_us.saturating_sub(self.time_us) {
                     0 => self.handle_event(index, event),

@@ -26,7 +26,7 @@ pub use self::peek::{is_ok_result, is_tenant_commit};
 use self::windows::{Permit, Windows};
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
-use crate::message::{Header, decode_message};
+use crate::message::{Header, RouterMessage};
 use crate::retry_budget::RetryBudget;
 use crate::timer_queue::TimerQueue;
 use crate::token_map::TokenMap;
@@ -84,10 +84,6 @@ pub enum RouterOutput<C> {
     Send(NodeId, Bytes),
     /// Give the request to this node's replica of its shard.
     Request(ReplyAddress, ShardRequest),
-    /// Give a message from the node to this node's replica of the shard, and open one if there is none.
-    ReplicaMessage(NodeId, ShardId, Bytes),
-    /// Give a message from the node to this node's control plane.
-    ControlMessage(NodeId, Bytes),
     /// Tell this node's replica of the shard that a router has requests which the leader has not answered.
     LeaderQuery(ShardId),
     /// Give the encoded `OperationResult` to the caller.
@@ -109,10 +105,22 @@ pub struct RouterMetrics {
     pub shed_count: u64,
     /// Requests that reached their deadline.
     pub timeout_count: u64,
-    /// Messages that could not be decoded.
-    pub malformed_count: u64,
     /// Requests without a result.
     pub pending_count: u64,
+}
+
+impl std::iter::Sum for RouterMetrics {
+    fn sum<I: Iterator<Item = Self>>(metrics: I) -> Self {
+        metrics.fold(Self::default(), |sum, addend| Self {
+            submitted_count: sum.submitted_count + addend.submitted_count,
+            relayed_count: sum.relayed_count + addend.relayed_count,
+            retransmitted_count: sum.retransmitted_count + addend.retransmitted_count,
+            refused_count: sum.refused_count + addend.refused_count,
+            shed_count: sum.shed_count + addend.shed_count,
+            timeout_count: sum.timeout_count + addend.timeout_count,
+            pending_count: sum.pending_count + addend.pending_count,
+        })
+    }
 }
 
 enum Origin<C> {
@@ -181,14 +189,14 @@ fn encode_unknown(reason: UnknownReason, message: String) -> Bytes {
 }
 
 impl<C> Router<C> {
-    /// Creates the router of `node`. `seed` must be random on every start: it keeps a late reply to the
+    /// Creates the router of `node`. `first_token` must be random on every start: it keeps a late reply to the
     /// previous process from matching a request of this one.
-    pub fn new(node: NodeId, config: RouterConfig, seed: u64) -> Self {
+    pub fn new(node: NodeId, config: RouterConfig, first_token: u64) -> Self {
         Self {
             node,
             config,
             knows_removed_nodes: true,
-            next_token: seed >> 1,
+            next_token: first_token,
             pending: TokenMap::default(),
             pending_bytes: 0,
             share_bytes: vec![0; SHARE_COUNT].into(),
@@ -231,17 +239,16 @@ impl<C> Router<C> {
     }
 
     /// Handles a message from the router of `sender`.
-    pub fn handle_message(&mut self, now: Now, sender: NodeId, message: Bytes) {
+    pub fn handle_message(
+        &mut self,
+        now: Now,
+        sender: NodeId,
+        RouterMessage(header, payload): RouterMessage,
+    ) {
         let now_us = now.monotonic_us;
-        let Ok((header, payload)) = decode_message(message) else {
-            self.metrics.malformed_count += 1;
-            return;
-        };
         let peer = self.ingresses.get_peer(sender);
         (peer.last_message_us, peer.is_suspect) = (now_us, false);
         match header {
-            Header::Replica(shard) => self.outputs.push(RouterOutput::ReplicaMessage(sender, shard, payload)),
-            Header::Control => self.outputs.push(RouterOutput::ControlMessage(sender, payload)),
             Header::Request { relay, route, .. }
                 if !self.knows_removed_nodes && (relay.is_some() || route.shard != ShardId::CATALOG) => {}
             Header::Ping if !self.knows_removed_nodes => {}
@@ -261,7 +268,7 @@ impl<C> Router<C> {
             Header::QueryGroup(shard) => self.handle_group_query(sender, shard),
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
             Header::Ping => self.send_header(sender, &Header::Pong),
-            Header::Pong => {}
+            Header::Pong | Header::Replica(_) | Header::Control | Header::Status => {}
         }
     }
 
@@ -280,6 +287,16 @@ impl<C> Router<C> {
     /// Returns the actions that the inputs so far require, in order.
     pub fn take_outputs(&mut self) -> Vec<RouterOutput<C>> {
         std::mem::take(&mut self.outputs)
+    }
+
+    /// Changes [`RouterConfig::max_pending_bytes`], for routers that share that memory.
+    pub fn set_max_pending_bytes(&mut self, max_pending_bytes: usize) {
+        self.config.max_pending_bytes = max_pending_bytes;
+    }
+
+    /// Returns the memory of the pending requests.
+    pub fn get_pending_bytes(&self) -> usize {
+        self.pending_bytes
     }
 
     /// Returns the counters.

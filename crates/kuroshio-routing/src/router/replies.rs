@@ -7,22 +7,13 @@ use super::admission::{get_memory_bytes, get_share_index};
 use super::peek::is_tenant_feed_poll;
 use super::window::Completion;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
-use crate::message::{Header, encode_reply};
-
-/// The size above which a result leaves the redundant datagram path, and is announced by `ResultFollows`.
-const LARGE_RESULT_BYTES: usize = 100 * 1024;
+use crate::message::encode_result;
 
 impl<C> Router<C> {
-    /// Handles the `reply` of this node's replica to the request from `address`.
-    pub fn handle_replica_reply(&mut self, now: Now, address: ReplyAddress, reply: ShardReply) {
-        let (now_us, ReplyAddress { node, token }) = (now.monotonic_us, address);
+    /// Handles the `reply` of this node's replica to this router's request with `token`.
+    pub fn handle_local_reply(&mut self, now: Now, token: u64, reply: ShardReply) {
+        let (now_us, node) = (now.monotonic_us, self.node);
         match reply {
-            _ if node != self.node => {
-                if let ShardReply::Done(result) = &reply {
-                    self.announce_large_result(address, result);
-                }
-                self.outputs.push(RouterOutput::Send(node, encode_reply(token, &reply)))
-            }
             ShardReply::Done(result) => self.handle_result(now_us, node, token, None, result),
             ShardReply::NotLeader(leader) => self.handle_not_leader(now_us, node, token, leader),
             ShardReply::Moved(forwarding) => self.handle_moved(now_us, node, token, forwarding),
@@ -106,20 +97,13 @@ impl<C> Router<C> {
         }
     }
 
-    fn announce_large_result(&mut self, ReplyAddress { node, token }: ReplyAddress, result: &[u8]) {
-        if result.len() > LARGE_RESULT_BYTES {
-            self.send_header(node, &Header::ResultFollows { token });
-        }
-    }
-
     pub(super) fn deliver_result(&mut self, origin: Origin<C>, leader: Option<NodeId>, result: Bytes) {
         match origin {
             Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result)),
             Origin::Gateway(address @ ReplyAddress { node, token }) => {
                 self.relayed_addresses.remove(&address);
-                self.announce_large_result(address, &result);
-                self.outputs
-                    .push(RouterOutput::Send(node, Header::Done { token, leader }.encode_message(&result)));
+                let messages = encode_result(token, leader, &result);
+                self.outputs.extend(messages.map(|message| RouterOutput::Send(node, message)));
             }
         }
     }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use kuroshio_core::ShardInput;
 use kuroshio_proto::{DatabaseId, NodeId, Now, Operation, Route, ShardId, ShardOperation};
 use kuroshio_replica::Replica;
 
-use crate::node::{ProcessInput, ReplicaInput};
+use crate::node::ProcessInput;
 use crate::random::Draw;
 use crate::{Simulation, TaskResult};
 
@@ -68,12 +69,10 @@ impl Simulation {
         &mut self,
         shard: ShardId,
         node: NodeId,
-        call: impl FnOnce(&mut Replica, Now) + 'static,
+        call: impl FnOnce(&mut Replica, Now) + Send + 'static,
     ) {
         let (node, environment) = self.get_node(node);
-        if let Some(host) = node.process.as_mut().and_then(|process| process.replicas.get_mut(&shard)) {
-            host.push_input(ReplicaInput::Call(Box::new(call)), environment);
-        }
+        node.handle_input(ProcessInput::Shard(shard, ShardInput::from_call(call)), environment);
     }
 
     fn announce_members(&mut self, shard: ShardId, request: TaskResult<()>) {

@@ -3,15 +3,18 @@
 //! A submission is written either at once or when the next fsync begins, and is reported durable by the first
 //! fsync that begins after it. So a crash finds records in memory, in the page cache and on the disk.
 
+use std::sync::Arc;
+
+use kuroshio_core::ShardHandle;
 use kuroshio_storage::{Log, LogReader, LogRecord, StorageError};
 use rand::Rng;
 
-use super::{ProcessId, ProcessInput, ReplicaKey};
+use super::{ProcessId, ProcessInput};
 use crate::environment::Environment;
 
 struct Submission {
     records: Vec<LogRecord>,
-    waiter: Option<(ReplicaKey, u64)>,
+    waiter: Option<(Arc<ShardHandle>, u64)>,
 }
 
 pub(crate) struct LogHost {
@@ -46,7 +49,7 @@ impl LogHost {
     pub fn submit_records(
         &mut self,
         records: Vec<LogRecord>,
-        waiter: Option<(ReplicaKey, u64)>,
+        waiter: Option<(Arc<ShardHandle>, u64)>,
         environment: &mut Environment,
     ) -> Result<(), StorageError> {
         self.submissions.push(Submission { records, waiter });
@@ -60,7 +63,7 @@ impl LogHost {
     pub fn finish_sync(
         &mut self,
         environment: &mut Environment,
-    ) -> Result<Vec<(ReplicaKey, u64)>, StorageError> {
+    ) -> Result<Vec<(Arc<ShardHandle>, u64)>, StorageError> {
         if environment.time_us < self.stalled_until_us {
             environment.schedule_input(
                 self.stalled_until_us - environment.time_us,

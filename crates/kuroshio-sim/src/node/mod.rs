@@ -21,7 +21,6 @@ pub(crate) use self::disk::Disk;
 pub use self::disk::{DiskImage, RollbackScope};
 pub use self::process::JobFault;
 pub(crate) use self::process::{Process, ProcessId, ProcessInput};
-pub(crate) use self::replica_host::{ReplicaInput, ReplicaKey};
 use crate::environment::Environment;
 use crate::{RarePath, trace};
 

@@ -1,37 +1,34 @@
-//! One process of a node. It wires the router, the replicas, the log and the catalog as `kuroshio-node` does.
+//! One process of a node: the host of the production `NodeCore`, in virtual time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
-use kuroshio_control::{
-    Catalog, DatabaseSample, MoveDriver, NodeSample, ReplicaAction, ShardSample, Topology,
+use kuroshio_control::{Catalog, MoveDriver, NodeSample, ReplicaAction, ShardRecord, ShardSample};
+use kuroshio_core::{
+    CoreConfig, NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput, ShardOpening, TopologyView,
+    sample_databases,
 };
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
-use kuroshio_replica::{
-    Job, JobKind, JobResult, MessagePriority, Replica, ReplicaConfig, ReplicaOutput, Role, Timing,
-    should_open_replica,
-};
-use kuroshio_routing::{
-    ClusterClient, Router, RouterOutput, Submission, encode_control_message, encode_replica_message,
-};
-use kuroshio_storage::{LogRecord, MemoryStore, RecoveredShard, StorageError};
+use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Role, Timing};
+use kuroshio_routing::ClusterClient;
+use kuroshio_storage::{MemoryStore, StorageError};
 use parking_lot::Mutex;
 use rand::Rng;
 
 use super::disk::Disk;
 use super::log_host::LogHost;
 use super::placement_host::SimulatedPlacementHost;
-use super::replica_host::{ReplicaHost, ReplicaInput};
-use super::{Clock, ReplicaKey, StopCause};
-use crate::RarePath;
+use super::replica_host::ReplicaHost;
+use super::{Clock, StopCause};
 use crate::audit::LogAudit;
 use crate::environment::Environment;
-use crate::handle::{Caller, Submissions};
+use crate::handle::Submissions;
+use crate::{RarePath, SimulationConfig};
 
 /// The interval at which a process looks for shards that pin its log.
 const MAINTENANCE_INTERVAL_US: u64 = 500_000;
@@ -52,10 +49,11 @@ pub(crate) enum ProcessInput {
     SendControlMessage(NodeId, Bytes),
     /// Each timer carries the time for which it was set.
     RouterTimer(u64),
-    ReplicaTimer(ReplicaKey, u64),
-    RunTurn(ReplicaKey),
-    RunJob(ReplicaKey, Job),
-    FinishJob(ReplicaKey, JobResult),
+    ReplicaTimer(Arc<ShardHandle>, u64),
+    Shard(ShardId, ShardInput),
+    RunTurn(Arc<ShardHandle>),
+    RunJob(Arc<ShardHandle>, Job),
+    FinishJob(Arc<ShardHandle>, JobResult),
     FinishSync,
     RunMaintenance,
     ApplyTopology,
@@ -88,11 +86,9 @@ pub(crate) struct Process {
     clock: Arc<Mutex<Clock>>,
     disk: DiskId,
     store: Arc<MemoryStore>,
-    topology: Arc<Topology>,
     placement_host: Arc<SimulatedPlacementHost>,
-    router: Router<Caller>,
+    core: NodeCore,
     router_timer_us: u64,
-    opened_count: u64,
 }
 
 impl Process {
@@ -110,11 +106,15 @@ impl Process {
         let spec = environment.joined_specs.get(&id.node).unwrap_or(&environment.spec);
         let catalog =
             config.runs_catalog.then(|| Catalog::new(id.node, spec.clone(), client.clone(), catalog_storage));
+        let budget = NodeBudget::with_limits(config.max_in_flight_bytes, config.max_cache_bytes);
+        let core_config =
+            build_core_config(config, CoreConfig::new(id.node, disk.id, environment.random.random()));
+        let core = NodeCore::new(core_config, disk.store.clone(), log.get_reader(), budget.clone());
         let mut process = Self {
             id,
             replicas: BTreeMap::new(),
             log: LogHost::new(id, log),
-            budget: NodeBudget::with_limits(config.max_in_flight_bytes, config.max_cache_bytes),
+            budget,
             move_driver: Arc::new(MoveDriver::new(client, catalog.clone(), config.moves.clone())),
             catalog,
             job_faults: BTreeMap::new(),
@@ -123,21 +123,19 @@ impl Process {
             clock,
             disk: disk.id,
             store: disk.store.clone(),
-            topology: environment.founding_topology.clone(),
             placement_host: Arc::new(SimulatedPlacementHost {
                 process: id,
                 handle: environment.handle.clone(),
                 led_shards: Mutex::default(),
             }),
-            router: Router::new(id.node, config.router.clone(), environment.random.random()),
+            core,
             router_timer_us: u64::MAX,
-            opened_count: 0,
         };
-        process.load_topology(environment);
-        for (shard, recovered) in recovered_shards {
-            process.open_replica(shard, Some(recovered), None, environment)?;
-        }
-        process.apply_topology(environment)?;
+        let (now, view, mut outputs) =
+            (process.read_now(environment), process.load_view(environment), Outputs::default());
+        process.core.restore_shards(recovered_shards, view.clone(), &mut outputs);
+        process.core.apply_topology(now, view, &mut outputs);
+        process.perform_outputs(now, outputs, environment)?;
         process.spawn_catalog_tasks(environment);
         environment.schedule_input(MAINTENANCE_INTERVAL_US, id, ProcessInput::RunMaintenance);
         Ok(process)
@@ -145,13 +143,13 @@ impl Process {
 
     /// Adds the counters of the process, which is about to be dropped, to the coverage.
     pub fn record_coverage(&self, environment: &mut Environment) {
-        environment.coverage.record_router(&self.router.get_metrics());
+        environment.coverage.record_router(&self.core.get_router_metrics());
         self.replicas.values().for_each(|host| host.record_coverage(environment));
     }
 
     /// Returns the number of requests for which the router has no result yet.
     pub fn count_pending_requests(&self) -> u64 {
-        self.router.get_metrics().pending_count
+        self.core.get_router_metrics().pending_count
     }
 
     /// An error stops the process.
@@ -160,59 +158,60 @@ impl Process {
         input: ProcessInput,
         environment: &mut Environment,
     ) -> Result<(), StopCause> {
-        let now = self.read_now(environment);
+        let (now, core, mut collected_outputs) = (self.read_now(environment), &self.core, Outputs::default());
+        let outputs = &mut collected_outputs;
         match input {
-            ProcessInput::Message(sender, message) => self.router.handle_message(now, sender, message),
+            ProcessInput::Message(sender, message) => {
+                core.handle_messages(now, sender, vec![message], outputs)
+            }
             ProcessInput::Disconnect(peer) => {
-                for host in self.replicas.values_mut() {
-                    host.push_input(ReplicaInput::PeerDisconnected(peer), environment);
-                }
                 self.catalog.iter().for_each(|catalog| catalog.handle_peer_disconnected(peer));
-                self.router.handle_peer_disconnected(now, peer);
+                core.handle_disconnect(now, peer, outputs);
             }
             ProcessInput::SendControlMessage(peer, message) => {
-                let message = encode_control_message(&message);
-                environment.send_message(self.id.node, peer, MessagePriority::Normal, message);
+                core.send_control_message(peer, &message, outputs)
             }
             ProcessInput::Submit(Submissions { submissions, timeout, sink }) => {
-                for Submission { tag, request } in submissions {
-                    self.router.submit_request(
-                        now,
-                        Caller(sink.clone(), tag),
-                        request,
-                        timeout.as_micros() as u64,
-                    );
-                }
+                core.submit_requests(now, submissions, timeout, &sink, outputs);
             }
             ProcessInput::RouterTimer(timer_us) if timer_us == self.router_timer_us => {
+                core.handle_router_timeout(now, outputs);
                 self.router_timer_us = u64::MAX;
-                self.router.handle_timeout(now);
+                self.set_router_timer(now, environment);
             }
             ProcessInput::RouterTimer(_) => {}
-            ProcessInput::ReplicaTimer(key, timer_us) => {
-                if let Some(host) = self.find_host(key).filter(|host| host.timer_us == timer_us) {
+            ProcessInput::ReplicaTimer(handle, timer_us) => {
+                if let Some(host) =
+                    find_host(&mut self.replicas, &handle).filter(|host| host.timer_us == timer_us)
+                {
                     host.timer_us = u64::MAX;
-                    self.run_turn(key, now, environment)?;
+                    self.run_turn(&handle, now, environment)?;
                 }
             }
-            ProcessInput::RunTurn(key) => self.run_turn(key, now, environment)?,
-            ProcessInput::RunJob(key, job) => self.run_job(key, job, environment),
-            ProcessInput::FinishJob(key, result) => {
-                self.push_input(key, ReplicaInput::JobFinished(result), environment)
+            ProcessInput::Shard(shard, input) => core.send_shard_input(shard, input, outputs),
+            ProcessInput::RunTurn(handle) => self.run_turn(&handle, now, environment)?,
+            ProcessInput::RunJob(handle, job) => self.run_job(handle, job, environment),
+            ProcessInput::FinishJob(handle, result) => {
+                handle.send_input(ShardInput::JobFinished(result), outputs)
             }
             ProcessInput::FinishSync => {
-                for (key, write_id) in self.log.finish_sync(environment)? {
-                    self.push_input(key, ReplicaInput::LogDurable(write_id), environment);
+                for (handle, write_id) in self.log.finish_sync(environment)? {
+                    handle.send_input(ShardInput::LogDurable(write_id), outputs);
                 }
             }
-            ProcessInput::RunMaintenance => self.run_maintenance(environment),
-            ProcessInput::SampleNode(sender) => drop(sender.send(self.sample_node())),
+            ProcessInput::RunMaintenance => {
+                if !self.log.get_reader().get_pinning_shards().is_empty() {
+                    environment.coverage.record_path(RarePath::LogPinned);
+                }
+                core.release_disk_space(self.budget.is_disk_full(), outputs);
+                environment.schedule_input(MAINTENANCE_INTERVAL_US, self.id, ProcessInput::RunMaintenance);
+            }
+            ProcessInput::SampleNode(sender) => self.sample_node(sender, outputs, environment),
             ProcessInput::ApplyTopology => {
-                self.load_topology(environment);
-                self.apply_topology(environment)?;
+                drop(core.apply_topology(now, self.load_view(environment), outputs))
             }
         }
-        Ok(self.perform_router_outputs(now, environment)?)
+        Ok(self.perform_outputs(now, collected_outputs, environment)?)
     }
 
     fn read_now(&self, environment: &Environment) -> Now {
@@ -224,143 +223,101 @@ impl Process {
         self.clock.lock().convert_duration(deadline_us.saturating_sub(now.monotonic_us)).max(MIN_TURN_US)
     }
 
-    fn find_host(&mut self, key: ReplicaKey) -> Option<&mut ReplicaHost> {
-        self.replicas.get_mut(&key.shard).filter(|host| host.key == key)
-    }
-
-    fn push_input(&mut self, key: ReplicaKey, input: ReplicaInput, environment: &mut Environment) {
-        if let Some(host) = self.find_host(key) {
-            host.push_input(input, environment);
-        }
-    }
-
-    fn perform_router_outputs(
-        &mut self,
-        now: Now,
-        environment: &mut Environment,
-    ) -> Result<(), StorageError> {
-        for output in self.router.take_outputs() {
-            let (shard, input) = match output {
-                RouterOutput::Send(peer, message) => {
-                    environment.send_message(self.id.node, peer, MessagePriority::Normal, message);
-                    continue;
-                }
-                RouterOutput::ControlMessage(sender, message) => {
-                    if let Some(catalog) = &self.catalog {
-                        catalog.handle_control_message(sender, message);
-                    }
-                    continue;
-                }
-                RouterOutput::Result(caller, result) => {
-                    caller.deliver_result(result);
-                    continue;
-                }
-                RouterOutput::Request(address, request) => {
-                    self.catalog_request_count += u64::from(request.route.shard == ShardId::CATALOG);
-                    (request.route.shard, ReplicaInput::Request(address, request))
-                }
-                RouterOutput::LeaderQuery(shard) => {
-                    (shard, ReplicaInput::Call(Box::new(Replica::handle_leader_query)))
-                }
-                RouterOutput::ReplicaMessage(sender, shard, message) => {
-                    if should_open_replica(&message)
-                        && self.catalog.as_ref().is_none_or(|catalog| catalog.permits_replica(shard))
-                    {
-                        self.open_replica(shard, None, Some(sender), environment)?;
-                    }
-                    (shard, ReplicaInput::Message(sender, message))
-                }
-            };
-            if let Some(host) = self.replicas.get_mut(&shard) {
-                host.push_input(input, environment);
-            }
-        }
-        if let Some(deadline_us) = self.router.get_next_deadline_us()
+    fn set_router_timer(&mut self, now: Now, environment: &mut Environment) {
+        let deadline_us = self.core.get_router_deadline_us();
+        if deadline_us < u64::MAX
             && let delay_us = self.convert_deadline(now, deadline_us)
             && environment.time_us + delay_us < self.router_timer_us
         {
             self.router_timer_us = environment.time_us + delay_us;
             environment.schedule_input(delay_us, self.id, ProcessInput::RouterTimer(self.router_timer_us));
         }
+    }
+
+    fn perform_outputs(
+        &mut self,
+        now: Now,
+        outputs: Outputs,
+        environment: &mut Environment,
+    ) -> Result<(), StorageError> {
+        for output in outputs.into_outputs() {
+            match output {
+                NodeOutput::Send(peer, priority, messages) => {
+                    for message in messages {
+                        environment.send_message(self.id.node, peer, priority, message);
+                    }
+                }
+                NodeOutput::DeliverResults(sink, results) => sink.deliver_results(results),
+                NodeOutput::RecordCommits(_) | NodeOutput::DeliverStatusMessage(..) => {}
+                NodeOutput::DeliverControlMessage(sender, message) => {
+                    if let Some(catalog) = &self.catalog {
+                        catalog.handle_control_message(sender, message);
+                    }
+                }
+                NodeOutput::OpenShard(opening) => self.open_shard(now, *opening, environment)?,
+                NodeOutput::WakeShard(handle) => {
+                    let delay_us = environment.random.random_range(0..=environment.config.max_turn_delay_us);
+                    environment.schedule_input(delay_us, self.id, ProcessInput::RunTurn(handle));
+                }
+                NodeOutput::WakeRouterTimer => self.set_router_timer(now, environment),
+                NodeOutput::AppendLog { records, waiter } => {
+                    self.log.submit_records(records, waiter, environment)?
+                }
+                NodeOutput::RunJob(handle, job) => {
+                    let delay_us = environment.random.random_range(0..=environment.config.max_job_delay_us);
+                    environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(handle, job));
+                }
+                NodeOutput::DriveMove(assignment) => {
+                    let driver = self.move_driver.clone();
+                    let task = async move { driver.drive_move(assignment).await };
+                    environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
+                }
+            }
+        }
         Ok(())
     }
 
     fn run_turn(
         &mut self,
-        key: ReplicaKey,
+        handle: &Arc<ShardHandle>,
         now: Now,
         environment: &mut Environment,
     ) -> Result<(), StopCause> {
-        let Some(host) = self.replicas.get_mut(&key.shard).filter(|host| host.key == key) else {
+        let (shard, Some(host)) = (handle.shard, find_host(&mut self.replicas, handle)) else {
             return Ok(());
         };
         if environment.time_us < host.stalled_until_us {
             host.set_timer(host.stalled_until_us - environment.time_us, environment);
             return Ok(());
         }
-        let outputs = host.run_turn(now, &*self.store, environment)?;
-        for batch in std::mem::take(&mut environment.auditor.get_shard(key.shard).move_batches) {
+        let earlier_request_count = host.request_count;
+        let mut replica_outputs = host.run_turn(now, &*self.store, environment)?;
+        if shard == ShardId::CATALOG {
+            self.catalog_request_count += host.request_count - earlier_request_count;
+        }
+        for batch in std::mem::take(&mut environment.auditor.get_shard(shard).move_batches) {
             if let Some(step) = environment.auditor.moves.record_batch(batch) {
                 environment.coverage.record_path(step);
-                environment.draw_transition_fault(key.shard, self.id.node);
+                environment.draw_transition_fault(shard, self.id.node);
             }
         }
-        let deadline_us = host.replica.get_next_deadline_us();
+        match host.status.role {
+            Role::Leader => self.placement_host.led_shards.lock().insert(shard),
+            _ => self.placement_host.led_shards.lock().remove(&shard),
+        };
+        let deadline_us = host.shard_loop.get_next_deadline_us();
         let delay_us = self.convert_deadline(now, deadline_us);
-        self.find_host(key).expect("the replica has just run").set_timer(delay_us, environment);
-        Ok(outputs
-            .into_iter()
-            .try_for_each(|output| self.perform_replica_output(key, now, output, environment))?)
-    }
-
-    fn perform_replica_output(
-        &mut self,
-        key: ReplicaKey,
-        now: Now,
-        output: ReplicaOutput,
-        environment: &mut Environment,
-    ) -> Result<(), StorageError> {
-        match output {
-            ReplicaOutput::Send { to, priority, message } => {
-                environment.send_message(
-                    self.id.node,
-                    to,
-                    priority,
-                    encode_replica_message(key.shard, &message),
-                );
-            }
-            ReplicaOutput::AppendLog { write_id, records, needs_sync } => {
-                self.log.submit_records(records, needs_sync.then_some((key, write_id)), environment)?;
-            }
-            ReplicaOutput::Replies(replies) => {
-                for (address, reply) in replies {
-                    self.router.handle_replica_reply(now, address, reply);
-                }
-            }
-            ReplicaOutput::RunJob(job) => {
-                let delay_us = environment.random.random_range(0..=environment.config.max_job_delay_us);
-                environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(key, job));
-            }
-            ReplicaOutput::GroupChanged { term, leader, members } => {
-                let mut led_shards = self.placement_host.led_shards.lock();
-                led_shards.remove(&key.shard);
-                led_shards.extend((leader == Some(self.id.node)).then_some(key.shard));
-                self.router.set_local_group(now, key.shard, term, leader, members);
-            }
-            ReplicaOutput::DriveMove(assignment) => {
-                let driver = self.move_driver.clone();
-                let task = async move { driver.drive_move(assignment).await };
-                environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
-            }
-            ReplicaOutput::Removed => {
-                self.close_replica(key.shard, environment);
-                environment.coverage.record_path(RarePath::ReplicaRemoved);
-            }
+        self.replicas.get_mut(&shard).expect("the replica has just run").set_timer(delay_us, environment);
+        let mut outputs = Outputs::default();
+        let flow = self.core.handle_replica_outputs(now, handle, &mut replica_outputs, &mut outputs);
+        self.perform_outputs(now, outputs, environment)?;
+        if flow.is_break() {
+            self.close_shard(now, shard, environment)?;
         }
         Ok(())
     }
 
-    fn run_job(&mut self, key: ReplicaKey, job: Job, environment: &mut Environment) {
+    fn run_job(&mut self, handle: Arc<ShardHandle>, job: Job, environment: &mut Environment) {
         let kind = job.get_kind();
         let start_us = match self.job_faults.remove(&kind) {
             Some(JobFault::DropNext) => return,
@@ -374,137 +331,92 @@ impl Process {
         let delay_us = environment.random.random_range(0..=environment.config.max_job_delay_us);
         if environment.time_us < start_us {
             let delay_us = start_us - environment.time_us + delay_us;
-            return environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(key, job));
+            return environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(handle, job));
         }
         if kind == JobKind::Read {
             environment.coverage.record_path(RarePath::FollowerRead);
         }
-        environment.schedule_input(delay_us, self.id, ProcessInput::FinishJob(key, job.run()));
+        environment.schedule_input(delay_us, self.id, ProcessInput::FinishJob(handle, job.run()));
     }
 
-    fn run_maintenance(&mut self, environment: &mut Environment) {
-        for shard in self.log.get_reader().get_pinning_shards() {
-            environment.coverage.record_path(RarePath::LogPinned);
-            if let Some(host) = self.replicas.get_mut(&shard) {
-                host.push_input(
-                    ReplicaInput::Call(Box::new(|replica, _| replica.request_compaction())),
-                    environment,
-                );
-            }
-        }
-        environment.schedule_input(MAINTENANCE_INTERVAL_US, self.id, ProcessInput::RunMaintenance);
-    }
-
-    /// Opens the replica of `shard` unless it is open. `sender` is a node that has a replica of it.
-    fn open_replica(
+    fn open_shard(
         &mut self,
-        shard: ShardId,
-        recovered: Option<RecoveredShard>,
-        sender: Option<NodeId>,
+        now: Now,
+        opening: ShardOpening,
         environment: &mut Environment,
     ) -> Result<(), StorageError> {
-        if self.replicas.contains_key(&shard) {
-            return Ok(());
-        }
-        self.load_topology(environment);
-        let record = self.topology.shards.get(&shard);
-        if record.is_some_and(|record| environment.auditor.record_shard(record)) {
+        let shard = opening.handle.shard;
+        if opening.topology.shards.get(&shard).is_some_and(|record| environment.auditor.record_shard(record))
+        {
             environment.fault_model.extend_damage(shard);
         }
-        let (founders, peers) =
-            (self.topology.get_founders(shard), self.topology.list_replica_peers(shard, sender));
-
-        let pairs = peers.iter().flat_map(|&from| peers.iter().map(move |&to| (from, to)));
-        let max_one_way_us =
-            pairs.map(|(from, to)| environment.network.get_one_way_us(from, to)).max().unwrap_or(0);
-        let template = environment.config.replica.clone();
-        let timing = Timing {
-            stall_timeout_us: template.timing.stall_timeout_us,
-            reset_member_timeout_us: template.timing.reset_member_timeout_us,
-            silent_member_timeout_us: template.timing.silent_member_timeout_us,
-            ..Timing::for_round_trip(Duration::from_micros(2 * max_one_way_us))
-        };
-        let seed = environment.random.random();
-        let config = ReplicaConfig { shard, node: self.id.node, disk: self.disk, seed, timing, ..template };
-
-        let log_audit = LogAudit::new(
-            self.id.node,
-            shard,
-            recovered.as_ref(),
-            &self.log.get_reader(),
-            environment.auditor.get_shard(shard),
-        )?;
-        let (store, reader, budget) = (self.store.clone(), self.log.get_reader(), self.budget.clone());
-        let now = self.read_now(environment);
-        let replica = Replica::open(config, founders, &peers, recovered, store, reader, budget, now)?;
-        self.opened_count += 1;
+        let (reader, audit) = (self.log.get_reader(), environment.auditor.get_shard(shard));
+        let log_audit = LogAudit::new(self.id.node, shard, opening.recovered.as_ref(), &reader, audit)?;
+        let mut shard_loop = self.core.open_shard(now, opening, environment.random.random())?;
+        shard_loop.set_sync_interval(environment.config.max_sync_us / 2);
         self.opened_shards.insert(shard);
-        let mut host =
-            ReplicaHost::new(ReplicaKey { shard, instance: self.opened_count }, self.id, replica, log_audit);
+        let mut host = ReplicaHost::new(self.id, shard_loop, log_audit);
         tracing::debug!(%shard, status = ?host.status, "opened a replica");
         host.set_timer(0, environment);
         self.replicas.insert(shard, host);
         Ok(())
     }
 
-    fn load_topology(&mut self, environment: &Environment) {
-        if let Some(catalog) = &self.catalog {
-            self.topology = catalog.get_topology();
-        }
+    fn close_shard(
+        &mut self,
+        now: Now,
+        shard: ShardId,
+        environment: &mut Environment,
+    ) -> Result<(), StorageError> {
+        let host = self.replicas.remove(&shard).expect("the replica has just run");
+        host.record_coverage(environment);
+        environment.coverage.record_path(RarePath::ReplicaRemoved);
+        self.placement_host.led_shards.lock().remove(&shard);
+        environment.fault_model.record_absence(shard, self.id, environment.auditor.get_shard(shard));
+        let mut outputs = Outputs::default();
+        self.core.close_shard(now, host.shard_loop, &mut outputs);
+        self.perform_outputs(now, outputs, environment)
+    }
+
+    /// Returns the catalog's view, or the founding one in a run without a catalog, with the members that the operator set.
+    fn load_view(&self, environment: &mut Environment) -> TopologyView {
+        let founding_view =
+            TopologyView { topology: environment.founding_topology.clone(), is_from_catalog: true };
+        let mut view = self.catalog.as_deref().map_or(founding_view, TopologyView::from_catalog);
         for (shard, members) in &environment.announced_members {
             let record =
-                Arc::make_mut(&mut self.topology).shards.get_mut(shard).expect("the shard is founded");
+                Arc::make_mut(&mut view.topology).shards.get_mut(shard).expect("the shard is founded");
             record.members.clone_from(members);
         }
-    }
-
-    /// Tells the router about the nodes and shards, and opens each replica of which this node is a member.
-    fn apply_topology(&mut self, environment: &mut Environment) -> Result<(), StorageError> {
-        let (topology, node) = (self.topology.clone(), self.id.node);
-        topology.configure_router(node, &mut self.router);
-        for record in topology.shards.values() {
-            match record.select_replica_action(node) {
-                ReplicaAction::Open => self.open_replica(record.id, None, None, environment)?,
-                ReplicaAction::Discard => {
-                    environment.auditor.record_shard(record);
-                    if self.replicas.contains_key(&record.id) {
-                        self.close_replica(record.id, environment);
-                        self.log.submit_records(
-                            vec![LogRecord::Remove { shard: record.id }],
-                            None,
-                            environment,
-                        )?;
-                    }
-                }
-                ReplicaAction::AddPeers => {
-                    if let Some(host) = self.replicas.get_mut(&record.id) {
-                        host.replica.add_peers(&record.members);
-                    }
-                }
-            }
+        let is_discarded =
+            |record: &&ShardRecord| record.select_replica_action(self.id.node) == ReplicaAction::Discard;
+        for record in view.topology.shards.values().filter(is_discarded) {
+            environment.auditor.record_shard(record);
         }
-        Ok(())
+        view
     }
 
-    fn close_replica(&mut self, shard: ShardId, environment: &mut Environment) {
-        self.router.remove_local_group(shard);
-        self.placement_host.led_shards.lock().remove(&shard);
-        self.replicas.remove(&shard).inspect(|host| host.record_coverage(environment));
-        environment.fault_model.record_absence(shard, self.id, environment.auditor.get_shard(shard));
-    }
-
-    fn sample_node(&mut self) -> NodeSample {
-        let leaders = self.replicas.iter_mut().filter(|(_, host)| host.status.role == Role::Leader);
-        let shards = leaders.filter_map(|(&shard, host)| {
-            let databases = host.replica.take_database_loads()?.into_iter().map(|load| DatabaseSample {
-                database: load.database,
-                request_count: load.request_count,
-                size_bytes: load.size_bytes,
-                feed_bytes: load.feed_bytes,
-            });
-            Some(ShardSample { shard, size_bytes: 0, databases: databases.collect() })
+    fn sample_node(
+        &self,
+        sender: oneshot::Sender<NodeSample>,
+        outputs: &mut Outputs,
+        environment: &mut Environment,
+    ) {
+        let mut samples = Vec::new();
+        for &shard in self.placement_host.led_shards.lock().iter() {
+            let (shard_sender, receiver) = oneshot::channel();
+            let call = ShardInput::from_call(|replica, _| drop(shard_sender.send(sample_databases(replica))));
+            self.core.send_shard_input(shard, call, outputs);
+            samples.push(receiver.map(move |databases| {
+                Some(ShardSample { shard, size_bytes: 0, databases: databases.ok()?? })
+            }));
+        }
+        let disk = self.disk;
+        let task = join_all(samples).map(move |shards| {
+            let shards = shards.into_iter().flatten().collect();
+            drop(sender.send(NodeSample { disk, spare_bytes: u64::MAX, used_cores: 0.0, shards }));
         });
-        NodeSample { disk: self.disk, spare_bytes: u64::MAX, used_cores: 0.0, shards: shards.collect() }
+        environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
     }
 
     fn spawn_catalog_tasks(&self, environment: &mut Environment) {
@@ -524,5 +436,33 @@ impl Process {
         environment
             .executor
             .spawn_task(Some(id.node), async move { catalog.run_replication().await }.boxed_local());
+    }
+}
+
+/// Returns the host of `handle`, unless its replica has been closed.
+fn find_host<'a>(
+    hosts: &'a mut BTreeMap<ShardId, ReplicaHost>,
+    handle: &Arc<ShardHandle>,
+) -> Option<&'a mut ReplicaHost> {
+    hosts.get_mut(&handle.shard).filter(|host| Arc::ptr_eq(&host.handle, handle))
+}
+
+fn build_core_config(config: &SimulationConfig, defaults: CoreConfig) -> CoreConfig {
+    let template = config.replica.clone();
+    CoreConfig {
+        router: config.router.clone(),
+        router_count: config.router_count,
+        max_request_interval_us: config.max_request_interval_us,
+        adjust_replica_config: Box::new(move |config| {
+            let ReplicaConfig { shard, node, disk, seed, timing, .. } = *config;
+            let timing = Timing {
+                stall_timeout_us: template.timing.stall_timeout_us,
+                reset_member_timeout_us: template.timing.reset_member_timeout_us,
+                silent_member_timeout_us: template.timing.silent_member_timeout_us,
+                ..timing
+            };
+            *config = ReplicaConfig { shard, node, disk, seed, timing, ..template.clone() };
+        }),
+        ..defaults
     }
 }

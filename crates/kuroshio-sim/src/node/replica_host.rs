@@ -1,13 +1,14 @@
-//! The event loop of one replica. Like the real one, each turn takes all waiting inputs and advances the replica
-//! once. The auditor sees every output before it takes effect.
+//! Runs the turns of one shard's loop. The auditor sees every output before it takes effect.
 
-use bytes::Bytes;
+use std::sync::Arc;
+
 use foldhash::HashMap;
+use kuroshio_core::{ShardHandle, ShardInput, ShardLoop};
 use kuroshio_pipeline::PipelineMetrics;
-use kuroshio_proto::{DatabaseId, NodeId, Now, ReplyAddress, ShardId, ShardReply, ShardRequest};
-use kuroshio_replica::{JobResult, MessagePriority, Replica, ReplicaOutput, ReplicaStatus, Role};
+use kuroshio_proto::{DatabaseId, Now, ReplyAddress, ShardReply};
+use kuroshio_replica::{MessagePriority, ReplicaOutput, ReplicaStatus, Role};
 use kuroshio_routing::decode_result;
-use kuroshio_storage::{StateStore, StorageError};
+use kuroshio_storage::StateStore;
 use rand::Rng;
 
 use super::{ProcessId, ProcessInput, StopCause};
@@ -20,27 +21,11 @@ const MAX_IMMEDIATE_TURN_COUNT: u32 = 10_000;
 /// One in this many applies is followed by a comparison of the whole state.
 const STATE_COMPARISON_INTERVAL: u32 = 16;
 
-/// One `Replica` value of a process. A shard may be closed and opened again.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct ReplicaKey {
-    pub shard: ShardId,
-    pub instance: u64,
-}
-
-pub(crate) type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now)>;
-
-pub(crate) enum ReplicaInput {
-    Request(ReplyAddress, ShardRequest),
-    Message(NodeId, Bytes),
-    PeerDisconnected(NodeId),
-    LogDurable(u64),
-    JobFinished(JobResult),
-    Call(ReplicaCall),
-}
-
 pub(crate) struct ReplicaHost {
-    pub key: ReplicaKey,
-    pub replica: Replica,
+    pub handle: Arc<ShardHandle>,
+    pub shard_loop: ShardLoop,
+    /// The requests that the replica has received.
+    pub request_count: u64,
     /// The status after the last turn.
     pub status: ReplicaStatus,
     /// The time before which this event loop does not run.
@@ -48,7 +33,6 @@ pub(crate) struct ReplicaHost {
     /// The time of the live timer. A timer that fires at another time is stale.
     pub timer_us: u64,
     process: ProcessId,
-    inbox: Vec<ReplicaInput>,
     immediate_turn_count: u32,
     log_audit: LogAudit,
     /// The database of each unanswered request.
@@ -59,29 +43,21 @@ pub(crate) struct ReplicaHost {
 }
 
 impl ReplicaHost {
-    pub fn new(key: ReplicaKey, process: ProcessId, replica: Replica, log_audit: LogAudit) -> Self {
+    pub fn new(process: ProcessId, shard_loop: ShardLoop, log_audit: LogAudit) -> Self {
         Self {
-            key,
-            status: replica.get_status(),
-            replica,
+            handle: shard_loop.get_handle().clone(),
+            status: shard_loop.get_replica().get_status(),
+            shard_loop,
+            request_count: 0,
             stalled_until_us: 0,
             timer_us: u64::MAX,
             process,
-            inbox: Vec::new(),
             immediate_turn_count: 0,
             log_audit,
             request_databases: HashMap::default(),
             epoch_metrics: None,
             must_compare_state: true,
         }
-    }
-
-    pub fn push_input(&mut self, input: ReplicaInput, environment: &mut Environment) {
-        if self.inbox.is_empty() {
-            let delay_us = environment.random.random_range(0..=environment.config.max_turn_delay_us);
-            environment.schedule_input(delay_us, self.process, ProcessInput::RunTurn(self.key));
-        }
-        self.inbox.push(input);
     }
 
     /// Ensures that the replica runs within `delay_us`.
@@ -92,7 +68,7 @@ impl ReplicaHost {
             environment.schedule_input(
                 delay_us,
                 self.process,
-                ProcessInput::ReplicaTimer(self.key, timer_us),
+                ProcessInput::ReplicaTimer(self.handle.clone(), timer_us),
             );
         }
     }
@@ -104,27 +80,32 @@ impl ReplicaHost {
         store: &dyn StateStore,
         environment: &mut Environment,
     ) -> Result<Vec<ReplicaOutput>, StopCause> {
-        let has_inputs = !self.inbox.is_empty();
-        for input in std::mem::take(&mut self.inbox) {
-            self.handle_input(now, input)?;
+        let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
+        self.handle.take_inputs(&mut inputs);
+        for input in &inputs {
+            if let ShardInput::Requests(requests) = input {
+                self.request_count += requests.len() as u64;
+                self.request_databases
+                    .extend(requests.iter().map(|(address, request)| (*address, request.route.database)));
+            }
         }
-        let mut outputs = Vec::new();
-        self.replica.advance(now, &mut outputs)?;
-        let previous = std::mem::replace(&mut self.status, self.replica.get_status());
+        let has_inputs = !inputs.is_empty();
+        self.shard_loop.run_turn(now, &mut inputs, &mut outputs)?;
+        let previous = std::mem::replace(&mut self.status, self.shard_loop.get_replica().get_status());
         if self.status.is_ready && !previous.is_ready {
-            environment.fault_model.record_repair(self.key.shard, self.process);
+            environment.fault_model.record_repair(self.handle.shard, self.process);
         }
-        let is_permitted = |output| environment.fault_model.permits_output(self.key.shard, output);
-        if self.replica.get_role() == Role::Leader && !outputs.iter().all(is_permitted) {
+        let is_permitted = |output| environment.fault_model.permits_output(self.handle.shard, output);
+        if self.shard_loop.get_replica().get_role() == Role::Leader && !outputs.iter().all(is_permitted) {
             return Err(StopCause::ProposalOutsideFaultModel);
         }
 
-        let is_immediate = !has_inputs && self.replica.get_next_deadline_us() <= now.monotonic_us;
+        let is_immediate = !has_inputs && self.shard_loop.get_next_deadline_us() <= now.monotonic_us;
         self.immediate_turn_count = if is_immediate { self.immediate_turn_count + 1 } else { 0 };
         assert!(
             self.immediate_turn_count < MAX_IMMEDIATE_TURN_COUNT,
             "busy loop: shard {} asked for {MAX_IMMEDIATE_TURN_COUNT} turns without a wait, in {:?}",
-            self.key.shard,
+            self.handle.shard,
             self.status
         );
 
@@ -136,30 +117,15 @@ impl ReplicaHost {
 
     /// Adds the counters of the replica, which is about to be dropped, to the coverage.
     pub fn record_coverage(&self, environment: &mut Environment) {
-        environment.coverage.record_replica(&self.replica.get_metrics());
+        environment.coverage.record_replica(&self.shard_loop.get_replica().get_metrics());
         self.epoch_metrics.inspect(|metrics| environment.coverage.record_epoch(metrics));
         if self.status.is_installing_snapshot {
             environment.coverage.record_path(RarePath::SnapshotInstallInterrupted);
         }
     }
 
-    fn handle_input(&mut self, now: Now, input: ReplicaInput) -> Result<(), StorageError> {
-        match input {
-            ReplicaInput::Request(address, request) => {
-                self.request_databases.insert(address, request.route.database);
-                self.replica.handle_request(now, address, request);
-            }
-            ReplicaInput::Message(sender, message) => self.replica.handle_message(now, sender, message),
-            ReplicaInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
-            ReplicaInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
-            ReplicaInput::JobFinished(result) => self.replica.handle_job_result(now, result)?,
-            ReplicaInput::Call(call) => call(&mut self.replica, now),
-        }
-        Ok(())
-    }
-
     fn audit_outputs(&mut self, outputs: &[ReplicaOutput], environment: &mut Environment) {
-        let audit = environment.auditor.get_shard(self.key.shard);
+        let audit = environment.auditor.get_shard(self.handle.shard);
         for output in outputs {
             match output {
                 ReplicaOutput::AppendLog { records, .. } => {
@@ -205,7 +171,7 @@ impl ReplicaHost {
                 && environment.random.random_ratio(1, STATE_COMPARISON_INTERVAL))
         {
             environment.coverage.record_path(RarePath::StateCompared);
-            let audit = environment.auditor.get_shard(self.key.shard);
+            let audit = environment.auditor.get_shard(self.handle.shard);
             audit.check_state(self.process.node, self.status.applied_index, &*store.take_snapshot());
         }
     }
@@ -216,19 +182,19 @@ impl ReplicaHost {
             self.epoch_metrics.take().inspect(|metrics| environment.coverage.record_epoch(metrics));
         }
         if status.role == Role::Leader {
-            self.epoch_metrics = self.replica.get_metrics().pipeline;
+            self.epoch_metrics = self.shard_loop.get_replica().get_metrics().pipeline;
         }
         if status.role == Role::Learner {
-            let audit = environment.auditor.get_shard(self.key.shard);
-            environment.fault_model.record_non_voter(self.key.shard, self.process, audit);
+            let audit = environment.auditor.get_shard(self.handle.shard);
+            environment.fault_model.record_non_voter(self.handle.shard, self.process, audit);
         }
         let get_phase =
             |status: &ReplicaStatus| (status.role, status.voters.len(), status.is_installing_snapshot);
         if get_phase(status) != get_phase(previous) || status.is_ready != previous.is_ready {
-            tracing::debug!(shard = %self.key.shard, ?status);
+            tracing::debug!(shard = %self.handle.shard, ?status);
         }
         if get_phase(status) != get_phase(previous) {
-            environment.draw_transition_fault(self.key.shard, self.process.node);
+            environment.draw_transition_fault(self.handle.shard, self.process.node);
         }
     }
 }

@@ -1,0 +1,28 @@
+//! A node without its clocks, threads, sockets and files: the routers, the replicas, and everything between them.
+//!
+//! ```text
+//! requests, messages --> NodeCore --requests--> router partition --+--> inbox --> ShardLoop (one per replica)
+//!                           |   `-----------Raft messages----------'                 |
+//!                           `<------------------- ReplicaOutput ---------------------'
+//! ```
+//!
+//! A *host* passes events to [`NodeCore`], runs each [`ShardLoop`] when it is woken or its deadline has passed, and
+//! performs the resulting [`NodeOutput`]s. The server, the simulator and the scenario tests are such hosts.
+//!
+//! Any thread may call the core, and no lock is taken by all traffic. A host with one thread gets deterministic results.
+
+mod config;
+mod node_core;
+mod output;
+mod routers;
+mod shard_handle;
+mod shard_loop;
+mod shards;
+
+pub use config::CoreConfig;
+pub use node_core::NodeCore;
+pub use output::{NodeOutput, Outputs};
+pub use routers::LinkState;
+pub use shard_handle::{ReplicaCall, ShardHandle, ShardInput, ShardReport};
+pub use shard_loop::{ShardLoop, sample_databases};
+pub use shards::{ShardOpening, TopologyView};

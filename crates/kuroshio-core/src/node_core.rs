@@ -1,0 +1,299 @@
+//! The data path: requests, messages and replies on their way between peers, routers and replicas.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
+use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardReply};
+use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
+use kuroshio_routing::{
+    Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
+    encode_control_message, encode_replica_message, encode_reply, is_bulk_request, is_ok_result,
+    is_result_message, is_tenant_commit,
+};
+use kuroshio_storage::{LogReader, StateStore};
+use parking_lot::Mutex;
+
+use crate::output::Groups;
+use crate::routers::{Caller, Routers};
+use crate::shards::TopologyView;
+use crate::{CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput};
+
+/// The replies that are routed under one hold of a router's lock.
+const MAX_ROUTED_REPLY_COUNT: usize = 512;
+
+/// The state that all threads of a node share. See the crate documentation.
+pub struct NodeCore {
+    pub(crate) config: CoreConfig,
+    pub(crate) store: Arc<dyn StateStore>,
+    pub(crate) log_reader: LogReader,
+    pub(crate) budget: Arc<NodeBudget>,
+    /// Its lock also serializes the changes of `shards`. The data path does not take it.
+    pub(crate) view: Mutex<TopologyView>,
+    pub(crate) shards: ArcSwap<BTreeMap<ShardId, Arc<ShardHandle>>>,
+    routers: Routers,
+    malformed_message_count: AtomicU64,
+}
+
+impl NodeCore {
+    /// Creates a core without replicas. The host then calls [`Self::restore_shards`] and [`Self::apply_topology`].
+    pub fn new(
+        config: CoreConfig,
+        store: Arc<dyn StateStore>,
+        log_reader: LogReader,
+        budget: Arc<NodeBudget>,
+    ) -> Self {
+        Self {
+            routers: Routers::new(&config),
+            view: Mutex::default(),
+            shards: ArcSwap::default(),
+            malformed_message_count: AtomicU64::new(0),
+            config,
+            store,
+            log_reader,
+            budget,
+        }
+    }
+
+    /// Accepts requests of a local caller. `sink` gets exactly one result for each.
+    pub fn submit_requests(
+        &self,
+        now: Now,
+        submissions: Vec<Submission>,
+        timeout: Duration,
+        sink: &Arc<dyn ResultSink>,
+        outputs: &mut Outputs,
+    ) {
+        let get_index =
+            |submission: &Submission| self.routers.get_shard_index(submission.request.route.shard);
+        for (index, submissions) in group_by_index(submissions, get_index) {
+            self.update_router(now, index, outputs, |router| {
+                for Submission { tag, request } in submissions {
+                    let commit_start = is_tenant_commit(&request)
+                        .then_some((request.route.shard.get_region(), now.monotonic_us));
+                    let caller = Caller { sink: sink.clone(), tag, commit_start };
+                    router.submit_request(now, caller, request, timeout.as_micros() as u64);
+                }
+            });
+        }
+    }
+
+    /// Handles messages from the authenticated node `sender`. Those between replicas pass no router.
+    pub fn handle_messages(&self, now: Now, sender: NodeId, messages: Vec<Bytes>, outputs: &mut Outputs) {
+        let mut groups = Groups::default();
+        for message in messages {
+            match decode_message(message) {
+                Ok(Message::Replica(shard, payload)) => {
+                    self.deliver_replica_message(sender, shard, payload, outputs)
+                }
+                Ok(Message::Control(payload)) => {
+                    outputs.actions.push(NodeOutput::DeliverControlMessage(sender, payload))
+                }
+                Ok(Message::Status(payload)) => {
+                    outputs.actions.push(NodeOutput::DeliverStatusMessage(sender, payload))
+                }
+                Ok(Message::Router(message)) => match message.get_subject() {
+                    Subject::Shard(shard) => {
+                        groups.push_item(self.routers.get_shard_index(shard), message, usize::eq)
+                    }
+                    Subject::Token(token) => {
+                        groups.push_item(self.routers.get_token_index(token), message, usize::eq)
+                    }
+                    Subject::Cluster => {
+                        self.routers
+                            .iter_indexes()
+                            .for_each(|index| groups.push_item(index, message.clone(), usize::eq));
+                    }
+                    Subject::Node => groups.push_item(0, message, usize::eq),
+                },
+                Err(_) => _ = self.malformed_message_count.fetch_add(1, Ordering::Relaxed),
+            }
+        }
+        for (index, messages) in groups.0 {
+            self.update_router(now, index, outputs, |router| {
+                messages.into_iter().for_each(|message| router.handle_message(now, sender, message));
+            });
+        }
+    }
+
+    /// Sends `message` to the catalog of `peer`.
+    pub fn send_control_message(&self, peer: NodeId, message: &[u8], outputs: &mut Outputs) {
+        self.send_by_size(peer, encode_control_message(message), outputs);
+    }
+
+    /// Handles the reset, the refusal or the timeout of the connection to `peer`.
+    pub fn handle_disconnect(&self, now: Now, peer: NodeId, outputs: &mut Outputs) {
+        self.broadcast_shard_input(|| ShardInput::PeerDisconnected(peer), outputs);
+        self.update_all_routers(now, outputs, |router| router.handle_peer_disconnected(now, peer));
+    }
+
+    /// Calls `list_links` if the routers' copy of the links' state is old. The host calls this before each input.
+    pub fn refresh_links(&self, now: Now, list_links: impl FnOnce() -> Vec<LinkState>) {
+        self.routers.refresh_links(now, list_links);
+    }
+
+    /// Returns the monotonic time at which [`Self::handle_router_timeout`] has work, or `u64::MAX`.
+    pub fn get_router_deadline_us(&self) -> u64 {
+        self.routers.get_deadline_us()
+    }
+
+    /// Runs the routers' timers that are due.
+    pub fn handle_router_timeout(&self, now: Now, outputs: &mut Outputs) {
+        if self.routers.take_deadline(now) {
+            self.update_all_routers(now, outputs, |router| router.handle_timeout(now));
+        }
+    }
+
+    /// Returns the sums of the routers' counters.
+    pub fn get_router_metrics(&self) -> RouterMetrics {
+        self.routers.sum_metrics()
+    }
+
+    /// Returns the number of messages whose header could not be decoded.
+    pub fn get_malformed_message_count(&self) -> u64 {
+        self.malformed_message_count.load(Ordering::Relaxed)
+    }
+
+    /// Consumes the outputs of a turn. After `Break`, the host performs `outputs` and then calls [`Self::close_shard`].
+    pub fn handle_replica_outputs(
+        &self,
+        now: Now,
+        handle: &Arc<ShardHandle>,
+        replica_outputs: &mut Vec<ReplicaOutput>,
+        outputs: &mut Outputs,
+    ) -> ControlFlow<()> {
+        let (shard, mut flow) = (handle.shard, ControlFlow::Continue(()));
+        for output in replica_outputs.drain(..) {
+            match output {
+                ReplicaOutput::Send { to, priority, message } => {
+                    outputs.send_message(to, priority, encode_replica_message(shard, &message));
+                }
+                ReplicaOutput::AppendLog { write_id, records, needs_sync } => {
+                    let waiter = needs_sync.then(|| (handle.clone(), write_id));
+                    outputs.actions.push(NodeOutput::AppendLog { records, waiter });
+                }
+                ReplicaOutput::Replies(replies) => self.route_replies(now, replies, outputs),
+                ReplicaOutput::RunJob(job) => outputs.actions.push(NodeOutput::RunJob(handle.clone(), job)),
+                ReplicaOutput::GroupChanged { term, leader, members } => {
+                    self.update_all_routers(now, outputs, |router| {
+                        router.set_local_group(now, shard, term, leader, members.clone());
+                    })
+                }
+                ReplicaOutput::DriveMove(assignment) => {
+                    outputs.actions.push(NodeOutput::DriveMove(assignment))
+                }
+                ReplicaOutput::Removed => flow = ControlFlow::Break(()),
+            }
+        }
+        flow
+    }
+
+    /// Returns a replica's `replies` to the routers of their requests, on this node and on others.
+    pub fn route_replies(
+        &self,
+        now: Now,
+        mut replies: Vec<(ReplyAddress, ShardReply)>,
+        outputs: &mut Outputs,
+    ) {
+        for (address, reply) in replies.extract_if(.., |(address, _)| address.node != self.config.node) {
+            for message in encode_reply(address.token, &reply) {
+                self.send_by_size(address.node, message, outputs);
+            }
+        }
+        for (index, replies) in
+            group_by_index(replies, |(address, _)| self.routers.get_token_index(address.token))
+        {
+            let mut replies = replies.into_iter();
+            while replies.len() > 0 {
+                self.update_router(now, index, outputs, |router| {
+                    for (address, reply) in replies.by_ref().take(MAX_ROUTED_REPLY_COUNT) {
+                        router.handle_local_reply(now, address.token, reply);
+                    }
+                });
+            }
+        }
+    }
+
+    pub(crate) fn update_all_routers(
+        &self,
+        now: Now,
+        outputs: &mut Outputs,
+        mut update: impl FnMut(&mut Router<Caller>),
+    ) {
+        self.routers.iter_indexes().for_each(|index| self.update_router(now, index, outputs, &mut update));
+    }
+
+    fn update_router(
+        &self,
+        now: Now,
+        index: usize,
+        outputs: &mut Outputs,
+        update: impl FnOnce(&mut Router<Caller>),
+    ) {
+        let mut requests = Groups::default();
+        for output in self.routers.update_router(index, outputs, update) {
+            match output {
+                RouterOutput::Send(peer, message) => self.send_by_size(peer, message, outputs),
+                RouterOutput::Request(address, request) => {
+                    requests.push_item(request.route.shard, (address, request), ShardId::eq);
+                }
+                RouterOutput::LeaderQuery(shard) => {
+                    self.send_shard_input(
+                        shard,
+                        ShardInput::from_call(Replica::handle_leader_query),
+                        outputs,
+                    );
+                }
+                RouterOutput::Result(Caller { sink, tag, commit_start }, result) => {
+                    // Refusals and timeouts have their own counters.
+                    if let Some((home_region, start_us)) = commit_start.filter(|_| is_ok_result(&result)) {
+                        outputs
+                            .commit_latencies
+                            .push((home_region, now.monotonic_us.saturating_sub(start_us)));
+                    }
+                    outputs.results.push_item(sink, (tag, result), Arc::ptr_eq);
+                }
+            }
+        }
+        for (shard, requests) in requests.0 {
+            self.send_shard_input(shard, ShardInput::Requests(requests), outputs);
+        }
+    }
+
+    /// Keeps large requests and results from delaying replication, the control plane and small requests.
+    fn send_by_size(&self, peer: NodeId, mut message: Bytes, outputs: &mut Outputs) {
+        if message.len() > UNRESERVED_RESULT_BYTES && is_result_message(&message) {
+            // The result counts toward the peer's share until it is sent, so that reads are refused before they run,
+            // and not dropped from a full send queue.
+            let mut reservation = self.budget.get_result_budget().create_reservation(Some(peer.0.into()));
+            reservation.force_bytes(message.len());
+            message = reservation.attach_to(message);
+        }
+        let priority = match message.len() > SMALL_RESULT_BYTES {
+            _ if is_bulk_request(&message) => MessagePriority::Bulk,
+            true => MessagePriority::Large,
+            false => MessagePriority::Normal,
+        };
+        outputs.send_message(peer, priority, message);
+    }
+}
+
+/// Divides `items` by the index of their router, in order. The items of the last group are not moved.
+fn group_by_index<T>(
+    mut items: Vec<T>,
+    get_index: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = (usize, Vec<T>)> {
+    std::iter::from_fn(move || {
+        let index = get_index(items.first()?);
+        Some(match items.iter().all(|item| get_index(item) == index) {
+            true => (index, std::mem::take(&mut items)),
+            false => (index, items.extract_if(.., |item| get_index(item) == index).collect()),
+        })
+    })
+}

@@ -1,0 +1,95 @@
+//! The actions that a host performs for the core, in batches.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kuroshio_proto::{MoveAssignment, NodeId, RegionId};
+use kuroshio_replica::{Job, MessagePriority};
+use kuroshio_routing::ResultSink;
+use kuroshio_storage::LogRecord;
+
+use crate::{ShardHandle, ShardOpening};
+
+/// The number of recent groups that a new item may join, which keeps grouping linear.
+const GROUP_SEARCH_COUNT: usize = 32;
+
+/// An action of the host.
+pub enum NodeOutput {
+    /// Send the messages to [`NodeCore::handle_messages`](crate::NodeCore::handle_messages) of the peer, at best effort.
+    Send(NodeId, MessagePriority, Vec<Bytes>),
+    /// Give the tagged results to their caller.
+    DeliverResults(Arc<dyn ResultSink>, Vec<(u64, Bytes)>),
+    /// Record the home region and the latency, in microseconds, of local callers' commits that have an outcome.
+    RecordCommits(Vec<(RegionId, u64)>),
+    /// Give the peer's message to the catalog.
+    DeliverControlMessage(NodeId, Bytes),
+    /// Give the peer's message to the status survey.
+    DeliverStatusMessage(NodeId, Bytes),
+    /// Call [`NodeCore::open_shard`](crate::NodeCore::open_shard), and run the loop that it returns.
+    OpenShard(Box<ShardOpening>),
+    /// Run a turn of the shard's loop soon.
+    WakeShard(Arc<ShardHandle>),
+    /// Read [`NodeCore::get_router_deadline_us`](crate::NodeCore::get_router_deadline_us) again: it is now earlier.
+    WakeRouterTimer,
+    /// Append to the node's log, in the order of the outputs.
+    AppendLog {
+        /// The records.
+        records: Vec<LogRecord>,
+        /// The shard and the write id for [`ShardInput::LogDurable`](crate::ShardInput::LogDurable).
+        waiter: Option<(Arc<ShardHandle>, u64)>,
+    },
+    /// Run the blocking work, and give its result to the shard.
+    RunJob(Arc<ShardHandle>, Job),
+    /// Start a task that drives the move.
+    DriveMove(MoveAssignment),
+}
+
+/// Items in order, grouped by a key.
+pub(crate) struct Groups<K, T>(pub Vec<(K, Vec<T>)>);
+
+impl<K, T> Default for Groups<K, T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<K, T> Groups<K, T> {
+    /// Appends `item` to the latest group whose key `is_equal` to `key`, or starts a group.
+    pub fn push_item(&mut self, key: K, item: T, is_equal: fn(&K, &K) -> bool) {
+        match self
+            .0
+            .iter_mut()
+            .rev()
+            .take(GROUP_SEARCH_COUNT)
+            .find(|(group_key, _)| is_equal(group_key, &key))
+        {
+            Some((_, items)) => items.push(item),
+            None => self.0.push((key, vec![item])),
+        }
+    }
+}
+
+/// The outputs of one or more calls. The messages to one peer, and the results for one caller, form one output.
+#[derive(Default)]
+pub struct Outputs {
+    pub(crate) actions: Vec<NodeOutput>,
+    pub(crate) results: Groups<Arc<dyn ResultSink>, (u64, Bytes)>,
+    pub(crate) commit_latencies: Vec<(RegionId, u64)>,
+    messages: Groups<(NodeId, MessagePriority), Bytes>,
+}
+
+impl Outputs {
+    pub(crate) fn send_message(&mut self, peer: NodeId, priority: MessagePriority, message: Bytes) {
+        self.messages.push_item((peer, priority), message, PartialEq::eq);
+    }
+
+    /// Returns the outputs in the order in which the host performs them.
+    pub fn into_outputs(self) -> impl Iterator<Item = NodeOutput> {
+        let Self { actions, results, commit_latencies, messages } = self;
+        let sends =
+            messages.0.into_iter().map(|((peer, priority), items)| NodeOutput::Send(peer, priority, items));
+        let latencies = (!commit_latencies.is_empty()).then_some(NodeOutput::RecordCommits(commit_latencies));
+        let deliveries = results.0.into_iter().map(|(sink, items)| NodeOutput::DeliverResults(sink, items));
+        actions.into_iter().chain(sends).chain(latencies).chain(deliveries)
+    }
+}

@@ -1,0 +1,146 @@
+//! The routers of a node. Each has its own lock and the pending requests of some shards.
+//!
+//! The shards of another region share a router, which therefore sees every reply from that region's ingresses and can
+//! judge their health. All routers know all leaders, because a request stays in its router when its database has moved.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use kuroshio_proto::{NodeId, Now, RegionId, ShardId};
+use kuroshio_routing::{ResultSink, Router, RouterMetrics, RouterOutput};
+use parking_lot::Mutex;
+
+use crate::{CoreConfig, NodeOutput, Outputs};
+
+/// A token has the index of its router above this bit.
+const TOKEN_INDEX_SHIFT: u32 = 56;
+/// The age at which the routers' copy of the state of the links is renewed before their next input.
+const LINK_POLL_INTERVAL_US: u64 = 100_000;
+/// The same while a link has an allowance. It must be well below the time in which that link sends its backlog.
+const FAST_LINK_POLL_INTERVAL_US: u64 = 10_000;
+
+/// What the transport measures about the link to a peer.
+#[derive(Debug, Clone, Copy)]
+pub struct LinkState {
+    /// The peer.
+    pub peer: NodeId,
+    /// The round-trip time, or 0 if it is unknown.
+    pub rtt_us: u64,
+    /// Whether the send queue is over its bound.
+    pub is_congested: bool,
+    /// The bytes of requests that a link with a bottleneck takes until the next report.
+    pub allowance_bytes: Option<usize>,
+}
+
+/// The local origin of a request.
+pub(crate) struct Caller {
+    pub sink: Arc<dyn ResultSink>,
+    pub tag: u64,
+    /// The home region and the submission time of a tenant's commit.
+    pub commit_start: Option<(RegionId, u64)>,
+}
+
+#[repr(align(128))]
+struct Partition {
+    router: Mutex<Router<Caller>>,
+    /// The router's pending bytes after its last input.
+    pending_bytes: AtomicUsize,
+}
+
+pub(crate) struct Routers {
+    region: RegionId,
+    partitions: Box<[Partition]>,
+    max_pending_bytes: usize,
+    /// At or before the deadline of every router.
+    deadline_us: AtomicU64,
+    next_link_poll_us: AtomicU64,
+}
+
+impl Routers {
+    pub fn new(config: &CoreConfig) -> Self {
+        let create_partition = |index: u8| {
+            // The random part keeps a late reply to the previous process from matching a request of this one.
+            let first_token = u64::from(index) << TOKEN_INDEX_SHIFT | config.seed >> (65 - TOKEN_INDEX_SHIFT);
+            let mut router = Router::new(config.node, config.router.clone(), first_token);
+            router.set_knows_removed_nodes(false);
+            Partition { router: Mutex::new(router), pending_bytes: AtomicUsize::new(0) }
+        };
+        Self {
+            region: config.node.get_region(),
+            partitions: (0..config.router_count.get()).map(create_partition).collect(),
+            max_pending_bytes: config.router.max_pending_bytes,
+            deadline_us: AtomicU64::new(u64::MAX),
+            next_link_poll_us: AtomicU64::new(0),
+        }
+    }
+
+    pub fn iter_indexes(&self) -> impl Iterator<Item = usize> + use<> {
+        0..self.partitions.len()
+    }
+
+    /// Returns the index of the router that accepts the requests for `shard`.
+    pub fn get_shard_index(&self, shard: ShardId) -> usize {
+        let number = if shard.get_region() == self.region { shard.0 } else { shard.get_region().0.into() };
+        number as usize % self.partitions.len()
+    }
+
+    /// Returns the index of the router that issued `token`, if this process did.
+    pub fn get_token_index(&self, token: u64) -> usize {
+        ((token >> TOKEN_INDEX_SHIFT) as usize).min(self.partitions.len() - 1)
+    }
+
+    /// Gives inputs to one router. The caller performs the returned outputs, outside the lock.
+    pub fn update_router(
+        &self,
+        index: usize,
+        outputs: &mut Outputs,
+        update: impl FnOnce(&mut Router<Caller>),
+    ) -> Vec<RouterOutput<Caller>> {
+        let others = self.partitions.iter().enumerate().filter(|&(other_index, _)| other_index != index);
+        let other_bytes: usize = others.map(|(_, other)| other.pending_bytes.load(Relaxed)).sum();
+        let partition = &self.partitions[index];
+        let mut router = partition.router.lock();
+        router.set_max_pending_bytes(self.max_pending_bytes.saturating_sub(other_bytes));
+        update(&mut router);
+        partition.pending_bytes.store(router.get_pending_bytes(), Relaxed);
+        if let Some(deadline_us) = router.get_next_deadline_us()
+            && deadline_us < self.get_deadline_us()
+            && deadline_us < self.deadline_us.fetch_min(deadline_us, SeqCst)
+        {
+            outputs.actions.push(NodeOutput::WakeRouterTimer);
+        }
+        router.take_outputs()
+    }
+
+    pub fn get_deadline_us(&self) -> u64 {
+        self.deadline_us.load(SeqCst)
+    }
+
+    /// Returns whether the deadline has passed. If so, the caller must update every router, which sets the next one.
+    pub fn take_deadline(&self, now: Now) -> bool {
+        let clear_deadline = |deadline_us| (deadline_us <= now.monotonic_us).then_some(u64::MAX);
+        self.deadline_us.fetch_update(SeqCst, SeqCst, clear_deadline).is_ok()
+    }
+
+    pub fn refresh_links(&self, now: Now, list_links: impl FnOnce() -> Vec<LinkState>) {
+        if now.monotonic_us < self.next_link_poll_us.load(Relaxed) {
+            return;
+        }
+        let links = list_links();
+        let has_bottleneck = links.iter().any(|link| link.allowance_bytes.is_some());
+        let interval_us = if has_bottleneck { FAST_LINK_POLL_INTERVAL_US } else { LINK_POLL_INTERVAL_US };
+        self.next_link_poll_us.store(now.monotonic_us + interval_us, Relaxed);
+        for partition in &self.partitions {
+            let mut router = partition.router.lock();
+            for link in &links {
+                router.set_link_status(link.peer, link.rtt_us, link.is_congested);
+                router.set_link_allowance(link.peer, link.allowance_bytes);
+            }
+        }
+    }
+
+    pub fn sum_metrics(&self) -> RouterMetrics {
+        self.partitions.iter().map(|partition| partition.router.lock().get_metrics()).sum()
+    }
+}

@@ -1,0 +1,105 @@
+//! The part of a replica that other threads use: its inbox and its latest report.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::task::AtomicWaker;
+use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardRequest};
+use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus};
+use parking_lot::Mutex;
+
+use crate::{NodeOutput, Outputs};
+
+/// A rare command for a replica.
+pub type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now) + Send>;
+
+/// An event for a [`ShardLoop`](crate::ShardLoop).
+pub enum ShardInput {
+    /// Requests, each with the address for its reply.
+    Requests(Vec<(ReplyAddress, ShardRequest)>),
+    /// A message from the shard's replica on the node.
+    Message(NodeId, Bytes),
+    /// The connection to the node was reset or refused.
+    PeerDisconnected(NodeId),
+    /// The records with this write id, and all earlier ones, are durable.
+    LogDurable(u64),
+    /// A job has finished.
+    JobFinished(JobResult),
+    /// The shard's founding was abandoned.
+    Discard,
+    /// See [`ShardInput::from_call`].
+    Call(ReplicaCall),
+}
+
+impl ShardInput {
+    /// Returns the input that runs `call` on the replica.
+    pub fn from_call(call: impl FnOnce(&mut Replica, Now) + Send + 'static) -> Self {
+        Self::Call(Box::new(call))
+    }
+}
+
+/// The state of a replica, which its loop publishes periodically.
+pub struct ShardReport {
+    /// Its role and progress.
+    pub status: ReplicaStatus,
+    /// Its counters.
+    pub metrics: ReplicaMetrics,
+}
+
+/// The address of one opened replica. A shard that is closed and opened again has a new handle.
+pub struct ShardHandle {
+    /// The shard.
+    pub shard: ShardId,
+    /// The routers and the transport bound what they put in it.
+    inbox: Mutex<Vec<ShardInput>>,
+    waker: AtomicWaker,
+    /// `None` while the replica is opening.
+    report: Mutex<Option<Arc<ShardReport>>>,
+}
+
+impl ShardHandle {
+    pub(crate) fn new(shard: ShardId) -> Arc<Self> {
+        Arc::new(Self { shard, inbox: Mutex::default(), waker: AtomicWaker::new(), report: Mutex::default() })
+    }
+
+    /// Queues `input` for the next turn.
+    pub fn send_input(self: &Arc<Self>, input: ShardInput, outputs: &mut Outputs) {
+        let mut inbox = self.inbox.lock();
+        if inbox.is_empty() {
+            outputs.actions.push(NodeOutput::WakeShard(self.clone()));
+        }
+        inbox.push(input);
+    }
+
+    /// Moves the whole backlog to `inputs`. Only the replica can refuse requests, so any fixed number per turn could
+    /// stay below the arrivals, and the inbox would grow without a bound.
+    pub fn take_inputs(&self, inputs: &mut Vec<ShardInput>) {
+        inputs.append(&mut self.inbox.lock());
+    }
+
+    /// Returns whether an input is queued.
+    pub fn has_inputs(&self) -> bool {
+        !self.inbox.lock().is_empty()
+    }
+
+    /// For a host that runs the loop as a task: is ready once an input is queued and [`Self::wake_task`] was called.
+    pub fn poll_inputs(&self, context: &mut Context<'_>) -> Poll<()> {
+        self.waker.register(context.waker());
+        if self.has_inputs() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Wakes the task that waits in [`Self::poll_inputs`].
+    pub fn wake_task(&self) {
+        self.waker.wake();
+    }
+
+    pub(crate) fn publish_report(&self, replica: &Replica) {
+        let report = Arc::new(ShardReport { status: replica.get_status(), metrics: replica.get_metrics() });
+        *self.report.lock() = Some(report);
+    }
+
+    pub(crate) fn get_report(&self) -> Option<Arc<ShardReport>> {
+        self.report.lock().clone()
+    }
+}

@@ -1,0 +1,133 @@
+//! The turns of one replica. Each takes all waiting inputs and then advances the replica once, so batches grow with the
+//! load.
+
+use std::sync::Arc;
+
+use kuroshio_control::DatabaseSample;
+use kuroshio_pipeline::DatabaseLoad;
+use kuroshio_proto::{Now, ReplyAddress, ShardRequest};
+use kuroshio_replica::{Replica, ReplicaOutput};
+use kuroshio_storage::{LogRecord, StorageError};
+
+use crate::{ShardHandle, ShardInput};
+
+/// This many requests fill an entry well enough, so they do not wait for more.
+const MAX_HELD_REQUEST_COUNT: usize = 512;
+const REPORT_INTERVAL_US: u64 = 20_000;
+/// A loop that may wait longer than this, as a quiescent one does, reports first.
+const MAX_REPORT_AGE_US: u64 = 500_000;
+
+/// An open replica. The host runs one turn at a time, on any thread.
+pub struct ShardLoop {
+    handle: Arc<ShardHandle>,
+    replica: Replica,
+    /// The requests that arrived before `next_release_us`.
+    held_requests: Vec<(ReplyAddress, ShardRequest)>,
+    next_release_us: u64,
+    request_interval_us: u64,
+    max_request_interval_us: u64,
+    next_report_us: u64,
+    next_deadline_us: u64,
+}
+
+impl ShardLoop {
+    pub(crate) fn new(handle: Arc<ShardHandle>, replica: Replica, max_request_interval_us: u64) -> Self {
+        handle.publish_report(&replica);
+        Self {
+            handle,
+            replica,
+            held_requests: Vec::new(),
+            next_release_us: 0,
+            request_interval_us: 0,
+            max_request_interval_us,
+            next_report_us: 0,
+            next_deadline_us: 0,
+        }
+    }
+
+    /// Returns the inbox.
+    pub fn get_handle(&self) -> &Arc<ShardHandle> {
+        &self.handle
+    }
+
+    /// Returns the replica.
+    pub fn get_replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// Returns the monotonic time of the next turn, if no input arrives before.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.next_deadline_us
+    }
+
+    /// Records the interval between the starts of the log's fsyncs.
+    pub fn set_sync_interval(&mut self, interval_us: u64) {
+        self.request_interval_us = interval_us.min(self.max_request_interval_us);
+    }
+
+    /// Consumes `inputs` and runs the timers. The host passes `outputs` to
+    /// [`NodeCore::handle_replica_outputs`](crate::NodeCore::handle_replica_outputs). An error must stop the process.
+    pub fn run_turn(
+        &mut self,
+        now: Now,
+        inputs: &mut Vec<ShardInput>,
+        outputs: &mut Vec<ReplicaOutput>,
+    ) -> Result<(), StorageError> {
+        for input in inputs.drain(..) {
+            match input {
+                ShardInput::Requests(requests) => self.held_requests.extend(requests),
+                ShardInput::Message(sender, message) => self.replica.handle_message(now, sender, message),
+                ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
+                ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
+                ShardInput::JobFinished(result) => self.replica.handle_job_result(now, result)?,
+                ShardInput::Call(call) => call(&mut self.replica, now),
+                ShardInput::Discard => {
+                    let records = vec![LogRecord::Remove { shard: self.handle.shard }];
+                    outputs.push(ReplicaOutput::AppendLog { write_id: 0, records, needs_sync: false });
+                    outputs.push(ReplicaOutput::Removed);
+                    return Ok(());
+                }
+            }
+        }
+        self.release_requests(now);
+        self.replica.advance(now, outputs)?;
+        let release_us = if self.held_requests.is_empty() { u64::MAX } else { self.next_release_us };
+        self.next_deadline_us = self.replica.get_next_deadline_us().min(release_us);
+        if now.monotonic_us >= self.next_report_us
+            || self.next_deadline_us > now.monotonic_us + MAX_REPORT_AGE_US
+        {
+            self.next_report_us = now.monotonic_us + REPORT_INTERVAL_US;
+            self.handle.publish_report(&self.replica);
+        }
+        Ok(())
+    }
+
+    /// Gives the held requests to the replica, at most once per overlapped fsync. Entries at a higher rate
+    /// would only wait for the same fsync, after costing their own messages and wake-ups on every replica.
+    fn release_requests(&mut self, now: Now) {
+        let is_due =
+            now.monotonic_us >= self.next_release_us || self.held_requests.len() >= MAX_HELD_REQUEST_COUNT;
+        if !is_due || self.held_requests.is_empty() {
+            return;
+        }
+        self.next_release_us = now.monotonic_us + self.request_interval_us;
+        let mut requests = self.held_requests.drain(..);
+        while let Some((address, request)) = requests.next() {
+            if let Some((_, later)) = requests.as_slice().get(ShardRequest::PREFETCH_DISTANCE) {
+                later.prefetch_operation();
+            }
+            self.replica.handle_request(now, address, request);
+        }
+    }
+}
+
+/// Returns the load of each database since the last call, or `None` unless `replica` is a serving leader.
+pub fn sample_databases(replica: &mut Replica) -> Option<Vec<DatabaseSample>> {
+    let convert_load = |DatabaseLoad { database, request_count, size_bytes, feed_bytes }| DatabaseSample {
+        database,
+        request_count,
+        size_bytes,
+        feed_bytes,
+    };
+    Some(replica.take_database_loads()?.into_iter().map(convert_load).collect())
+}

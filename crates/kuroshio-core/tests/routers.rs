@@ -1,0 +1,127 @@
+//! A core with several routers and no replica. The tests supply the replies of other nodes.
+
+use std::num::NonZeroU8;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kuroshio_core::*;
+use kuroshio_pipeline::NodeBudget;
+use kuroshio_proto::*;
+use kuroshio_routing::{ResultSink, Submission, decode_result, encode_reply};
+use kuroshio_storage::{Log, LogOptions, MemoryFileSystem, MemoryStore};
+
+struct UnusedSink;
+
+impl ResultSink for UnusedSink {
+    fn deliver_results(&self, _: Vec<(u64, Bytes)>) {
+        panic!("only the host delivers results");
+    }
+}
+
+fn create_core() -> NodeCore {
+    let mut config = CoreConfig::new(NodeId(0), DiskId(0), 0);
+    (config.router_count, config.router.max_pending_bytes) = (NonZeroU8::new(3).unwrap(), 30_000);
+    let (log, _) = Log::open(Arc::new(MemoryFileSystem::new(0)), LogOptions::default()).unwrap();
+    NodeCore::new(config, Arc::new(MemoryStore::new()), log.get_reader(), NodeBudget::new(1 << 20))
+}
+
+fn submit_request(
+    core: &NodeCore,
+    region: u16,
+    database: DatabaseId,
+    operation: &Operation,
+    outputs: &mut Outputs,
+) {
+    let request = ShardRequest::new(Route { shard: ShardId::new(RegionId(region), 1), database }, operation);
+    let (submission, sink) = (Submission { tag: region.into(), request }, Arc::new(UnusedSink) as _);
+    core.submit_requests(
+        Now::default(),
+        vec![submission],
+        Duration::from_secs(region.into()),
+        &sink,
+        outputs,
+    );
+}
+
+fn list_failures(outputs: Outputs) -> Vec<(u64, UnknownReason)> {
+    let results = outputs.into_outputs().flat_map(|output| match output {
+        NodeOutput::DeliverResults(_, results) => results,
+        _ => Vec::new(),
+    });
+    let failures = results.map(|(tag, result)| match decode_result(&result) {
+        Err(RequestError::Unknown(error)) => (tag, error.reason),
+        result => panic!("expected an unknown result, got {result:?}"),
+    });
+    failures.collect()
+}
+
+#[test]
+fn only_outcomes_of_tenant_commits_are_recorded() {
+    let (core, mut outputs) = (create_core(), Outputs::default());
+    let request_id: RequestId = "id".parse().unwrap();
+    let (commit, cancel) =
+        (Operation::new_commit(request_id.clone(), Bundle::default()), Operation::Cancel(request_id));
+    let success = ShardReply::Done(codec::encode(&Ok::<_, RequestError>(())));
+    let refusal = ShardReply::from_result(&Err(Unknown::new(UnknownReason::Overloaded, "").into()));
+    let tenant = DatabaseId::FIRST_TENANT;
+    let cases = [
+        (tenant, &commit, &success),
+        (tenant, &commit, &refusal),
+        (tenant, &cancel, &success),
+        (DatabaseId::CATALOG, &commit, &success),
+    ];
+    // With the seed 0, the tokens of router 2 start here.
+    for (token, (database, operation, reply)) in (2 << 56..).zip(cases) {
+        submit_request(&core, 2, database, operation, &mut outputs);
+        let now = Now { monotonic_us: 150_000, wall_ms: 0 };
+        core.handle_messages(
+            now,
+            NodeId::new(RegionId(2), 0),
+            encode_reply(token, reply).collect(),
+            &mut outputs,
+        );
+    }
+    assert_eq!(core.get_router_metrics().pending_count, 0);
+    let latencies = outputs.into_outputs().find_map(|output| match output {
+        NodeOutput::RecordCommits(latencies) => Some(latencies),
+        _ => None,
+    });
+    assert_eq!(latencies, Some(vec![(RegionId(2), 150_000)]));
+}
+
+#[test]
+fn one_timer_serves_the_deadlines_of_all_routers() {
+    let (core, mut timeouts) = (create_core(), Vec::new());
+    for region in [3, 1, 2] {
+        submit_request(
+            &core,
+            region,
+            DatabaseId::FIRST_TENANT,
+            &Operation::Describe,
+            &mut Outputs::default(),
+        );
+    }
+    while core.get_router_deadline_us() < u64::MAX {
+        let (now, mut outputs) =
+            (Now { monotonic_us: core.get_router_deadline_us(), wall_ms: 0 }, Outputs::default());
+        core.handle_router_timeout(now, &mut outputs);
+        timeouts
+            .extend(list_failures(outputs).into_iter().map(|(tag, _)| (tag, now.monotonic_us / 1_000_000)));
+    }
+    assert_eq!(timeouts, [(1, 1), (2, 2), (3, 3)]);
+}
+
+#[test]
+fn routers_share_one_memory_limit() {
+    let count_admitted = |region_count: u16| {
+        let (core, mut outputs) = (create_core(), Outputs::default());
+        for index in 0..300 {
+            let database = DatabaseId(DatabaseId::FIRST_TENANT.0 + u64::from(index));
+            submit_request(&core, 1 + index % region_count, database, &Operation::Describe, &mut outputs);
+        }
+        300 - list_failures(outputs).iter().filter(|(_, reason)| *reason == UnknownReason::Overloaded).count()
+    };
+    assert!((1..300).contains(&count_admitted(1)));
+    assert_eq!(count_admitted(3), count_admitted(1));
+}
