@@ -402,7 +402,7 @@ fn congested_link_gets_no_retransmission_until_it_recovers() {
             MEMBERS[0],
             encode_reply(u64::MAX, &ShardReply::NotLeader(None)).next().unwrap(),
         );
-        assert_eq!(network.get_router(GATEWAY).take_outputs().len(), 1);
+        assert_eq!(network.get_router(GATEWAY).take_outputs(), []);
         network.run_for_ms(50);
     }
     assert_eq!(network.get_router(GATEWAY).get_metrics().retransmitted_count, 0);
