@@ -1,6 +1,8 @@
 //! Injects faults at random times. Each run enables its own subset of the kinds, so that some runs repeat one kind
 //! many times and others mix all. Half of the faults hit a leader, and some closely follow a replica's transition.
 
+mod second_failure;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -20,9 +22,6 @@ use crate::{
 
 /// The range of the duration of a fault, from below a heartbeat interval to above the readmission timeout.
 const FAULT_DURATION_US: std::ops::RangeInclusive<u64> = 20_000..=6_000_000;
-/// The range of the time between two failures, from before the removal of the first node to well after it.
-const SECOND_FAILURE_DELAY_US: std::ops::RangeInclusive<u64> = 250_000..=2_000_000;
-const OVERRIDE_DELAY: Duration = Duration::from_millis(2600);
 const MAX_TRANSITION_DELAY_US: u64 = 60_000;
 const HOUR_MS: i64 = 3_600_000;
 
@@ -423,31 +422,6 @@ impl Simulation {
         }
         self.force_recovery(shard, node, absent);
         Some(())
-    }
-
-    /// Stops `node` until the leader has had time to remove it, and then injects a fault on a remaining voter.
-    fn inject_second_failure(&mut self, Target { shard, node, duration }: Target) {
-        use FaultKind::*;
-        self.kill_node(node);
-        let delay = Duration::from_micros(self.get_random().random_range(SECOND_FAILURE_DELAY_US));
-        let downtime = delay.mul_f64(self.get_random().random_range(0.7..1.0)) + duration;
-        self.schedule_start(node, downtime);
-        self.schedule_action(delay, move |simulation| {
-            let Environment { random, auditor, .. } = &mut simulation.environment;
-            let node = random.choose_value(&auditor.get_shard(shard).voters);
-            let kind = random.choose_value(&[Crash, GracefulRestart, EmptyDisk, EmptyDisk, RolledBackDisk]);
-            if simulation.fault_schedule.is_some() && simulation.list_nodes().contains(&node) {
-                simulation.inject_fault(kind, Target { shard, node, duration });
-            }
-        });
-        // By this time, a voter that is left without a quorum names the node for which it waits.
-        self.schedule_action(delay + OVERRIDE_DELAY, move |simulation| {
-            let Environment { random, auditor, .. } = &mut simulation.environment;
-            let node = random.choose_value(&auditor.get_shard(shard).voters);
-            if simulation.fault_schedule.is_some() {
-                simulation.inject_forced_recovery(shard, node);
-            }
-        });
     }
 
     fn inject_stage_fault(&mut self, kind: FaultKind, Target { shard, node, duration }: Target) {

@@ -228,3 +228,47 @@ fn lost_disk_returns_or_is_lost_again_at_every_step_of_its_replacement() {
         scenario.finish();
     }
 }
+
+#[test]
+fn learner_that_lacks_its_promotion_commits_nothing() {
+    let mut scenario = start_with_two_voters();
+    scenario.simulation.start_node(C);
+    scenario.wait_for_status(A, |status| status.members.contains(&C));
+    scenario.simulation.disrupt_links(&[C], &[A], LinkFault::Hold);
+    scenario.wait_for_status(B, |status| status.members.contains(&C));
+    scenario.simulation.disrupt_links(&[A], &[B], LinkFault::Drop);
+    let (increment, index) = (scenario.build_increment(), scenario.get_status(A).last_index + 1);
+    let task = scenario.send_operation(A, &increment, SECOND);
+    scenario.wait_for_status(A, |status| status.last_index == index);
+
+    // The promotion follows the increment. C acknowledges the increment, and never receives the promotion.
+    scenario.simulation.run_for(50 * MILLISECOND);
+    scenario.simulation.stall_log(A, 150 * MILLISECOND);
+    scenario.simulation.restore_links(&[C], &[A]);
+    scenario.wait_for_status(C, |status| status.last_index == index);
+    scenario.simulation.disrupt_links(&[A], &[C], LinkFault::Drop);
+    scenario.wait_for_status(A, |status| status.voters.contains(&C));
+    expect_unknown(scenario.simulation.wait_for_task(task));
+    scenario.simulation.erase_disk(A);
+    scenario.finish();
+}
+
+#[test]
+fn survivor_yields_to_a_promoted_learner_with_a_newer_log() {
+    let mut scenario = start_with_two_voters();
+    scenario.simulation.start_node(C);
+    scenario.wait_for_status(B, |status| status.members.contains(&C));
+    scenario.simulation.disrupt_links(&[A], &[B], LinkFault::Drop);
+    scenario.commit_increments(5);
+    // C answers the survivor, but cannot campaign while its own recovery waits for A.
+    scenario.simulation.erase_disk(A);
+    scenario.simulation.kill_node(C);
+    scenario.simulation.heal_network();
+    scenario.simulation.disrupt_links(&[C], &[A], LinkFault::Drop);
+    [A, C].into_iter().for_each(|node| scenario.simulation.start_node(node));
+    assert_unavailable(&mut scenario);
+    scenario.simulation.heal_network();
+    scenario.simulation.wait_until_settled();
+    assert_eq!(scenario.read_gold(), 10);
+    scenario.finish();
+}
