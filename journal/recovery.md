@@ -15,7 +15,7 @@ rollback locally, so every start must be treated as one.
 | Ask a subset of the voters, raise no term | Diverged in 344 (3 replicas) and 1,664 (5 replicas) of 200,000 schedules of a model |
 | Ask every voter; each raises its term; respect the newest log reported | No divergence in 200,000 schedules of that model for each size. Chosen |
 
-The cost: with one of three nodes dead, a restart of a second stops the shard until an operator intervenes.
+The cost: a restart waits for a dead voter, so the leader [removes one early](dead-members.md).
 
 ## What the model left out
 

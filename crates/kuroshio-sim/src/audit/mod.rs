@@ -18,7 +18,7 @@ mod shard;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_control::{ClusterSpec, ShardRecord, ShardState};
-use kuroshio_proto::ShardId;
+use kuroshio_proto::{DiskId, NodeId, ShardId};
 
 pub(crate) use self::log::LogAudit;
 use self::moves::MoveAudit;
@@ -28,13 +28,20 @@ pub(crate) struct Auditor {
     shards: BTreeMap<ShardId, ShardAudit>,
     abandoned_shards: BTreeSet<ShardId>,
     pub moves: MoveAudit,
+    /// The founders of new shards, which the fault model has yet to take.
+    pub new_founders: Vec<(ShardId, NodeId, DiskId)>,
 }
 
 impl Auditor {
     pub fn new(spec: &ClusterSpec) -> Self {
         let audits =
             spec.shards.iter().map(|shard| (shard.id, ShardAudit::new(shard.id, shard.founders.clone())));
-        Self { shards: audits.collect(), abandoned_shards: BTreeSet::new(), moves: MoveAudit::default() }
+        Self {
+            shards: audits.collect(),
+            abandoned_shards: BTreeSet::new(),
+            moves: MoveAudit::default(),
+            new_founders: Vec::new(),
+        }
     }
 
     /// Records a shard that a controller may have founded, or that is abandoned or lost, and returns whether it is new.
@@ -42,6 +49,9 @@ impl Auditor {
         let is_new = !self.shards.contains_key(&shard.id);
         let list_founders = || shard.founders.iter().map(|&(node, _)| node).collect();
         self.shards.entry(shard.id).or_insert_with(|| ShardAudit::new(shard.id, list_founders()));
+        if is_new {
+            self.new_founders.extend(shard.founders.iter().map(|&(node, disk)| (shard.id, node, disk)));
+        }
         if matches!(shard.state, ShardState::Abandoned | ShardState::Lost) {
             self.abandoned_shards.insert(shard.id);
         }

@@ -192,6 +192,7 @@ impl Simulation {
 
     /// Returns whether the fault model permits `node` to lose synced data now.
     pub fn permits_damage(&mut self, node: NodeId) -> bool {
+        self.record_lost_founders();
         let (node, environment) = self.get_node(node);
         node.list_opened_shards().into_iter().all(|shard| {
             environment.fault_model.permits_damage(shard, node.id, environment.auditor.get_shard(shard))
@@ -263,6 +264,16 @@ impl Simulation {
 
     fn update_process(&mut self, node: NodeId, update: impl FnOnce(&mut Process)) {
         self.get_node(node).0.process.as_mut().map(update);
+    }
+
+    /// A controller may found a shard on a disk that was erased after its last report. That replica is lost too.
+    fn record_lost_founders(&mut self) {
+        for (shard, node, disk) in std::mem::take(&mut self.environment.auditor.new_founders) {
+            let is_ready = self.get_status(shard, node).is_some_and(|status| status.is_ready);
+            if !is_ready && self.nodes.get(&node).is_some_and(|node| node.disk.id != disk) {
+                self.environment.fault_model.record_earlier_damage(shard, node);
+            }
+        }
     }
 
     fn record_damage(&mut self, node: NodeId) -> &mut Node {

@@ -43,6 +43,11 @@ impl FaultModel {
         }
     }
 
+    /// Records damage that preceded the node's current process, unless later damage is recorded.
+    pub fn record_earlier_damage(&mut self, shard: ShardId, node: NodeId) {
+        self.damaged_replicas.entry((shard, node)).or_default();
+    }
+
     pub fn record_repair(&mut self, shard: ShardId, process: ProcessId) {
         let key = (shard, process.node);
         if self.damaged_replicas.get(&key).is_some_and(|&start_count| start_count < process.start_count) {

@@ -34,6 +34,10 @@ fn run_variants(test: impl Fn(&mut Scenario, NodeId, NodeId)) {
 /// Starts the stopped `node` after `downtime`, and asserts that the shard commits within 2 s.
 fn assert_prompt_commit(scenario: &mut Scenario, node: NodeId, downtime: Duration) {
     scenario.simulation.run_for(downtime);
+    for other in scenario.simulation.list_nodes() {
+        let status = scenario.simulation.get_status(scenario.shard, other);
+        assert!(status.is_none_or(|status| status.voters.len() >= 2), "{status:?}");
+    }
     scenario.simulation.start_node(node);
     let increment = scenario.build_increment();
     let task = scenario.send_operation(SPARE, &increment, 2 * SECOND);

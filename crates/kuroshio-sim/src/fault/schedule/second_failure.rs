@@ -35,7 +35,9 @@ impl Simulation {
         self.schedule_fault(delay, move |simulation| {
             let kinds = [Crash, GracefulRestart, EmptyDisk, EmptyDisk, RolledBackDisk];
             let (kind, node) = (simulation.get_random().choose_value(&kinds), simulation.choose_voter(shard));
-            simulation.inject_fault(kind, Target { node, ..target });
+            let is_long = simulation.get_random().random_ratio(1, 4);
+            let duration = if is_long { duration + OVERRIDE_DELAY } else { duration };
+            simulation.inject_fault(kind, Target { shard, node, duration });
         });
         self.schedule_fault(delay + OVERRIDE_DELAY, move |simulation| {
             let node = simulation.choose_voter(shard);
