@@ -90,7 +90,7 @@ impl ShardLoop {
             }
         }
         self.release_requests(now);
-        self.replica.advance(now, outputs)?;
+        self.replica.poll_outputs(now, outputs)?;
         let release_us = if self.held_requests.is_empty() { u64::MAX } else { self.next_release_us };
         self.next_deadline_us = self.replica.get_next_deadline_us().min(release_us);
         if now.monotonic_us >= self.next_report_us

@@ -97,7 +97,7 @@ impl Activity {
 
     pub fn run_job(&self, job: Job) -> JobResult {
         let (kind, start_time) = (job.get_kind(), Instant::now());
-        let result = job.run();
+        let result = job.perform_work();
         let mut jobs = self.jobs.lock();
         let (job_count, duration) = jobs.entry(kind).or_default();
         (*job_count, *duration) = (*job_count + 1, *duration + start_time.elapsed());

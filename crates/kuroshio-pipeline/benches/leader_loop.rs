@@ -93,7 +93,7 @@ impl Leader {
                 pipeline.handle_entry_committed(now);
                 self.committed.push((1, entry));
             }
-            pipeline.advance(now).unwrap();
+            pipeline.advance_stages(now).unwrap();
             while let Some(entry) = pipeline.poll_entry() {
                 totals.entry_bytes += entry.len();
                 self.proposed.push_back((now.monotonic_us + COMMIT_LATENCY_US, entry));
@@ -107,10 +107,10 @@ impl Leader {
             totals.reply_count += 1;
         }
         while let Some(job) = pipeline.poll_job() {
-            let result = measure_time(&mut totals.jobs, || job.run());
+            let result = measure_time(&mut totals.jobs, || job.perform_work());
             measure_time(&mut totals.event_loop, || {
                 pipeline.handle_job_result(now, result).unwrap();
-                pipeline.advance(now).unwrap();
+                pipeline.advance_stages(now).unwrap();
             });
         }
         if now.monotonic_us >= self.next_apply_us {

@@ -11,7 +11,9 @@ use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, TrimmedRange, Writ
 
 use crate::export::build_log_suffix;
 use crate::format::descriptor::Descriptor;
-use crate::format::entry::{BatchKind, BatchRecord, Position, RecordWrite, decode_entry, iter_writes};
+use crate::format::entry::{
+    BatchKind, BatchRecord, DatabasePosition, RecordWrite, decode_entry, iter_writes,
+};
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::format::request_record::decode_first_sequence;
@@ -25,7 +27,7 @@ const MAX_CACHED_POSITION_COUNT: usize = 100_000;
 pub struct Applier {
     shard: ShardId,
     /// Saves a descriptor read per database and run.
-    positions: HashMap<DatabaseId, Position>,
+    positions: HashMap<DatabaseId, DatabasePosition>,
 }
 
 impl Applier {
@@ -59,7 +61,7 @@ impl Applier {
                 let key_space = KeySpace { shard: self.shard, database: batch.database };
                 let descriptor = Descriptor::decode_record(batch.descriptor)?;
                 let view = StoreView { snapshot, key_space, mode: ReadMode::Blocking };
-                self.advance_position(view, &batch, Position::from(&descriptor))?;
+                self.advance_position(view, &batch, DatabasePosition::from(&descriptor))?;
                 for section in batch.kind.iter_cleared_sections() {
                     writes.remove_section(batch.database, section);
                     let (start, end) = (key_space.build_key(section, &[]), key_space.build_end_key(section));
@@ -95,11 +97,11 @@ impl Applier {
         &mut self,
         view: StoreView<'_>,
         batch: &BatchRecord<'_>,
-        next_position: Position,
+        next_position: DatabasePosition,
     ) -> Result<(), StorageError> {
         let position = match self.positions.insert(batch.database, next_position) {
             Some(position) => position,
-            None => Position::from(&Descriptor::load_record(view).map_err(convert_blocking_error)?),
+            None => DatabasePosition::from(&Descriptor::load_record(view).map_err(convert_blocking_error)?),
         };
         if position != batch.predecessor {
             return Err(StorageError::Corruption(format!(

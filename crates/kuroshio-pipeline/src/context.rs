@@ -25,7 +25,7 @@ pub(crate) struct Context {
     /// It never decreases.
     pub quorum_time_ms: u64,
     pub store: Arc<dyn StateStore>,
-    /// Shared by the tasks of one call of `advance`, so it lies between the applied and the committed state.
+    /// Shared by the tasks of one call of `advance_stages`, so it lies between the applied and the committed state.
     pub snapshot: Option<Arc<dyn StoreSnapshot>>,
     pub budget: BudgetShare,
     pub gate: Gate,

@@ -10,7 +10,7 @@ use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot};
 
 use crate::feed::{FeedRead, Selection};
 use crate::format::descriptor::Descriptor;
-use crate::format::entry::{BatchKind, Position, decode_entry, iter_writes};
+use crate::format::entry::{BatchKind, DatabasePosition, decode_entry, iter_writes};
 use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::job::convert_blocking_error;
 use crate::result_meter::ResultLimit;
@@ -45,7 +45,7 @@ pub fn serve_follower_changes(
         for batch in batches.take_while(|_| evaluation_term == *raft_term) {
             let batch = batch?;
             // A batch with another predecessor is already in the snapshot.
-            if batch.database != database || batch.predecessor != Position::from(&descriptor) {
+            if batch.database != database || batch.predecessor != DatabasePosition::from(&descriptor) {
                 continue;
             }
             descriptor = Descriptor::decode_record(batch.descriptor)?;

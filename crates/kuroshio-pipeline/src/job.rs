@@ -108,7 +108,7 @@ pub struct PipelineJob {
 
 impl PipelineJob {
     /// Performs the work. It may block on the disk.
-    pub fn run(mut self) -> PipelineJobResult {
+    pub fn perform_work(mut self) -> PipelineJobResult {
         let view =
             StoreView { snapshot: &*self.snapshot, key_space: self.key_space, mode: ReadMode::Blocking };
         let task = self.task.execute_task(view).map(|()| self.task).map_err(convert_blocking_error);

@@ -21,17 +21,17 @@ use crate::maintenance::{Schedule, ScheduleScan};
 use crate::writer::Writer;
 use crate::{DatabaseLoad, NodeBudget, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics};
 
-/// The maintenance runs that one call of `advance` starts, and the unfinished jobs at which it starts none.
+/// The maintenance runs that one call of `advance_stages` starts, and the unfinished jobs at which it starts none.
 const MAINTENANCE_JOB_COUNT: usize = 64;
 /// The shortest wait for a maintenance run. Quorum time advances in steps, so a shorter one would spin.
 const MIN_MAINTENANCE_WAIT_MS: u64 = 10;
-/// The CLOCK steps of one call of `advance`, besides those that make up for the cache's growth.
+/// The CLOCK steps of one call of `advance_stages`, besides those that make up for the cache's growth.
 const MIN_CLOCK_STEP_COUNT: usize = 64;
 const GROWTH_BYTES_PER_CLOCK_STEP: usize = 32;
 
 /// Sequences, evaluates and answers the requests of all databases of a shard, on its leader.
 ///
-/// The host calls the `handle_*` methods, then [`advance`](Self::advance), then the `poll_*` methods and
+/// The host calls the `handle_*` methods, then [`advance_stages`](Self::advance_stages), then the `poll_*` methods and
 /// [`take_replies`](Self::take_replies). It reports an entry as committed before it starts to apply it.
 pub struct Pipeline {
     context: Context,
@@ -128,7 +128,7 @@ impl Pipeline {
     }
 
     /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.
-    pub fn advance(&mut self, now: Now) -> Result<(), StorageError> {
+    pub fn advance_stages(&mut self, now: Now) -> Result<(), StorageError> {
         self.context.now = now;
         self.run_timers();
         for _ in 0..self.ready_databases.len() {
@@ -145,7 +145,7 @@ impl Pipeline {
         Ok(())
     }
 
-    /// Returns the monotonic time by which [`advance`](Self::advance) must be called. It is not in the future
+    /// Returns the monotonic time by which [`advance_stages`](Self::advance_stages) must be called. It is not in the future
     /// if there is work to do.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         let Context { now, quorum_time_ms, schedule, poll_timers, .. } = &self.context;
@@ -275,7 +275,7 @@ impl Pipeline {
         self.is_schedule_complete.then_some(loads)
     }
 
-    /// Returns a database, which it creates in memory if necessary, and queues it for the next `advance`.
+    /// Returns a database, which it creates in memory if necessary, and queues it for the next `advance_stages`.
     fn wake_database(&mut self, id: DatabaseId) -> (&mut Database, &mut Context) {
         let database = self.databases.entry(id).or_insert_with(|| Box::new(Database::new(id)));
         if !std::mem::replace(&mut database.is_ready, true) {

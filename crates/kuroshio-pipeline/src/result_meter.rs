@@ -125,9 +125,9 @@ mod tests {
     fn fetch_reply(host: &mut Host, node: u32, operation: Operation) -> Bytes {
         let (pipeline, now) = (&mut host.pipeline, host.now);
         pipeline.handle_request(now, ReplyAddress { node: NodeId(node), token: 0 }, DATABASE, operation);
-        pipeline.advance(now).unwrap();
+        pipeline.advance_stages(now).unwrap();
         while let Some(job) = pipeline.poll_job() {
-            pipeline.handle_job_result(now, job.run()).unwrap();
+            pipeline.handle_job_result(now, job.perform_work()).unwrap();
         }
         let Some((_, ShardReply::Done(reply))) = pipeline.take_replies().pop() else {
             panic!("expected a reply")

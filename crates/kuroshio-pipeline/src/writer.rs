@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kuroshio_proto::{DatabaseId, Key, OperationResult, Outcome, RequestId, Response, Versionstamp, codec};
 
 use crate::format::descriptor::Descriptor;
-use crate::format::entry::{BatchKind, BatchRecord, Position, append_entry_header, append_write};
+use crate::format::entry::{BatchKind, BatchRecord, DatabasePosition, append_entry_header, append_write};
 use crate::format::feed_record::FeedRecordBuilder;
 use crate::format::layout::{Section, join_suffix};
 use crate::format::request_record::{
@@ -150,7 +150,7 @@ impl Writer {
     pub fn append_batch(
         &mut self,
         database: DatabaseId,
-        predecessor: Position,
+        predecessor: DatabasePosition,
         descriptor: &Descriptor,
         kind: BatchKind,
     ) -> usize {

@@ -114,7 +114,7 @@ impl Replica {
         self.follower = Default::default();
         self.store.catch_up_index = None;
         self.writes.drop_held_messages();
-        self.absorb_raft_changes();
+        self.process_raft_changes();
     }
 
     pub(crate) fn advance_admission(&mut self) {

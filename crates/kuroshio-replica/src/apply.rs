@@ -9,7 +9,7 @@ use kuroshio_pipeline::{Applier, Pipeline};
 use kuroshio_proto::ShardId;
 use kuroshio_storage::{LogRecord, StateStore, StorageError, Table, WriteBatch};
 
-use crate::entry_log::{Position, collect_entries};
+use crate::entry_log::{EntryPosition, collect_entries};
 use crate::job::{Completion, JobKind};
 use crate::records::{AppliedState, StoreState, decode_record, get_store_state_key, put_store_state};
 use crate::{Replica, ReplicaConfig};
@@ -32,7 +32,7 @@ struct Backlog {
 pub(crate) struct Store {
     pub handle: Arc<dyn StateStore>,
     /// The last entry that the store reflects. It is in the log unless `is_installing`.
-    pub applied: Position,
+    pub applied: EntryPosition,
     /// Whether the replicated tables hold part of a snapshot. The replica then votes, but accepts no entry.
     pub is_installing: bool,
     /// The number of installs begun, which invalidates the result of an earlier flush.
@@ -63,7 +63,7 @@ impl Store {
     pub fn new(
         handle: Arc<dyn StateStore>,
         config: &ReplicaConfig,
-        applied: Position,
+        applied: EntryPosition,
         durable_index: u64,
         is_installing: bool,
     ) -> Self {
@@ -94,7 +94,7 @@ impl Store {
     }
 
     /// Records that the store durably holds the snapshot at `position`.
-    pub fn complete_install(&mut self, position: Position) {
+    pub fn complete_install(&mut self, position: EntryPosition) {
         (self.is_installing, self.applier, self.applied) = (false, None, position);
         (self.durable_index, self.flush_index) = (position.index, position.index);
     }
@@ -204,7 +204,7 @@ impl Replica {
         });
     }
 
-    pub(crate) fn handle_applied(&mut self, position: Position, applier: Applier) {
+    pub(crate) fn handle_applied(&mut self, position: EntryPosition, applier: Applier) {
         self.record_storage_duration(self.store.write_started_us);
         (self.store.applied, self.store.applier, self.store.write_started_us) =
             (position, Some(applier), None);

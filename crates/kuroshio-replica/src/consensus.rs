@@ -1,6 +1,6 @@
 //! The boundary to `raft::Raft`.
 //!
-//! After every call into it, `absorb_raft_changes` queues the new hard state and entries for the log, updates
+//! After every call into it, `process_raft_changes` queues the new hard state and entries for the log, updates
 //! the membership, begins or ends the leadership, and translates its messages. A vote, a vote request and an
 //! acknowledgment leave only when the state that they assert is durable.
 
@@ -9,7 +9,7 @@ use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Message, MessageType};
 
 use crate::Replica;
-use crate::entry_log::{Entry, EntryLog, Position};
+use crate::entry_log::{Entry, EntryLog, EntryPosition};
 use crate::membership::{Address, Identity, Membership, ReplicaId};
 use crate::message::Body;
 use crate::records::{HardState, encode_record};
@@ -20,7 +20,7 @@ pub(crate) struct StateVersion {
     identity: Identity,
     term: u64,
     vote: ReplicaId,
-    base: Position,
+    base: EntryPosition,
     membership_version: u64,
 }
 
@@ -35,14 +35,14 @@ impl Replica {
     ) {
         let message = Message { msg_type: message_type, from: sender.id, to: self.raft.id, term, ..message };
         self.raft.step(message).expect("only a proposal can be refused");
-        self.absorb_step(Some(sender));
+        self.process_raft_step(Some(sender));
     }
 
-    pub(crate) fn absorb_raft_changes(&mut self) {
-        self.absorb_step(None);
+    pub(crate) fn process_raft_changes(&mut self) {
+        self.process_raft_step(None);
     }
 
-    fn absorb_step(&mut self, sender: Option<Address>) {
+    fn process_raft_step(&mut self, sender: Option<Address>) {
         self.defer_commits_before_promotion();
         // The term precedes the entries in the log, so that no durable entry has a term above the durable one.
         self.write_hard_state();
@@ -68,7 +68,7 @@ impl Replica {
 
     pub(crate) fn become_follower(&mut self, term: u64) {
         self.raft.become_follower(term, raft::INVALID_ID);
-        self.absorb_raft_changes();
+        self.process_raft_changes();
     }
 
     /// Records a membership that a peer knows to be committed.
@@ -84,7 +84,7 @@ impl Replica {
         // to tell the restart rule what was lost.
         let is_log_lost = membership.is_sole_voter(self.raft.id) && membership != *self.history.get_latest();
         self.history.adopt_committed(membership);
-        self.absorb_raft_changes();
+        self.process_raft_changes();
         if is_log_lost {
             self.replace_identity(None);
         }
@@ -100,7 +100,7 @@ impl Replica {
     }
 
     /// Discards every entry, and continues the log after `base`, which the store reflects.
-    pub(crate) fn reset_log(&mut self, base: Position) {
+    pub(crate) fn reset_log(&mut self, base: EntryPosition) {
         let log = &mut self.raft.raft_log;
         log.store = EntryLog::new(base);
         (log.committed, log.persisted, log.unstable.offset) = (base.index, base.index, base.index + 1);
@@ -108,7 +108,7 @@ impl Replica {
         self.writes.discard_entries();
         self.writes.push_record(LogRecord::Reset { shard: self.config.shard });
         self.admission.has_stored_data = true;
-        self.absorb_raft_changes();
+        self.process_raft_changes();
     }
 
     pub(crate) fn release_held_messages(&mut self) {
@@ -144,7 +144,7 @@ impl Replica {
                 self.history.append_entry(index, membership);
             }
             let record = LogRecord::Entry { shard: self.config.shard, index, payload: entry.0.clone() };
-            self.writes.push_entry(Position { term, index }, record);
+            self.writes.push_entry(EntryPosition { term, index }, record);
             self.raft.mut_store().append_entry(index, entry);
         }
     }
@@ -200,14 +200,14 @@ impl Replica {
             matches!(msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestPreVoteResponse);
         let body = match msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                Body::VoteRequest { is_pre_vote, last: Position { term: log_term, index } }
+                Body::VoteRequest { is_pre_vote, last: EntryPosition { term: log_term, index } }
             }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                 let minimum = self.get_last_position().max(self.recovery.minimum_position);
                 Body::VoteReply { is_pre_vote, is_granted: !reject, minimum }
             }
             MessageType::MsgAppendResponse if reject => {
-                Body::AppendRejected { index, hint: Position { term: log_term, index: reject_hint } }
+                Body::AppendRejected { index, hint: EntryPosition { term: log_term, index: reject_hint } }
             }
             MessageType::MsgAppendResponse => {
                 return self.follower.queue_acknowledgment(self.writes.get_covering_id(), index);

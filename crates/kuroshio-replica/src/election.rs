@@ -8,7 +8,7 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use crate::Replica;
-use crate::entry_log::Position;
+use crate::entry_log::EntryPosition;
 use crate::membership::Address;
 
 #[derive(Default)]
@@ -118,7 +118,7 @@ impl Replica {
         if self.can_campaign() && (self.membership.voters.len() > 1 || self.writes.is_durable()) {
             self.metrics.campaign_count += 1;
             self.raft.campaign(campaign_type);
-            self.absorb_raft_changes();
+            self.process_raft_changes();
         }
     }
 
@@ -127,7 +127,7 @@ impl Replica {
         sender: Address,
         term: u64,
         is_pre_vote: bool,
-        last: Position,
+        last: EntryPosition,
     ) {
         // The sender may have missed the heartbeats of a quiescent shard, or noticed its leader's silence first.
         self.handle_heartbeat_request();
@@ -159,7 +159,7 @@ impl Replica {
         term: u64,
         is_pre_vote: bool,
         is_granted: bool,
-        minimum: Position,
+        minimum: EntryPosition,
     ) {
         let is_current = if is_pre_vote {
             term == self.raft.term + 1

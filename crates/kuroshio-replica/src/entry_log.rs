@@ -13,7 +13,7 @@ use crate::membership::Membership;
 
 /// Identifies an entry. The order is Raft's "at least as up to date".
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
+pub(crate) struct EntryPosition {
     pub term: u64,
     pub index: u64,
 }
@@ -103,26 +103,26 @@ pub(crate) struct EntryLog {
 
 impl EntryLog {
     /// Returns an empty log that continues after `base`.
-    pub fn new(base: Position) -> Self {
+    pub fn new(base: EntryPosition) -> Self {
         let headers = [Header { term: base.term, end_offset: 0 }].into();
         Self { base_index: base.index, headers, cache: VecDeque::new() }
     }
 
-    pub fn get_base(&self) -> Position {
-        Position { term: self.headers[0].term, index: self.base_index }
+    pub fn get_base(&self) -> EntryPosition {
+        EntryPosition { term: self.headers[0].term, index: self.base_index }
     }
 
-    pub fn get_last(&self) -> Position {
+    pub fn get_last(&self) -> EntryPosition {
         let entry_count = self.headers.len() - 1;
-        Position { term: self.headers[entry_count].term, index: self.base_index + entry_count as u64 }
+        EntryPosition { term: self.headers[entry_count].term, index: self.base_index + entry_count as u64 }
     }
 
-    pub fn get_position(&self, index: u64) -> Option<Position> {
+    pub fn get_position(&self, index: u64) -> Option<EntryPosition> {
         let header = self.headers.get(index.checked_sub(self.base_index)? as usize)?;
-        Some(Position { term: header.term, index })
+        Some(EntryPosition { term: header.term, index })
     }
 
-    pub fn contains_position(&self, position: Position) -> bool {
+    pub fn contains_position(&self, position: EntryPosition) -> bool {
         self.get_position(position.index) == Some(position)
     }
 

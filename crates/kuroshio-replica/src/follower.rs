@@ -64,7 +64,7 @@ impl Replica {
         self.record_leader_contact(sender);
         self.detector.watch_leader(sender.node, self.clock.time_us);
         self.outages.record_leader_contact(self.clock.age_us);
-        self.absorb_raft_changes();
+        self.process_raft_changes();
         true
     }
 
@@ -119,7 +119,7 @@ impl Replica {
     pub(crate) fn handle_heartbeat(&mut self, leader: Address, heartbeat: Heartbeat) {
         if !self.store.is_installing && heartbeat.commit_index <= self.get_last_position().index {
             self.raft.raft_log.commit_to(heartbeat.commit_index);
-            self.absorb_raft_changes();
+            self.process_raft_changes();
             // Under load the commit index always trails the latest heartbeat, so compare with the previous one.
             let expected_index = self.follower.leader_commit_index.or(heartbeat.leader_commit_index);
             if expected_index.is_some_and(|index| self.raft.raft_log.committed >= index) {

@@ -7,7 +7,7 @@ use kuroshio_pipeline::{Applier, PipelineJobResult};
 use kuroshio_proto::{ReplyAddress, ShardReply};
 use kuroshio_storage::StorageError;
 
-use crate::entry_log::Position;
+use crate::entry_log::EntryPosition;
 use crate::membership::ReplicaId;
 use crate::records::AppliedState;
 use crate::snapshot::{Cursor, TransferId};
@@ -45,7 +45,7 @@ impl Job {
     }
 
     /// Performs the work. The host passes the result to `Replica::handle_job_result`.
-    pub fn run(self) -> JobResult {
+    pub fn perform_work(self) -> JobResult {
         JobResult { instance: self.instance, completion: Box::new((self.work)()) }
     }
 }
@@ -65,7 +65,7 @@ pub struct JobResult {
 
 pub(crate) enum Completion {
     Evaluated { term: u64, job_number: u64, result: PipelineJobResult },
-    Applied { position: Position, applier: Applier },
+    Applied { position: EntryPosition, applier: Applier },
     Flushed { install_count: u64, durable_index: u64 },
     ReadsServed(Vec<(ReplyAddress, Option<ShardReply>)>),
     LogRead { term: u64, peer: ReplicaId, entries: Vec<(u64, Bytes)> },

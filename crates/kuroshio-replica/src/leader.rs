@@ -21,7 +21,7 @@ use crate::{Replica, ReplicaOutput};
 
 /// The time after which a new read barrier starts a round although the previous round is unconfirmed.
 const BARRIER_ROUND_INTERVAL_US: u64 = 2_000;
-/// One call of `advance` reports this fraction of the applied entries to the pipeline, and at least this size.
+/// One call of `poll_outputs` reports this fraction of the applied entries to the pipeline, and at least this size.
 const REPORT_STEP_COUNT: u64 = 8;
 const MIN_REPORTED_BYTES: u64 = 32 << 10;
 
@@ -163,7 +163,7 @@ impl Replica {
             return Ok(());
         }
         // A change of the membership can commit entries.
-        self.absorb_raft_changes();
+        self.process_raft_changes();
         self.check_leader_health();
         self.start_pipeline();
         self.serve_held_requests();
@@ -234,11 +234,11 @@ impl Replica {
         pipeline.set_follower_disk_full(
             full_peers.any(|peer| peer.is_reachable(time_us, self.detector.timeout_us)),
         );
-        pipeline.advance(now)?;
+        pipeline.advance_stages(now)?;
         while let Some(barrier) = pipeline.poll_read_barrier() {
             if self.membership.voters.len() == 1 {
                 pipeline.handle_read_barrier_confirmed(now, barrier);
-                pipeline.advance(now)?;
+                pipeline.advance_stages(now)?;
             } else {
                 leadership.barriers.pop_back_if(|(round, _)| *round > leadership.round);
                 leadership.barriers.push_back((leadership.round + 1, barrier));
@@ -253,7 +253,7 @@ impl Replica {
             let job_number = leadership.job_count;
             leadership.running_jobs.insert(job_number, time_us);
             self.outbox.start_job(JobKind::Evaluate, move || {
-                Ok(Completion::Evaluated { term, job_number, result: job.run() })
+                Ok(Completion::Evaluated { term, job_number, result: job.perform_work() })
             });
         }
         let mut entries = Vec::new();

@@ -1,7 +1,7 @@
 //! One replica of a shard, as a deterministic state machine without I/O.
 //!
 //! The host passes requests, messages, fsync completions and job results to a [`Replica`], calls
-//! [`Replica::advance`] once per loop iteration, and performs the returned [`ReplicaOutput`]s.
+//! [`Replica::poll_outputs`] once per loop iteration, and performs the returned [`ReplicaOutput`]s.
 //!
 //! The `raft` crate decides votes, log matching and the commit index. This crate owns all timers, the wire
 //! format, flow control, snapshots, membership and the restart rule:

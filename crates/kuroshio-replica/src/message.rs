@@ -5,7 +5,7 @@ use bytes::Bytes;
 use kuroshio_proto::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
-use crate::entry_log::{Entry, Position};
+use crate::entry_log::{Entry, EntryPosition};
 use crate::membership::{Membership, ReplicaId};
 use crate::records::AppliedState;
 use crate::snapshot::{TransferId, iter_chunk_items};
@@ -37,7 +37,7 @@ pub(crate) enum Body {
     /// The sender lacks the entry at `index`. No entry of its log after `hint` matches.
     AppendRejected {
         index: u64,
-        hint: Position,
+        hint: EntryPosition,
     },
     Heartbeat(Heartbeat),
     HeartbeatReply(HeartbeatReply),
@@ -47,13 +47,13 @@ pub(crate) enum Body {
     ReplicaUnavailable,
     VoteRequest {
         is_pre_vote: bool,
-        last: Position,
+        last: EntryPosition,
     },
     /// A grant is valid only for a candidate whose log has reached `minimum`.
     VoteReply {
         is_pre_vote: bool,
         is_granted: bool,
-        minimum: Position,
+        minimum: EntryPosition,
     },
     /// Tells the target of a leadership transfer to campaign without a pre-vote.
     TimeoutNow,
@@ -76,7 +76,7 @@ pub(crate) enum Body {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Append {
-    pub previous: Position,
+    pub previous: EntryPosition,
     pub commit_index: u64,
     pub entries: Vec<Entry>,
 }
@@ -183,7 +183,7 @@ pub(crate) struct RecoverReply {
     /// That of the sender's identity.
     pub first_version: Option<u64>,
     /// The last durable position, or zero unless the sender is a voter in its own latest membership.
-    pub last: Position,
+    pub last: EntryPosition,
     pub committed: Option<Membership>,
     pub pending: Option<Membership>,
 }
@@ -225,7 +225,7 @@ pub(crate) fn decode_message(input: &[u8]) -> Result<(Header, Body), MessageErro
 }
 
 fn is_body_valid(body: &Body, term: u64) -> bool {
-    let is_position_valid = |position: Position| {
+    let is_position_valid = |position: EntryPosition| {
         position.term <= term && position.index < MAX_NUMBER && (position.term == 0) == (position.index == 0)
     };
     match body {

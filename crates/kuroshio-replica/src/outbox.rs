@@ -1,4 +1,4 @@
-//! The outputs that accumulate until the next `Replica::advance`.
+//! The outputs that accumulate until the next `Replica::poll_outputs`.
 
 use std::collections::BTreeMap;
 

@@ -26,7 +26,7 @@ pub(crate) struct Reconfiguration {
     /// The requests that are answered when their revision is committed.
     waiters: Vec<(ReplyAddress, u64)>,
     /// A replica that asked to be added, and the membership version that may add it.
-    applicant: Option<(Address, u64)>,
+    joining_replica: Option<(Address, u64)>,
     /// The members at the last review, and the time of the next.
     reviewed_nodes: Vec<NodeId>,
     reviewed_version: u64,
@@ -48,7 +48,7 @@ impl Replica {
         if let Some(leadership) =
             self.leadership.as_mut().filter(|_| first_version == self.membership.version + 1)
         {
-            leadership.reconfiguration.applicant = Some((sender, first_version));
+            leadership.reconfiguration.joining_replica = Some((sender, first_version));
             self.outages.record_reply(sender.node, self.clock.age_us);
         }
     }
@@ -202,11 +202,13 @@ impl Replica {
         {
             return Some(next);
         }
-        if let Some((applicant, first_version)) = leadership.reconfiguration.applicant
+        if let Some((joining_replica, first_version)) = leadership.reconfiguration.joining_replica
             && first_version == current.version + 1
-            && is_target(&applicant)
-            && let next =
-                (Membership { learners: [&current.learners[..], &[applicant]].concat(), ..current.clone() })
+            && is_target(&joining_replica)
+            && let next = (Membership {
+                learners: [&current.learners[..], &[joining_replica]].concat(),
+                ..current.clone()
+            })
             && next.is_valid()
         {
             return Some(next);

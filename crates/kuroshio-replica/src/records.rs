@@ -6,7 +6,7 @@ use kuroshio_storage::{ReadError, StorageError, Table, WriteBatch};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::entry_log::Position;
+use crate::entry_log::EntryPosition;
 use crate::membership::{Identity, Membership, ReplicaId};
 
 const FORMAT_VERSION: u8 = 1;
@@ -21,7 +21,7 @@ pub(crate) struct HardState {
     pub term: u64,
     pub vote: ReplicaId,
     /// The position after which the log's entries begin.
-    pub base: Position,
+    pub base: EntryPosition,
     /// A committed membership that is at least as new as `base`.
     pub membership: Membership,
 }
@@ -29,7 +29,7 @@ pub(crate) struct HardState {
 /// Describes the replicated tables. It is written in the same batch as they are.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AppliedState {
-    pub position: Position,
+    pub position: EntryPosition,
     /// A committed membership that is at least as new as `position`.
     pub membership: Membership,
 }

@@ -20,7 +20,7 @@ use kuroshio_proto::{NodeId, Now};
 use raft::StateRole;
 
 use crate::Replica;
-use crate::entry_log::Position;
+use crate::entry_log::EntryPosition;
 use crate::membership::{Address, Identity, Membership, ReplicaId};
 use crate::message::{Body, Recover, RecoverReply};
 
@@ -30,7 +30,7 @@ const REMEMBERED_NONCE_COUNT: usize = 64;
 struct Answer {
     identity: Identity,
     term: u64,
-    last: Position,
+    last: EntryPosition,
     pending: Option<Membership>,
 }
 
@@ -56,7 +56,7 @@ pub(crate) struct Recovery {
     /// Whether the first round is incomplete.
     pub is_blocking: bool,
     /// The oldest log that this replica may vote for or campaign with.
-    pub minimum_position: Position,
+    pub minimum_position: EntryPosition,
     round: Option<Round>,
     first_heartbeat_us: Option<u64>,
     completed_us: u64,
@@ -146,7 +146,7 @@ impl Replica {
             }
         }
         // The position of a replica that cannot campaign might be one that no candidate reaches.
-        let last = if self.is_voter() { self.get_last_position() } else { Position::default() };
+        let last = if self.is_voter() { self.get_last_position() } else { EntryPosition::default() };
         let committed = Some(self.history.committed.clone()).filter(Membership::is_valid);
         let pending = self.history.pending.clone().map(|(_, membership)| membership);
         let first_version = self.identity.first_version;
@@ -247,7 +247,7 @@ impl Replica {
     }
 
     /// Returns the newest position that a voter has reported in `round`.
-    fn find_newest_position(&self, round: &Round) -> Position {
+    fn find_newest_position(&self, round: &Round) -> EntryPosition {
         let is_voter = |id| self.iter_relevant_memberships(round).any(|membership| membership.has_voter(id));
         let answers = round.answers.values().filter(|answer| is_voter(answer.identity.id));
         answers.map(|answer| answer.last).max().unwrap_or_default()
@@ -260,7 +260,7 @@ impl Replica {
         if self.raft.vote == raft::INVALID_ID {
             // A vote for itself, without a candidacy, excludes any other vote in this term.
             self.raft.vote = self.raft.id;
-            self.absorb_raft_changes();
+            self.process_raft_changes();
         }
         self.recovery.minimum_position = minimum_position;
         self.recovery.is_blocking = false;

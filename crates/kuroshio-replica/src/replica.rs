@@ -1,4 +1,4 @@
-//! The replica's state, its inputs, and the order of the steps of `advance`.
+//! The replica's state, its inputs, and the order of the steps of `poll_outputs`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use crate::catch_up::Throttle;
 use crate::clock::{Clock, Random};
 use crate::consensus::StateVersion;
 use crate::election::Election;
-use crate::entry_log::{EntryLog, Position};
+use crate::entry_log::{EntryLog, EntryPosition};
 use crate::failure_detector::{DecayingMaximum, FailureDetector};
 use crate::follower::Follower;
 use crate::handover::Handover;
@@ -165,11 +165,11 @@ impl Replica {
     pub fn handle_log_durable(&mut self, now: Now, write_id: u64) {
         self.update_time(now);
         self.record_storage_duration(self.writes.get_oldest_submission_us());
-        if let Some(Position { term, index }) = self.writes.complete_writes(write_id) {
+        if let Some(EntryPosition { term, index }) = self.writes.complete_writes(write_id) {
             // A proposed membership must be in effect before the leader's own copy counts toward it.
             self.activate_membership(index);
             self.raft.on_persist_entries(index, term);
-            self.absorb_raft_changes();
+            self.process_raft_changes();
         }
     }
 
@@ -201,7 +201,7 @@ impl Replica {
 
     /// Runs the timers and appends the replica's outputs to `outputs`. The host calls it after each group of
     /// inputs, and at `get_next_deadline_us`. An error is a failure of the local storage.
-    pub fn advance(&mut self, now: Now, outputs: &mut Vec<ReplicaOutput>) -> Result<(), StorageError> {
+    pub fn poll_outputs(&mut self, now: Now, outputs: &mut Vec<ReplicaOutput>) -> Result<(), StorageError> {
         self.update_time(now);
         self.outbox.expire_urgent_nodes(self.clock.age_us);
         self.advance_admission();
@@ -228,7 +228,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Returns the monotonic time at which the host calls `advance` if no input arrives before.
+    /// Returns the monotonic time at which the host calls `poll_outputs` if no input arrives before.
     pub fn get_next_deadline_us(&self) -> u64 {
         let has_unreported_entries =
             |leadership: &Leadership| leadership.has_unreported_entries(self.store.applied.index);
@@ -259,7 +259,7 @@ impl Replica {
         self.outbox.wall_ms = now.wall_ms;
     }
 
-    pub(crate) fn get_last_position(&self) -> Position {
+    pub(crate) fn get_last_position(&self) -> EntryPosition {
         self.raft.store().get_last()
     }
 

@@ -16,7 +16,7 @@ use self::append_window::AppendWindow;
 use crate::Replica;
 use crate::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
 use crate::clock::Clock;
-use crate::entry_log::{Entry, Position, collect_entries};
+use crate::entry_log::{Entry, EntryPosition, collect_entries};
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Append, Body, Heartbeat, HeartbeatReply, InstallState};
@@ -179,7 +179,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_append_rejected(&mut self, sender: Address, index: u64, hint: Position) {
+    pub(crate) fn handle_append_rejected(&mut self, sender: Address, index: u64, hint: EntryPosition) {
         let matched_index = self.get_matched_index(sender.id);
         if index <= matched_index || index > self.get_last_position().index {
             return;
@@ -230,7 +230,7 @@ impl Replica {
             .into_iter()
             .map(|(index, payload)| (index, Entry(payload)))
             .take_while(|&(index, ref entry)| {
-                entry.is_valid() && log.contains_position(Position { term: entry.get_term(), index })
+                entry.is_valid() && log.contains_position(EntryPosition { term: entry.get_term(), index })
             })
             .map(|(_, entry)| entry)
             .collect();

@@ -21,7 +21,7 @@ use crate::admission::Admission;
 use crate::apply::{Store, read_durable_index};
 use crate::catch_up::Throttle;
 use crate::clock::{Clock, Random};
-use crate::entry_log::{Entry, EntryLog, Position};
+use crate::entry_log::{Entry, EntryLog, EntryPosition};
 use crate::failure_detector::FailureDetector;
 use crate::membership::{Identity, Membership, MembershipHistory};
 use crate::outage::Outages;
@@ -174,7 +174,7 @@ impl Replica {
                 replica.replace_identity(None);
             }
         }
-        replica.absorb_raft_changes();
+        replica.process_raft_changes();
         if replica.identity.first_version.is_some() {
             replica.begin_recovery();
         }
@@ -192,7 +192,7 @@ fn read_store_state(view: &dyn StoreSnapshot, shard: ShardId) -> Result<Option<S
 
 /// Returns the entries after `base`, and whether they follow it without a gap.
 fn load_log(
-    base: Position,
+    base: EntryPosition,
     entries: Vec<(u64, Bytes)>,
     history: &mut MembershipHistory,
 ) -> Result<(EntryLog, bool), StorageError> {
@@ -236,7 +236,8 @@ mod tests {
             |(index, entry): (u64, &Entry)| LogRecord::Entry { shard, index, payload: entry.0.clone() };
         log.append_records(&(1..).zip(&entries).map(build_record).collect::<Vec<_>>()).unwrap();
         drop(log);
-        let applied = AppliedState { position: Position { term: 2, index: 3 }, ..AppliedState::default() };
+        let applied =
+            AppliedState { position: EntryPosition { term: 2, index: 3 }, ..AppliedState::default() };
         let mut batch = WriteBatch::default();
         records::put_store_state(&mut batch, shard, &StoreState::Applied(applied));
         store.write_batch(&batch).unwrap();
@@ -248,7 +249,7 @@ mod tests {
             [17, 17, 17, 2009, 3009]
         );
         let (log, is_complete) =
-            load_log(Position::default(), recovered, &mut MembershipHistory::default()).unwrap();
+            load_log(EntryPosition::default(), recovered, &mut MembershipHistory::default()).unwrap();
         assert!(is_complete && log.iter_cached(3).is_none());
         assert!(log.iter_cached(4).unwrap().eq(&entries[3..]));
         for (index, entry) in (1..).zip(&entries) {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use kuroshio_storage::LogRecord;
 
-use crate::entry_log::Position;
+use crate::entry_log::EntryPosition;
 use crate::membership::Address;
 use crate::message::Body;
 use crate::outbox::ReplicaOutput;
@@ -19,7 +19,7 @@ struct PendingWrite {
     id: u64,
     submitted_us: u64,
     term: u64,
-    last_entry: Option<Position>,
+    last_entry: Option<EntryPosition>,
 }
 
 pub(crate) struct HeldMessage {
@@ -40,7 +40,7 @@ impl HeldMessage {
 pub(crate) struct WriteQueue {
     /// The records of the write `submitted_id + 1`, and the last entry among them.
     records: Vec<LogRecord>,
-    last_entry: Option<Position>,
+    last_entry: Option<EntryPosition>,
     submitted_id: u64,
     pending: VecDeque<PendingWrite>,
     held_messages: VecDeque<HeldMessage>,
@@ -53,7 +53,7 @@ impl WriteQueue {
         self.records.push(record);
     }
 
-    pub fn push_entry(&mut self, position: Position, record: LogRecord) {
+    pub fn push_entry(&mut self, position: EntryPosition, record: LogRecord) {
         self.last_entry = Some(position);
         self.records.push(record);
     }
@@ -89,7 +89,7 @@ impl WriteQueue {
     }
 
     /// Records that the writes up to `write_id` are durable, and returns their last entry.
-    pub fn complete_writes(&mut self, write_id: u64) -> Option<Position> {
+    pub fn complete_writes(&mut self, write_id: u64) -> Option<EntryPosition> {
         let mut last_entry = None;
         while let Some(write) = self.pending.pop_front_if(|write| write.id <= write_id) {
             (self.durable_id, self.durable_term) = (write.id, write.term);

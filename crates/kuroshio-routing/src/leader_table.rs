@@ -34,13 +34,14 @@ impl ShardState {
         self.members.iter().chain(other_nodes).copied().collect()
     }
 
-    /// Adopts the view of the replica on `sender` if it is news, and returns whether the leader changed.
+    /// Adopts the view of the replica on `sender` if it is authoritative, and returns whether the leader changed.
     ///
     /// Within a known term only the leader's own word counts: its followers still name it after it has
     /// stepped down.
     pub fn merge_view(&mut self, sender: NodeId, view: &GroupView) -> bool {
-        let is_news = view.term > self.term || (view.term == self.term && view.leader == Some(sender));
-        if !is_news || view.leader.is_none() {
+        let is_authoritative =
+            view.term > self.term || (view.term == self.term && view.leader == Some(sender));
+        if !is_authoritative || view.leader.is_none() {
             return false;
         }
         if view.term > self.term {

@@ -12,7 +12,7 @@ use crate::peer::QueueKind;
 
 /// The limit of a queue whose messages are sensitive to delay. Any other may take all of `max_bytes`. A queue at or
 /// above its limit refuses messages, so it holds at most the limit plus one message.
-const MAX_PROMPT_QUEUE_BYTES: usize = 32 << 20;
+const MAX_LOW_LATENCY_QUEUE_BYTES: usize = 32 << 20;
 
 /// The limit of each queue while all of them together hold `max_bytes`. The memory then grows slowly with the number of
 /// peers, and a peer that keeps up still gets its messages.
@@ -51,7 +51,7 @@ impl Drop for MessageQueue {
 impl MessageQueue {
     pub fn new(kind: QueueKind, node_usage: Arc<QueueUsage>) -> Self {
         let limit_bytes = match kind {
-            QueueKind::Normal | QueueKind::Urgent => MAX_PROMPT_QUEUE_BYTES.min(node_usage.max_bytes),
+            QueueKind::Normal | QueueKind::Urgent => MAX_LOW_LATENCY_QUEUE_BYTES.min(node_usage.max_bytes),
             QueueKind::Large | QueueKind::Bulk => node_usage.max_bytes,
         };
         Self { messages: VecDeque::new(), size_bytes: 0, node_usage, limit_bytes, dropped_count: 0 }
@@ -136,7 +136,7 @@ mod tests {
     #[test]
     fn bounds_empty_messages_and_expires_only_old_ones() {
         let start = Instant::now();
-        let capacity = MAX_PROMPT_QUEUE_BYTES / MESSAGE_OVERHEAD_BYTES;
+        let capacity = MAX_LOW_LATENCY_QUEUE_BYTES / MESSAGE_OVERHEAD_BYTES;
         let mut queue = MessageQueue::new(QueueKind::Normal, QueueUsage::new(128 << 20));
         (1..capacity).for_each(|_| queue.push_message(start, Bytes::new()));
         queue.push_message(start + Duration::from_secs(2), "last accepted".into());

@@ -96,9 +96,9 @@ fn advance_pipeline(
     now: Now,
 ) -> Vec<(ReplyAddress, ShardReply)> {
     pipeline.set_quorum_time(now.wall_ms);
-    pipeline.advance(now).unwrap();
+    pipeline.advance_stages(now).unwrap();
     while let Some(job) = pipeline.poll_job() {
-        pipeline.handle_job_result(now, job.run()).unwrap();
+        pipeline.handle_job_result(now, job.perform_work()).unwrap();
     }
     while let Some(entry) = pipeline.poll_entry() {
         pipeline.handle_entry_committed(now);

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
 use crate::export::LoggedBatch;
 use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
-use crate::format::entry::{BatchKind, Position};
+use crate::format::entry::{BatchKind, DatabasePosition};
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::job::Task;
@@ -206,7 +206,7 @@ impl Database {
             return Ok(());
         }
         let mut batch = self.unresolved_batches.pop_front().expect("the caller found a batch");
-        let predecessor = Position::from(&self.evaluated);
+        let predecessor = DatabasePosition::from(&self.evaluated);
         let first_index = batch.next_index;
         let first_versionstamp =
             Versionstamp { sequence: predecessor.sequence + 1, term: context.term as u16 };
@@ -371,7 +371,7 @@ impl Database {
     /// Closes the writer's open batch, whose header is `self.evaluated.header`.
     pub(super) fn write_batch(
         &mut self,
-        predecessor: Position,
+        predecessor: DatabasePosition,
         bundle_count: u64,
         floors: Floors,
         final_effect: FinalEffect,

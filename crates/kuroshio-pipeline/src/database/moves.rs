@@ -24,7 +24,7 @@ use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
 use crate::export::{ChunkRead, validate_chunk};
 use crate::format::descriptor::{Contents, DatabaseState, Descriptor, Header};
-use crate::format::entry::{BatchKind, Position};
+use crate::format::entry::{BatchKind, DatabasePosition};
 use crate::gate::{Query, QueryKind, Waiter, encode_result, encode_unknown};
 use crate::job::Task;
 use crate::maintenance::Floors;
@@ -421,7 +421,7 @@ impl Database {
         writes: &[u8],
         context: &mut Context,
     ) {
-        let predecessor = Position::from(&self.evaluated);
+        let predecessor = DatabasePosition::from(&self.evaluated);
         (self.evaluated.header, self.evaluated.contents) = (header, contents);
         context.writer.builder.begin_batch(Versionstamp { sequence: 0, term: 0 }, 0);
         context.writer.builder.append_writes(writes);

@@ -12,13 +12,13 @@ use super::{FORMAT_VERSION, Reader, append_slice};
 
 /// The position of a database in its history.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Position {
+pub(crate) struct DatabasePosition {
     pub generation: u64,
     pub batch_count: u64,
     pub sequence: u64,
 }
 
-impl From<&Descriptor> for Position {
+impl From<&Descriptor> for DatabasePosition {
     fn from(descriptor: &Descriptor) -> Self {
         let Descriptor { batch_count, header, .. } = descriptor;
         Self { generation: header.generation, batch_count: *batch_count, sequence: header.sequence }
@@ -57,7 +57,7 @@ impl BatchKind {
 pub(crate) struct BatchRecord<'a> {
     pub database: DatabaseId,
     /// The only position at which the batch applies.
-    pub predecessor: Position,
+    pub predecessor: DatabasePosition,
     pub kind: BatchKind,
     pub descriptor: &'a [u8],
     /// The output of [`append_write`].

@@ -110,7 +110,7 @@ impl Host {
     }
 
     pub fn advance_pipeline(&mut self) {
-        self.pipeline.advance(self.now).unwrap();
+        self.pipeline.advance_stages(self.now).unwrap();
         self.jobs.extend(std::iter::from_fn(|| self.pipeline.poll_job()));
         self.proposed.extend(std::iter::from_fn(|| self.pipeline.poll_entry()));
         self.barriers.extend(self.pipeline.poll_read_barrier());
@@ -125,7 +125,7 @@ impl Host {
     }
 
     pub fn finish_jobs(&mut self) {
-        for result in self.job_results.drain(..).chain(self.jobs.drain(..).map(PipelineJob::run)) {
+        for result in self.job_results.drain(..).chain(self.jobs.drain(..).map(PipelineJob::perform_work)) {
             self.pipeline.handle_job_result(self.now, result).unwrap();
         }
     }

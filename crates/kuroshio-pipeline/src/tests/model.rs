@@ -271,7 +271,8 @@ impl Simulation {
         let (host, random) = (&mut self.host, &mut self.generator.random);
         for _ in 0..random.random_range(1..10) {
             if !host.jobs.is_empty() {
-                host.job_results.push(host.jobs.swap_remove(random.random_range(0..host.jobs.len())).run());
+                host.job_results
+                    .push(host.jobs.swap_remove(random.random_range(0..host.jobs.len())).perform_work());
             }
             if !host.job_results.is_empty() {
                 let result = host.job_results.swap_remove(random.random_range(0..host.job_results.len()));

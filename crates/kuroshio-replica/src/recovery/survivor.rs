@@ -100,7 +100,7 @@ impl Replica {
         self.become_follower(term);
         self.raft.vote = self.raft.id;
         self.raft.raft_log.append(&[Entry::from_membership(term, membership).into_raft_entry(index)]);
-        self.absorb_raft_changes();
+        self.process_raft_changes();
         self.campaign_within(0);
     }
 }

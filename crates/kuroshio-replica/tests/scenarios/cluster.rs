@@ -468,7 +468,7 @@ impl Cluster {
                 }
             }
             Event::RunJob(handle, job) => {
-                self.schedule_event(100, index, Event::FinishJob(handle, job.run()))
+                self.schedule_event(100, index, Event::FinishJob(handle, job.perform_work()))
             }
             Event::FinishJob(handle, result) => {
                 self.update_core(index, |_, _, outputs| {

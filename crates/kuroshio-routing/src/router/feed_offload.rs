@@ -2,7 +2,7 @@
 //!
 //! Each subscribed gateway receives a copy of every change, so a few of them cost a leader more bytes than its
 //! replication. After a large page, a shard's polls therefore try a follower of this region first. A follower without
-//! the next event refuses at once, and the poll goes to the leader. A quiet feed never pays for that detour.
+//! the next event refuses at once, and the poll goes to the leader. An idle feed never takes that extra hop.
 
 use kuroshio_proto::NodeId;
 

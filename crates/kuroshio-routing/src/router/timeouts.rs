@@ -104,7 +104,7 @@ impl<C> Router<C> {
             // The request is probably still queued. Copies would sustain the overload after its cause ends.
             self.pending.get_mut(&token).expect("found above").resend_at_us = now_us + RELAY_MARGIN_US;
             self.schedule_check(now_us, token);
-        } else if let Some(neighbor) = self.choose_detour(token) {
+        } else if let Some(neighbor) = self.choose_relay_node(token) {
             self.transmit_request(now_us, token, Target::Ingress(neighbor));
         } else {
             self.resend_request(now_us, token);
@@ -118,7 +118,7 @@ impl<C> Router<C> {
 
     /// Returns a neighbor through which to repeat an unanswered request to a system database. This node learns the
     /// topology from such requests, so its own may be too old to name any node of their shard.
-    fn choose_detour(&mut self, token: u64) -> Option<NodeId> {
+    fn choose_relay_node(&mut self, token: u64) -> Option<NodeId> {
         let Pending { origin, request, target, .. } = &self.pending[&token];
         let is_unanswered = match *target {
             Target::Ingress(peer) => {

@@ -336,7 +336,7 @@ impl Process {
         if kind == JobKind::Read {
             environment.coverage.record_path(RarePath::FollowerRead);
         }
-        environment.schedule_input(delay_us, self.id, ProcessInput::FinishJob(handle, job.run()));
+        environment.schedule_input(delay_us, self.id, ProcessInput::FinishJob(handle, job.perform_work()));
     }
 
     fn open_shard(

@@ -26,18 +26,18 @@ const HEADER_BYTES: usize = 6 * WORD_BYTES;
 
 /// A byte position in the log. Positions are ordered as they are written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Position {
+pub(super) struct SegmentPosition {
     pub segment: u64,
     pub offset: u64,
 }
 
-impl Position {
+impl SegmentPosition {
     pub fn at_start(segment: u64) -> Self {
         Self { segment, offset: 0 }
     }
 }
 
-impl fmt::Display for Position {
+impl fmt::Display for SegmentPosition {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "offset {} of log segment {}", self.offset, self.segment)
     }
@@ -46,7 +46,7 @@ impl fmt::Display for Position {
 /// A frame whose header is valid.
 pub(super) struct Header {
     pub is_seal: bool,
-    pub durable_position: Position,
+    pub durable_position: SegmentPosition,
     payload_bytes: u64,
     payload_checksum: u64,
 }
@@ -54,7 +54,7 @@ pub(super) struct Header {
 /// A frame whose header and payload are valid.
 pub(super) struct Frame<'a> {
     pub header: Header,
-    pub position: Position,
+    pub position: SegmentPosition,
     /// The offset of the next frame.
     pub end_offset: u64,
     payload: &'a [u8],
@@ -95,7 +95,7 @@ impl FrameCodec {
         offset: u64,
         records: impl IntoIterator<Item = &'a LogRecord>,
         is_seal: bool,
-        durable_position: Position,
+        durable_position: SegmentPosition,
         output: &mut Vec<u8>,
     ) {
         output.clear();
@@ -126,7 +126,7 @@ impl FrameCodec {
         is_valid.then(|| Header {
             is_seal: get_word(1) & 1 == 1,
             payload_bytes: get_word(1) >> 1,
-            durable_position: Position { segment: get_word(2), offset: get_word(3) },
+            durable_position: SegmentPosition { segment: get_word(2), offset: get_word(3) },
             payload_checksum: get_word(4),
         })
     }
@@ -141,7 +141,7 @@ impl FrameCodec {
             }
             let frame_bytes = HEADER_BYTES + payload.len().next_multiple_of(WORD_BYTES);
             input = input.get(frame_bytes..)?;
-            let position = Position { segment: self.segment, offset };
+            let position = SegmentPosition { segment: self.segment, offset };
             offset += frame_bytes as u64;
             Some(Frame { header, position, end_offset: offset, payload })
         })
@@ -149,7 +149,7 @@ impl FrameCodec {
 
     /// Returns the highest durable position that any valid header in the whole segment `content` reports.
     /// It examines every aligned offset from `start_offset` on, so it finds frames behind a damaged one.
-    pub fn find_durable_position(self, content: &[u8], start_offset: u64) -> Option<Position> {
+    pub fn find_durable_position(self, content: &[u8], start_offset: u64) -> Option<SegmentPosition> {
         (start_offset as usize..content.len())
             .step_by(WORD_BYTES)
             .filter_map(|offset| self.decode_header(offset as u64, &content[offset..]))
@@ -193,7 +193,7 @@ mod tests {
     #[test]
     fn frame_is_valid_only_at_its_position_in_its_log() {
         let mut input = Vec::new();
-        FrameCodec::new(7, 3).encode_frame(64, [], false, Position::at_start(3), &mut input);
+        FrameCodec::new(7, 3).encode_frame(64, [], false, SegmentPosition::at_start(3), &mut input);
         let count_frames =
             |salt, segment, offset| FrameCodec::new(salt, segment).iter_frames(offset, &input).count();
         assert_eq!(count_frames(7, 3, 64), 1);

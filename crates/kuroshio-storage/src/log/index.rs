@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kuroshio_proto::ShardId;
 
 use super::LogRecord;
-use super::frame::Position;
+use super::frame::SegmentPosition;
 
 const SPAN_BYTES: u64 = 64 << 10;
 
@@ -18,7 +18,7 @@ const SPAN_BYTES: u64 = 64 << 10;
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Span {
     pub first_index: u64,
-    pub start: Position,
+    pub start: SegmentPosition,
     pub end_offset: u64,
 }
 
@@ -32,7 +32,7 @@ struct ShardIndex {
 }
 
 impl ShardIndex {
-    fn insert_entry(&mut self, index: u64, start: Position, end_offset: u64) {
+    fn insert_entry(&mut self, index: u64, start: SegmentPosition, end_offset: u64) {
         let is_append = self.last_index.checked_add(1) == Some(index);
         if !is_append && index > self.last_index {
             self.spans.clear();
@@ -72,7 +72,7 @@ pub(super) struct LogIndex {
 
 impl LogIndex {
     /// Applies `record`, which lies in the frame from `start` to `end_offset`.
-    pub fn apply_record(&mut self, record: &LogRecord, start: Position, end_offset: u64) {
+    pub fn apply_record(&mut self, record: &LogRecord, start: SegmentPosition, end_offset: u64) {
         match record {
             LogRecord::Entry { shard, index, .. } => {
                 self.shards.entry(*shard).or_default().insert_entry(*index, start, end_offset);

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use kuroshio_proto::ShardId;
 use parking_lot::Mutex;
 
-use self::frame::{FrameCodec, Position};
+use self::frame::{FrameCodec, SegmentPosition};
 use self::maintenance::{MaintenanceJob, MaintenanceOutput, Preparation, Segment};
 use self::manifest::Manifest;
 use self::reader::SharedState;
@@ -68,7 +68,7 @@ impl LogOptions {
 /// A sync of everything that was appended before [`Log::begin_sync`]. It runs without the log's lock.
 pub(crate) struct SyncJob {
     files: Vec<Arc<dyn File>>,
-    end: Position,
+    end: SegmentPosition,
     /// The first segment that is needed once `end` is durable.
     first_needed_segment: u64,
 }
@@ -95,8 +95,8 @@ pub struct Log {
     first_segment: u64,
     /// The first segment that the durable records need; at least `first_segment`.
     first_needed_segment: u64,
-    end: Position,
-    durable_position: Position,
+    end: SegmentPosition,
+    durable_position: SegmentPosition,
     /// A moving average of the frame size.
     mean_frame_bytes: u64,
     is_maintenance_running: bool,
@@ -158,7 +158,7 @@ impl Log {
             && let Some(next_segment) = self.next_segment.take()
         {
             self.write_frame(&[], true)?;
-            self.end = Position::at_start(next_segment.number);
+            self.end = SegmentPosition::at_start(next_segment.number);
             self.open_segments.push_back(next_segment);
             self.segment_sizes.push_back(0);
             self.publish_segments();

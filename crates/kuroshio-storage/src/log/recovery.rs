@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_proto::ShardId;
 
-use super::frame::{FrameCodec, Position};
+use super::frame::{FrameCodec, SegmentPosition};
 use super::index::LogIndex;
 use super::manifest::{
     MANIFEST_NAME, Manifest, TEMPORARY_MANIFEST_NAME, format_segment_name, parse_segment_name,
@@ -28,9 +28,9 @@ pub(super) struct Recovery {
     /// The bytes of valid frames in each segment from the first to the last.
     pub segment_sizes: VecDeque<u64>,
     /// The position after the last valid frame.
-    pub end: Position,
+    pub end: SegmentPosition,
     /// The highest position that a replayed frame reports as durable.
-    durable_position: Position,
+    durable_position: SegmentPosition,
     /// For each shard, its replayed entries in ascending order. `index` determines which of them are live.
     entries: BTreeMap<ShardId, Vec<(u64, Bytes)>>,
 }
@@ -53,7 +53,7 @@ impl Recovery {
         } else {
             create_log(file_system, &mut segments)?
         };
-        let start = Position::at_start(manifest.first_segment);
+        let start = SegmentPosition::at_start(manifest.first_segment);
         let mut recovery = Self {
             manifest,
             index: LogIndex::default(),
@@ -122,14 +122,14 @@ impl Recovery {
             if !is_sealed {
                 return Ok(());
             }
-            self.end = Position::at_start(segment + 1);
+            self.end = SegmentPosition::at_start(segment + 1);
         }
     }
 
     fn verify_tail(&self, file_system: &dyn FileSystem, segments: &[u64]) -> Result<(), StorageError> {
         let end = self.end;
         // The manifest advances to a segment only when its first frame, which holds the states, is durable.
-        if end == Position::at_start(self.manifest.first_segment) && end.segment > 1 {
+        if end == SegmentPosition::at_start(self.manifest.first_segment) && end.segment > 1 {
             return Err(StorageError::Corruption(format!("the first frame, at {end}, is invalid")));
         }
         for &segment in segments.iter().filter(|&&segment| segment >= end.segment) {

@@ -151,7 +151,7 @@ impl<'a> Planner<'a> {
                 self.write_shard(ShardRecord { purpose, ..vacant.clone() });
             } else if claimed_shards.len() <= self.count_unreserved_shards() {
                 self.defer_node_balance(shard.id);
-                self.found_shard(shard.survive, purpose);
+                self.create_shard(shard.survive, purpose);
             }
         }
     }

@@ -140,7 +140,7 @@ pub(super) fn plan_round(
         planner.advance_shard(shard);
     }
     planner.repair_shards();
-    planner.found_shards(shards_per_node);
+    planner.create_missing_shards(shards_per_node);
     planner.improve_spread();
     planner.changeable_shards.retain(|shard| shard.get_region() == region);
     planner.place_databases();

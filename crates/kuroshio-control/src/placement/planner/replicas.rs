@@ -201,14 +201,14 @@ impl Planner<'_> {
         }
     }
 
-    /// Founds shards until the region has `shards_per_node` for each available node, and enough that
+    /// Creates shards until the region has `shards_per_node` for each available node, and enough that
     /// survive the region.
-    pub(super) fn found_shards(&mut self, shards_per_node: usize) {
+    pub(super) fn create_missing_shards(&mut self, shards_per_node: usize) {
         let nodes = self.topology.iter_region_nodes(self.region);
         let node_count = nodes.filter(|node| self.is_available(node.spec.id)).count();
         let shards = iter_shared_shards(self.topology, self.region, Survive::Zone);
         for _ in shards.count()..node_count * shards_per_node {
-            self.found_shard(Survive::Zone, ShardPurpose::Shared);
+            self.create_shard(Survive::Zone, ShardPurpose::Shared);
         }
         let has_shortage =
             has_region_shard_shortage(self.topology, self.region, self.config, self.observation)
@@ -216,13 +216,13 @@ impl Planner<'_> {
                     .hysteresis
                     .confirm_condition(Condition::RegionShardShortage, self.config.balance_delay_ms);
         if has_shortage || lacks_region_shard(self.topology, self.region) {
-            self.found_shard(Survive::Region, ShardPurpose::Shared);
+            self.create_shard(Survive::Region, ShardPurpose::Shared);
         }
     }
 
     /// Records a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
     /// It waits for a zone whose nodes are silent but not yet dead, or have no free disk space.
-    pub(super) fn found_shard(&mut self, survive: Survive, purpose: ShardPurpose) {
+    pub(super) fn create_shard(&mut self, survive: Survive, purpose: ShardPurpose) {
         let Some(index) = self.last_shard_index.checked_add(1) else { return };
         let mut shard =
             ShardRecord::from_founders(ShardId::new(self.region, index), survive, purpose, Vec::new());
