@@ -57,6 +57,11 @@ impl<'a> Element<'a> {
         Self { text: member.text, members: member.members.as_deref(), path }
     }
 
+    /// Returns this element as a document of its own, so that the paths in errors start at it.
+    pub fn into_root(self) -> Self {
+        Self { path: Path::Root, ..self }
+    }
+
     /// Builds the error "PATH is VALUE, expected `expected`".
     pub fn describe_mismatch(&self, expected: impl Display) -> InvalidRequest {
         let ellipsis = if self.text.chars().nth(48).is_some() { "..." } else { "" };

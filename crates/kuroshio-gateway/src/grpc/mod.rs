@@ -4,7 +4,6 @@
 mod admin;
 mod exchange;
 mod reply_body;
-mod reply_queue;
 
 use std::sync::Arc;
 
@@ -17,13 +16,13 @@ use kuroshio_grpc::{
     DatabaseOperation, Kuroshio, KuroshioServer, MAX_REQUEST_MESSAGE_BYTES, RequestBatch, convert_to_status,
     v1,
 };
-use kuroshio_proto::{InvalidRequest, Operation, RequestError};
+use kuroshio_proto::{InvalidRequest, RequestError};
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
-use self::exchange::Exchange;
+use self::exchange::open_exchange;
 use self::reply_body::{EmptyStream, install_reply_body, reply_with_message, reply_with_stream};
-use crate::service::{FeedPage, Reservation, Service, Session};
+use crate::service::{FeedPage, Reservation, Service, Session, get_required_access};
 
 /// The only call with a stream of requests, which it admits in batches.
 const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
@@ -61,13 +60,6 @@ async fn admit_call(
 fn split_request<M>(request: Request<M>) -> (Session, M) {
     let (_, mut extensions, message) = request.into_parts();
     (extensions.remove().expect("admit_call precedes every call"), message)
-}
-
-fn get_required_access(operation: &Operation) -> Access {
-    match operation {
-        Operation::Lookup(_) | Operation::Read(_) | Operation::Changes(_) => Access::Read,
-        _ => Access::Write,
-    }
 }
 
 fn convert_page(page: FeedPage) -> (v1::ChangesResponse, Reservation) {
@@ -158,7 +150,7 @@ impl Kuroshio for GrpcApi {
 
     async fn exchange(&self, request: Request<Streaming<RequestBatch>>) -> CallResult<Self::ExchangeStream> {
         let (session, batches) = split_request(request);
-        Ok(reply_with_stream(Exchange::new(self.0.clone(), session, batches)))
+        Ok(reply_with_stream(open_exchange(self.0.clone(), session, batches)))
     }
 
     async fn create_database(

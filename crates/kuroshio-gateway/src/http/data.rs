@@ -4,13 +4,30 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::response::Response;
 use kuroshio_control::Access;
 use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply, format_json};
-use kuroshio_proto::{InvalidRequest, Operation, ReadRequest};
+use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, ReadRequest, RequestId};
 
 use super::extract::{PathParameters, read_json};
-use super::reply::{HttpError, HttpResult, reply_with_json, reply_within_budget};
+use super::reply::{
+    GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_json,
+    reply_within_budget,
+};
 use crate::service::{Service, Session};
+
+/// Names this gateway and the preferred one for `route` in the headers of `response`.
+fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Response) -> Response {
+    if let Some(affinity) = service.cluster.get_gateway_affinity() {
+        add_node_header(&mut response, GATEWAY_HEADER, affinity.get_local_gateway());
+        add_node_header(&mut response, PREFERRED_GATEWAY_HEADER, affinity.choose_gateway(route.route));
+    }
+    response
+}
+
+pub fn require_request_id(request_id: Option<RequestId>) -> Result<RequestId, InvalidRequest> {
+    request_id.ok_or_else(|| InvalidRequest::new("the document lacks the required field `request_id`"))
+}
 
 pub async fn commit_bundle(
     State(service): State<Arc<Service>>,
@@ -20,16 +37,16 @@ pub async fn commit_bundle(
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Write).await?.route;
     let (CommitRequest { request_id, bundle }, _reservation) = read_json(&service, &session, body).await?;
-    let request_id = request_id
-        .ok_or_else(|| InvalidRequest::new("the document lacks the required field `request_id`"))?;
-    Ok(reply_with_json(&service.commit_bundle(route, request_id, bundle).await?))
+    let outcome = service.commit_bundle(route, require_request_id(request_id)?, bundle).await?;
+    Ok(add_gateway_hint(&service, route, reply_with_json(&outcome)))
 }
 
-struct CancelRequest {
-    request_id: String,
+/// Names the request that a cancellation or a lookup is about.
+pub struct OutcomeRequest {
+    pub request_id: String,
 }
 
-impl FromJson for CancelRequest {
+impl FromJson for OutcomeRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
         Ok(Self { request_id: element.parse_object(&["request_id"])?.parse_required("request_id")? })
     }
@@ -42,7 +59,7 @@ pub async fn cancel_request(
     body: Body,
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Write).await?.route;
-    let (CancelRequest { request_id }, _reservation) =
+    let (OutcomeRequest { request_id }, _reservation) =
         read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
     Ok(reply_with_json(&service.fetch_outcome(route, &Operation::Cancel(request_id.parse()?)).await?))
 }
@@ -66,5 +83,6 @@ pub async fn read_entries(
     let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
     let ranges = request.ranges.clone();
     let response = service.read_entries(&database, request, &mut reservation).await?;
-    reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
+    let json_text = format_json(&ReadReply { ranges: &ranges, response: &response });
+    Ok(add_gateway_hint(&service, database.route, reply_within_budget(json_text, reservation)?))
 }

@@ -64,12 +64,22 @@ pub async fn read_json<T: FromJson + Send + 'static>(
     session: &Session,
     body: Body,
 ) -> Result<(T, Reservation), HttpError> {
+    parse_body(service, session, body, parse_json).await
+}
+
+/// Like [`read_json`], for a body in the format that `parse_format` accepts.
+pub async fn parse_body<T: Send + 'static>(
+    service: &Service,
+    session: &Session,
+    body: Body,
+    parse_format: fn(&[u8]) -> Result<T, InvalidRequest>,
+) -> Result<(T, Reservation), HttpError> {
     let (content, reservation) = service.read_body(session, body).await?;
     if content.len() <= MAX_INLINE_BODY_BYTES {
-        return Ok((parse_json(&content)?, reservation));
+        return Ok((parse_format(&content)?, reservation));
     }
     // The task holds the reservation, because it continues even if the client disconnects.
-    let parse_content = move || Ok((parse_json(&content)?, reservation));
+    let parse_content = move || Ok((parse_format(&content)?, reservation));
     let result = tokio::task::spawn_blocking(parse_content).await;
     result.map_err(|error| {
         Unknown::new(UnknownReason::Unavailable, format!("parsing was interrupted: {error}"))

@@ -1,5 +1,6 @@
 //! The HTTP/JSON API (`docs/api.md`). Every reply under `/v1`, and every error, is a JSON object.
 
+mod batch;
 mod changes;
 mod data;
 mod databases;
@@ -44,6 +45,7 @@ pub fn build_router(
         .route("/readyz", get(get_readiness))
         .with_state(inspector);
     Router::new()
+        .route("/v1/batch", post(batch::run_batch))
         .route("/v1/databases", post(databases::create_databases))
         .route("/v1/databases/{name}", get(databases::describe_database))
         .route("/v1/databases/{name}/commit", post(data::commit_bundle))

@@ -2,12 +2,17 @@
 
 use axum::body::Body;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use kuroshio_json::{ErrorReply, ObjectWriter, ToJson, format_json, write_object};
-use kuroshio_proto::RequestError;
+use kuroshio_proto::{NodeId, RequestError};
 
 use crate::service::Reservation;
+
+/// The id of the node that answers.
+pub const GATEWAY_HEADER: HeaderName = HeaderName::from_static("kuroshio-gateway");
+/// The id of the node of the same region through which the database's leader is closest.
+pub const PREFERRED_GATEWAY_HEADER: HeaderName = HeaderName::from_static("kuroshio-preferred-gateway");
 
 /// The result of a handler.
 pub type HttpResult = Result<Response, HttpError>;
@@ -49,6 +54,11 @@ impl IntoResponse for HttpError {
         }
         response
     }
+}
+
+/// Sets the header `name` of `response` to the id of `node`, if there is one.
+pub fn add_node_header(response: &mut Response, name: HeaderName, node: Option<NodeId>) {
+    response.headers_mut().extend(node.map(|node| (name, HeaderValue::from(node.0))));
 }
 
 /// Answers 200 with `value`.

@@ -7,8 +7,10 @@
 
 mod admin;
 mod body;
+pub(crate) mod exchange;
 mod feed_tail;
 pub mod query;
+mod reply_queue;
 mod session;
 mod stream_pages;
 mod subscription;
@@ -119,6 +121,13 @@ impl Service {
             Response::Outcome(outcome) => Ok(outcome),
             _ => Err(describe_unexpected_response("an outcome")),
         }
+    }
+}
+
+pub(crate) fn get_required_access(operation: &Operation) -> Access {
+    match operation {
+        Operation::Lookup(_) | Operation::Read(_) | Operation::Changes(_) => Access::Read,
+        _ => Access::Write,
     }
 }
 

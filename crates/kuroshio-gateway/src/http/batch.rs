@@ -1,0 +1,205 @@
+//! The batch route: independent calls as lines of JSON, whose replies are streamed in the order of their completion.
+//! It is an [`Exchange`] with a single batch of requests.
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use kuroshio_grpc::DatabaseOperation;
+use kuroshio_json::{
+    CommitRequest, Element, ErrorReply, FromJson, ReadReply, ToJson, parse_json, write_object,
+};
+use kuroshio_proto::{
+    InvalidRequest, Operation, RangeRead, ReadRequest, Response, Unknown, UnknownReason, codec,
+};
+
+use super::data::{OutcomeRequest, require_request_id};
+use super::extract::parse_body;
+use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
+use crate::UNBUFFERED_HEADER;
+use crate::service::exchange::{Call, EncodedCall, Exchange, Reply};
+use crate::service::{Reservation, Service, Session};
+
+const MAX_CALL_COUNT: usize = 1024;
+/// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// A longer reply is replaced by a refusal if the budget has no room for its text. A refusal is shorter than this.
+const MAX_UNCHECKED_LINE_BYTES: usize = 1024;
+const EXPECTED_LINE_BYTES: usize = 256;
+const LINE_FIELDS: &[&str] = &["database", "commit", "cancel", "lookup", "read"];
+
+pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
+    // An invalid batch says nothing about its bundles, which may have committed through another request.
+    let ((calls, mut writer), mut reservation) =
+        parse_body(&service, &session, body, parse_batch).await.map_err(HttpError::into_unknown)?;
+    // The exchange reserves each call until it is answered, so a slow call holds no memory of the others.
+    reservation.resize_to(writer.get_size_bytes())?;
+    let mut exchange = Exchange::<Call>::new(service, session, stream::iter([Ok(calls)]).boxed());
+    // The head waits for the first replies or the first heartbeat, so that they share a packet.
+    let first_batch = exchange.next().await.expect("the exchange answers each call, and there is one")?;
+    let first_chunk = match first_batch.replies.is_empty() {
+        true => Bytes::from_static(b"\n"),
+        false => writer.format_replies(first_batch.replies, first_batch.reservation),
+    };
+    // Later heartbeats are omitted: a client can have thousands of batches that wait for an unreachable shard.
+    let later_chunks = exchange
+        .scan(false, move |is_refused, batch| {
+            ready((!*is_refused).then(|| match batch {
+                Ok(batch) => writer.format_replies(batch.replies, batch.reservation),
+                Err(refusal) => {
+                    *is_refused = true;
+                    writer.format_replies(writer.refuse_unanswered(&refusal), reservation.split_off(0))
+                }
+            }))
+        })
+        .filter(|chunk| ready(!chunk.is_empty()));
+    let body = Body::from_stream(stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>));
+    let mut response = ([(CONTENT_TYPE, "application/x-ndjson"), UNBUFFERED_HEADER], body).into_response();
+    add_node_header(&mut response, GATEWAY_HEADER, first_batch.local_gateway);
+    Ok(response)
+}
+
+impl EncodedCall for Call {
+    type Error = Unknown;
+
+    fn decode_call(self) -> Result<Call, Unknown> {
+        Ok(self)
+    }
+
+    fn convert_refusal(refusal: Unknown) -> Unknown {
+        refusal
+    }
+}
+
+/// A line that names a database and one operation. An invalid bundle, read or request id fails only this call. Any
+/// other error fails the batch, because the status `not_committed` would be wrong for it.
+struct RequestLine(Result<DatabaseOperation, InvalidRequest>);
+
+impl FromJson for RequestLine {
+    fn from_json(element: Element) -> Result<Self, InvalidRequest> {
+        let object = element.parse_object(LINE_FIELDS)?;
+        let database = object.parse_required("database")?;
+        let mut operations =
+            LINE_FIELDS[1..].iter().filter_map(|&name| Some((name, object.find_field(name)?)));
+        let (Some((name, body)), None) = (operations.next(), operations.next()) else {
+            return Err(
+                element.describe_mismatch("exactly one of the fields commit, cancel, lookup and read")
+            );
+        };
+        let operation = match name {
+            "commit" => parse_commit(body.into_root()),
+            "cancel" => OutcomeRequest::from_json(body)?.request_id.parse().map(Operation::Cancel),
+            "lookup" => OutcomeRequest::from_json(body)?.request_id.parse().map(Operation::Lookup),
+            _ => parse_read(body.into_root()),
+        };
+        Ok(Self(operation.map(|operation| DatabaseOperation { database, operation })))
+    }
+}
+
+fn parse_commit(body: Element) -> Result<Operation, InvalidRequest> {
+    let CommitRequest { request_id, bundle } = CommitRequest::from_json(body)?;
+    bundle.validate_limits()?;
+    Ok(Operation::new_commit(require_request_id(request_id)?, bundle))
+}
+
+fn parse_read(body: Element) -> Result<Operation, InvalidRequest> {
+    let request = ReadRequest::from_json(body)?;
+    request.validate_limits()?;
+    Ok(Operation::Read(request))
+}
+
+/// Returns at least one call. The tag of each is its index.
+fn parse_batch(content: &[u8]) -> Result<(Vec<Call>, ReplyWriter), InvalidRequest> {
+    if content.len() > MAX_BATCH_BYTES {
+        let message = format!("the batch has {} bytes, expected at most {MAX_BATCH_BYTES}", content.len());
+        return Err(InvalidRequest::new_too_large(message));
+    }
+    let text = str::from_utf8(content)
+        .map_err(|error| InvalidRequest::new(format!("the batch is not UTF-8: {error}")))?;
+    let (mut calls, mut unanswered_ranges) = (Vec::new(), Vec::new());
+    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+    for (line_number, line) in lines.filter(|(_, line)| !line.trim_ascii().is_empty()) {
+        if calls.len() == MAX_CALL_COUNT {
+            return Err(InvalidRequest::new_too_large(format!(
+                "the batch has more than {MAX_CALL_COUNT} calls"
+            )));
+        }
+        let RequestLine(request) = parse_json(line.as_bytes())
+            .map_err(|error| InvalidRequest::new(format!("line {line_number}: {}", error.message)))?;
+        let ranges = match &request {
+            Ok(DatabaseOperation { operation: Operation::Read(read), .. }) => read.ranges.clone(),
+            _ => Vec::new(),
+        };
+        let encoded_bytes = line.len() + size_of_val(&*ranges) + codec::measure_encoding(&ranges);
+        calls.push(Call { client_tag: calls.len() as u64, encoded_bytes, request });
+        unanswered_ranges.push(Some(ranges));
+    }
+    if calls.is_empty() {
+        return Err(InvalidRequest::new("the batch is empty, expected one call per line"));
+    }
+    Ok((calls, ReplyWriter { unanswered_ranges }))
+}
+
+struct ReplyWriter {
+    /// For each call, the ranges that decide the form of its reply, or `None` once it is answered.
+    unanswered_ranges: Vec<Option<Vec<RangeRead>>>,
+}
+
+impl ReplyWriter {
+    /// Returns the memory that a batch holds until its last reply.
+    fn get_size_bytes(&self) -> usize {
+        size_of::<Exchange<Call>>() + size_of_val(&*self.unanswered_ranges)
+    }
+
+    fn refuse_unanswered(&self, refusal: &Unknown) -> Vec<Reply> {
+        let unanswered_calls = (0..).zip(&self.unanswered_ranges).filter(|(_, ranges)| ranges.is_some());
+        unanswered_calls.map(|(index, _)| Reply::new_refusal(index, refusal.clone())).collect()
+    }
+
+    /// Returns one line per reply, in a buffer that holds `reservation`.
+    fn format_replies(&mut self, replies: Vec<Reply>, mut reservation: Reservation) -> Bytes {
+        let mut output = Vec::with_capacity(replies.len() * EXPECTED_LINE_BYTES);
+        for reply in replies {
+            let ranges =
+                self.unanswered_ranges[reply.client_tag as usize].take().expect("a call has one reply");
+            let line_start = output.len();
+            write_reply(&reply, &ranges, &mut output);
+            if output.len() - line_start > MAX_UNCHECKED_LINE_BYTES
+                && output.len() > reservation.get_size_bytes()
+                && let Err(refusal) = reservation.resize_to(output.len())
+            {
+                output.truncate(line_start);
+                write_reply(&Reply::new_refusal(reply.client_tag, refusal), &[], &mut output);
+            }
+        }
+        reservation.hold_buffer(output)
+    }
+}
+
+fn write_reply(reply: &Reply, ranges: &[RangeRead], output: &mut Vec<u8>) {
+    let mut write_line = |status_code: u16, body: &dyn ToJson| {
+        write_object(output, |object| {
+            object.add_field("index", &reply.client_tag);
+            object.add_field("status_code", &u32::from(status_code));
+            object.add_optional_field("preferred_gateway", &reply.preferred_gateway.map(|node| node.0));
+            object.add_field("body", body);
+        });
+        output.push(b'\n');
+    };
+    let error = match &reply.result {
+        Ok(Response::Outcome(outcome)) => return write_line(200, outcome),
+        Ok(Response::Read(response)) => return write_line(200, &ReadReply { ranges, response }),
+        Ok(_) => ErrorReply::Unknown(Unknown::new(
+            UnknownReason::Unavailable,
+            "the shard's reply is neither an outcome nor a read result",
+        )),
+        Err(error) => error.clone().into(),
+    };
+    write_line(error.get_status_code(), &error);
+}

@@ -1,0 +1,362 @@
+//! The batching stream of gRPC and the batch route of HTTP. It is one state machine that the task of the response
+//! polls for reply batches.
+//!
+//! Each batch of requests is validated, authorized and routed from the node's copy of the catalog, and then
+//! submitted in one call. Each poll sends whatever results have arrived. So a request costs no task, future,
+//! timer or lock, and batches grow with load without a batching delay. Only a feed request, a large read and a
+//! database name that is not cached get a task, so that they do not delay the stream.
+//!
+//! Backpressure: requests are read only while replies can be sent and the [`ReplyQueue`] has capacity.
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use kuroshio_control::Access;
+use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
+use kuroshio_proto::{
+    ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
+    RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
+};
+use kuroshio_routing::{ResultSink, Submission};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, Interval, Sleep, interval, sleep};
+use tokio_util::sync::WaitForCancellationFutureOwned;
+
+use super::query::{bind_read, can_be_large, is_probably_large};
+use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
+use super::{FeedPage, Reservation, Service, Session, get_required_access};
+
+/// The memory that a routed request holds, here and in the router, besides its encoding.
+const ROUTED_OVERHEAD_BYTES: usize = 256;
+/// The same for a request with a task.
+const TASK_OVERHEAD_BYTES: usize = 4096;
+/// The requests and replies after which the task lets others on its thread run.
+const YIELD_WORK_COUNT: usize = 512;
+/// The interval at which an idle stream authenticates its token again.
+const IDLE_AUTHENTICATION_INTERVAL: Duration = Duration::from_secs(5);
+
+/// One request of a batch.
+pub struct Call {
+    /// The client's number for it.
+    pub client_tag: u64,
+    /// The size that the budget counts for it while it is in flight.
+    pub encoded_bytes: usize,
+    /// An invalid request fails alone.
+    pub request: Result<DatabaseOperation, InvalidRequest>,
+}
+
+/// A request in the form of one protocol. Decoding one at a time bounds the memory of a batch.
+pub trait EncodedCall {
+    /// Ends the stream.
+    type Error;
+
+    fn decode_call(self) -> Result<Call, Self::Error>;
+
+    /// Converts the refusal of the stream's token.
+    fn convert_refusal(refusal: Unknown) -> Self::Error;
+}
+
+/// The answer to the [`Call`] with `client_tag`.
+pub struct Reply {
+    pub client_tag: u64,
+    pub result: OperationResult,
+    pub preferred_gateway: Option<NodeId>,
+}
+
+impl Reply {
+    pub fn new_refusal(client_tag: u64, error: impl Into<RequestError>) -> Self {
+        Self { client_tag, result: Err(error.into()), preferred_gateway: None }
+    }
+}
+
+/// The replies that were ready together. A heartbeat has none.
+pub struct ReplyBatch {
+    pub replies: Vec<Reply>,
+    /// This node, while its replies name preferred gateways.
+    pub local_gateway: Option<NodeId>,
+    /// Covers `replies`.
+    pub reservation: Reservation,
+}
+
+/// The way in which an authorized request gets its result.
+enum Dispatch {
+    Routed(ShardRequest),
+    /// Routed as a `SmallRead`.
+    SmallRead(ShardRequest),
+    Read(Box<(String, ReadRequest)>),
+    Unresolved(Box<DatabaseOperation>),
+    Feed(Box<(String, ChangesRequest)>),
+}
+
+type CallBatches<C> = BoxStream<'static, Result<Vec<C>, <C as EncodedCall>::Error>>;
+
+pub struct Exchange<C: EncodedCall> {
+    service: Arc<Service>,
+    session: Session,
+    /// `None` once the client has ended its side.
+    request_batches: Option<CallBatches<C>>,
+    queue: Arc<ReplyQueue>,
+    /// The replies to the requests of the latest batch that were not admitted.
+    refusals: Vec<Reply>,
+    /// Aborted when the stream is dropped.
+    tasks: JoinSet<()>,
+    heartbeat_timer: Pin<Box<Sleep>>,
+    authentication_timer: Interval,
+    /// `None` once the node is shutting down.
+    shutdown_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
+    work_count: usize,
+    /// This node, while its replies name preferred gateways.
+    local_gateway: Option<NodeId>,
+}
+
+impl<C: EncodedCall> Exchange<C> {
+    pub fn new(service: Arc<Service>, session: Session, batches: CallBatches<C>) -> Self {
+        Self {
+            queue: Arc::new(ReplyQueue::new(service.create_reservation(&session))),
+            session,
+            request_batches: Some(batches),
+            refusals: Vec::new(),
+            tasks: JoinSet::new(),
+            heartbeat_timer: Box::pin(sleep(HEARTBEAT_INTERVAL)),
+            authentication_timer: interval(IDLE_AUTHENTICATION_INTERVAL),
+            shutdown_signal: Some(Box::pin(service.shutdown.clone().cancelled_owned())),
+            work_count: 0,
+            local_gateway: None,
+            service,
+        }
+    }
+
+    /// Handles at most one batch of requests, and returns whether there was one.
+    fn read_batch(&mut self, context: &mut Context<'_>) -> Result<bool, C::Error> {
+        let Some(batches) = self.request_batches.as_mut().filter(|_| self.queue.has_capacity()) else {
+            return Ok(false);
+        };
+        match batches.poll_next_unpin(context)? {
+            Poll::Ready(Some(batch)) => {
+                return self.handle_batch(batch).map(|()| true);
+            }
+            Poll::Ready(None) => self.request_batches = None,
+            Poll::Pending => {}
+        }
+        Ok(false)
+    }
+
+    fn handle_batch(&mut self, batch: Vec<C>) -> Result<(), C::Error> {
+        self.work_count += batch.len() + 1;
+        if self.queue.count_unanswered() == 0 {
+            self.restart_heartbeat_timer();
+        }
+        let affinity = self.service.cluster.get_gateway_affinity();
+        self.local_gateway = affinity.as_ref().and_then(|affinity| affinity.get_local_gateway());
+        let mut pending_requests = Vec::with_capacity(batch.len());
+        let mut dispatches = Vec::with_capacity(batch.len());
+        for encoded_call in batch {
+            let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
+            match request.map_err(RequestError::from).and_then(|request| self.plan_dispatch(request)) {
+                Ok(dispatch) => {
+                    let (overhead_bytes, preferred_gateway) = match &dispatch {
+                        Dispatch::Routed(request) | Dispatch::SmallRead(request) => (
+                            ROUTED_OVERHEAD_BYTES,
+                            affinity.as_ref().and_then(|affinity| affinity.choose_gateway(request.route)),
+                        ),
+                        Dispatch::Unresolved(_) | Dispatch::Read(_) | Dispatch::Feed(_) => {
+                            (TASK_OVERHEAD_BYTES, None)
+                        }
+                    };
+                    let size_bytes = encoded_bytes + overhead_bytes;
+                    let small_read = if let Dispatch::SmallRead(read) = &dispatch {
+                        Some(Box::new(read.clone()))
+                    } else {
+                        None
+                    };
+                    pending_requests.push(PendingRequest {
+                        client_tag,
+                        size_bytes,
+                        preferred_gateway,
+                        small_read,
+                    });
+                    dispatches.push(dispatch);
+                }
+                Err(error) => self.refusals.push(Reply::new_refusal(client_tag, error)),
+            }
+        }
+        match self.queue.admit_requests(&mut pending_requests) {
+            Ok(tags) => self.dispatch_requests(tags, dispatches),
+            Err(refusal) => self.refusals.extend(
+                pending_requests
+                    .iter()
+                    .map(|request| Reply::new_refusal(request.client_tag, refusal.clone())),
+            ),
+        }
+        Ok(())
+    }
+
+    fn plan_dispatch(&self, request: DatabaseOperation) -> Result<Dispatch, RequestError> {
+        if self.shutdown_signal.is_none() {
+            return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into());
+        }
+        self.session.authorize_access(&request.database, get_required_access(&request.operation))?;
+        let DatabaseOperation { database, operation } = request;
+        let record = self.service.catalog.get_cached_database(&database);
+        let record = record.map(|record| self.session.authorize_database(&record)).transpose()?;
+        Ok(match (operation, record) {
+            (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
+            (Operation::Read(read), Some(record)) if !can_be_large(&read) => {
+                Dispatch::Routed(ShardRequest::new(record.route, &Operation::Read(bind_read(&record, read))))
+            }
+            (Operation::Read(read), Some(record)) if !is_probably_large(&read) => {
+                let operation = Operation::SmallRead(bind_read(&record, read));
+                Dispatch::SmallRead(ShardRequest::new(record.route, &operation))
+            }
+            (Operation::Read(read), _) => Dispatch::Read(Box::new((database, read))),
+            (operation, Some(record)) => Dispatch::Routed(ShardRequest::new(record.route, &operation)),
+            (operation, None) => Dispatch::Unresolved(Box::new(DatabaseOperation { database, operation })),
+        })
+    }
+
+    fn dispatch_requests(&mut self, tags: Vec<u64>, dispatches: Vec<Dispatch>) {
+        while self.tasks.try_join_next().is_some() {}
+        let mut submissions = Vec::with_capacity(tags.len());
+        let mut unresolved_operations = BTreeMap::<_, Vec<_>>::new();
+        for (tag, dispatch) in tags.into_iter().zip(dispatches) {
+            match dispatch {
+                Dispatch::Read(request) => self.spawn_read(tag, request.0, request.1),
+                Dispatch::Routed(request) | Dispatch::SmallRead(request) => {
+                    submissions.push(Submission { tag, request })
+                }
+                Dispatch::Unresolved(request) => {
+                    let DatabaseOperation { database, operation } = *request;
+                    unresolved_operations.entry(database).or_default().push((tag, operation));
+                }
+                Dispatch::Feed(request) => self.spawn_feed_request(tag, request.0, request.1),
+            }
+        }
+        if !submissions.is_empty() {
+            self.service.cluster.submit_requests(
+                submissions,
+                self.service.request_timeout,
+                self.queue.clone(),
+            );
+        }
+        for (name, operations) in unresolved_operations {
+            self.spawn_resolution(name, operations);
+        }
+    }
+
+    fn spawn_feed_request(&mut self, tag: u64, name: String, request: ChangesRequest) {
+        let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
+        let reservation = service.create_reservation(&session);
+        self.tasks.spawn(async move {
+            let result = service.poll_changes(session, &name, request).await;
+            match result.map(FeedPage::into_response) {
+                Ok((page, reservation)) => {
+                    queue.deliver_result(tag, Ok(Response::Changes(page)), reservation)
+                }
+                Err(error) => queue.deliver_result(tag, Err(error), reservation),
+            }
+        });
+    }
+
+    fn spawn_read(&mut self, tag: u64, name: String, request: ReadRequest) {
+        let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
+        let mut reservation = service.create_reservation(&self.session);
+        self.tasks.spawn(async move {
+            let read = async {
+                let database = service.resolve_database(&session, &name, Access::Read).await?;
+                service.read_entries(&database, request, &mut reservation).await.map(Response::Read)
+            };
+            queue.deliver_result(tag, read.await, reservation);
+        });
+    }
+
+    /// Repeats a `request` that was answered with `ResultTooLarge`.
+    fn spawn_large_read(&mut self, tag: u64, request: &ShardRequest) {
+        let (service, queue) = (self.service.clone(), self.queue.clone());
+        let route = FencedRoute { route: request.route, max_revision: request.max_revision };
+        let operation = codec::decode(&request.operation).expect("this gateway encoded the operation");
+        let mut reservation = service.create_reservation(&self.session);
+        self.tasks.spawn(async move {
+            let result = service.fetch_large_result(route, operation, &mut reservation).await;
+            queue.deliver_result(tag, result, reservation);
+        });
+    }
+
+    fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation)>) {
+        let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
+        self.tasks.spawn(async move {
+            match service.resolve_database(&session, &name, Access::Read).await {
+                Ok(record) => {
+                    let build_submission = |(tag, operation)| Submission {
+                        tag,
+                        request: ShardRequest::new(record.route, &operation),
+                    };
+                    let submissions = operations.into_iter().map(build_submission).collect();
+                    service.cluster.submit_requests(submissions, service.request_timeout, queue);
+                }
+                Err(error) => {
+                    let result = codec::encode::<OperationResult>(&Err(error));
+                    queue.deliver_results(operations.iter().map(|(tag, _)| (*tag, result.clone())).collect());
+                }
+            }
+        });
+    }
+
+    fn take_replies(&mut self, context: &Context<'_>) -> (Vec<Reply>, Reservation) {
+        let mut replies = std::mem::take(&mut self.refusals);
+        let Deliveries { results, reservation, large_reads } = self.queue.take_deliveries(context.waker());
+        for (tag, request) in large_reads {
+            self.spawn_large_read(tag, &request);
+        }
+        replies.extend(results.into_iter().map(|(request, result)| Reply {
+            client_tag: request.client_tag,
+            result: result.into_result(),
+            preferred_gateway: request.preferred_gateway,
+        }));
+        (replies, reservation)
+    }
+
+    fn restart_heartbeat_timer(&mut self) {
+        self.heartbeat_timer.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL);
+    }
+}
+
+impl<C: EncodedCall> Stream for Exchange<C> {
+    type Item = Result<ReplyBatch, C::Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let this = &mut *self;
+        this.shutdown_signal.take_if(|signal| signal.as_mut().poll(context).is_ready());
+        let (replies, reservation) = loop {
+            if this.work_count >= YIELD_WORK_COUNT {
+                this.work_count = 0;
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            this.service.refresh_session(&mut this.session).map_err(C::convert_refusal)?;
+            let has_read_batch = this.read_batch(context)?;
+            let (replies, reservation) = this.take_replies(context);
+            if !replies.is_empty() {
+                break (replies, reservation);
+            }
+            if this.queue.count_unanswered() == 0 {
+                if this.request_batches.is_none() || this.shutdown_signal.is_none() {
+                    return Poll::Ready(None);
+                }
+            } else if this.heartbeat_timer.as_mut().poll(context).is_ready() {
+                break (replies, reservation);
+            }
+            if !has_read_batch && this.authentication_timer.poll_tick(context).is_pending() {
+                this.work_count = 0;
+                return Poll::Pending;
+            }
+        };
+        this.work_count += replies.len();
+        this.restart_heartbeat_timer();
+        Poll::Ready(Some(Ok(ReplyBatch { replies, local_gateway: this.local_gateway, reservation })))
+    }
+}
