@@ -87,7 +87,7 @@ export class Client {
 
   getMetrics(): ClientMetrics {
     checkArgumentCount("getMetrics", arguments.length, 0);
-    return { ...this.#dispatcher.metrics };
+    return this.#dispatcher.getMetrics();
   }
 
   /** Creates a database, or updates the given settings of an existing one, and returns its handle. */

@@ -1,10 +1,10 @@
 /** The operations on one database. */
 
 import { BundleBuilder } from "./bundle.js";
+import type { CallRequest } from "./call.js";
 import { appendQuery, type Dispatcher } from "./dispatcher.js";
 import { RequestError } from "./errors.js";
 import { parseFeedPosition, parseSignal, type FeedPoller, type WatchOptions } from "./feed.js";
-import type { HttpRequest } from "./http.js";
 import { copyRange, encodeKey, type Key, type KeyRange } from "./key.js";
 import {
   convertToUnknown,
@@ -44,6 +44,9 @@ import {
 import type { Entry } from "./value.js";
 
 const LIST_PAGE_ENTRY_COUNT = 1000;
+/** A larger call is sent alone, because it would delay the others of a batch. */
+const MAX_BATCHED_ENTRY_COUNT = 32;
+const MAX_BATCHED_BODY_LENGTH = 16_000;
 const MAX_WAIT_MS = 60_000n;
 
 export interface ListOptions {
@@ -76,6 +79,7 @@ export function formatDatabasePath(name: string): string {
 export class Database {
   readonly name: string;
   readonly #path: string;
+  readonly #nameText: string;
   readonly #dispatcher: Dispatcher;
   readonly #cache: ValueCache;
   readonly #feedPoller: FeedPoller;
@@ -84,6 +88,7 @@ export class Database {
   constructor(name: string, dispatcher: Dispatcher, cache: ValueCache, feedPoller: FeedPoller) {
     this.name = name;
     this.#path = formatDatabasePath(name);
+    this.#nameText = JSON.stringify(name);
     this.#dispatcher = dispatcher;
     this.#cache = cache;
     this.#feedPoller = feedPoller;
@@ -96,7 +101,7 @@ export class Database {
   ): Promise<CommitOutcome<Results>> {
     checkArgumentCount("commit", arguments.length, 2);
     if (!(bundle instanceof BundleBuilder)) throw describeMismatch("bundle", bundle, "a BundleBuilder");
-    const request = { method: "POST", path: `${this.#path}/commit`, body: bundle.formatRequest(requestId) } as const;
+    const request = this.#buildRequest("commit", bundle.formatRequest(requestId));
     return (await this.#requestOutcome(requestId, request, true)) as CommitOutcome<Results>;
   }
 
@@ -104,17 +109,33 @@ export class Database {
   async cancel(requestId: string): Promise<CommitOutcome> {
     checkArgumentCount("cancel", arguments.length, 1);
     const body = JSON.stringify({ request_id: parseString("requestId", requestId) });
-    return await this.#requestOutcome(requestId, { method: "POST", path: `${this.#path}/cancel`, body }, false);
+    const batchLine = this.#formatBatchLine("cancel", body);
+    return await this.#requestOutcome(
+      requestId,
+      { method: "POST", path: `${this.#path}/cancel`, body, batchLine },
+      false,
+    );
   }
 
   /** Returns the recorded outcome of `requestId`, or `unknown` with the reason `not_seen`. Changes nothing. */
   async lookup(requestId: string): Promise<CommitOutcome> {
     checkArgumentCount("lookup", arguments.length, 1);
     const path = `${this.#path}/requests/${encodeURIComponent(parsePathSegment("requestId", requestId))}`;
-    return await this.#requestOutcome(requestId, { method: "GET", path }, false);
+    const batchLine = this.#formatBatchLine("lookup", JSON.stringify({ request_id: requestId }));
+    return await this.#requestOutcome(requestId, { method: "GET", path, batchLine }, false);
   }
 
-  async #requestOutcome(requestId: string, request: HttpRequest, isCommit: boolean): Promise<CommitOutcome> {
+  #formatBatchLine(operation: string, body: string): string {
+    return `{"database":${this.#nameText},"${operation}":${body}}`;
+  }
+
+  #buildRequest(operation: "commit" | "read", body: string, hasSmallReply = true): CallRequest {
+    const isBatchable = hasSmallReply && body.length <= MAX_BATCHED_BODY_LENGTH;
+    const batchLine = isBatchable ? this.#formatBatchLine(operation, body) : undefined;
+    return { method: "POST", path: `${this.#path}/${operation}`, body, batchLine, database: this.name };
+  }
+
+  async #requestOutcome(requestId: string, request: CallRequest, isCommit: boolean): Promise<CommitOutcome> {
     try {
       return await this.#dispatcher.sendRequest(request, (reply: WireOutcome) => decodeOutcome(requestId, reply));
     } catch (error) {
@@ -128,8 +149,9 @@ export class Database {
   /** Reads keys and one page of each range, from one snapshot. */
   async read(request: ReadRequest): Promise<ReadResult> {
     checkArgumentCount("read", arguments.length, 1);
-    const body = formatReadRequest(request);
-    return await this.#dispatcher.sendRequest({ method: "POST", path: `${this.#path}/read`, body }, decodeReadResult);
+    const { body, maxEntryCount } = formatReadRequest(request);
+    const callRequest = this.#buildRequest("read", body, maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
+    return await this.#dispatcher.sendRequest(callRequest, decodeReadResult);
   }
 
   /** Reads one key, and returns `null` if it is absent. */

@@ -5,6 +5,7 @@
  * connection. An iterator joins the open poll if that poll's prefix covers its own. Otherwise it starts a poll of the
  * prefix that both have in common, which later iterators join. Each iterator filters the page by its own prefix. A slow
  * iterator falls behind and polls alone, so it neither delays the others nor makes the client buffer events.
+ * In an edge runtime each iterator polls alone, because a poll ends with the incoming request that started it.
  */
 
 import type { Database } from "./database.js";
@@ -12,6 +13,7 @@ import { RequestError } from "./errors.js";
 import { compareValidKeys, containsKey, copyKey, type Key } from "./key.js";
 import type { FeedEvent, FeedPage } from "./read.js";
 import { drawBackoffMs, sleepFor } from "./retry.js";
+import { HAS_SHARED_IO } from "./runtime.js";
 import { allowUndefined, describeMismatch, parseFields, parseUnsigned } from "./validation.js";
 
 const PAGE_EVENT_COUNT = 10_000;
@@ -123,7 +125,7 @@ export class FeedPoller {
     const page = pollChanges(database, { after, prefix, signal: controller.signal }).finally(close);
     const poll = { prefix, page, waiterCount: 1, close };
     // An earlier poll of `now` may have been answered before this iterator began.
-    if (after !== "now") this.#polls.set(position, poll);
+    if (after !== "now" && HAS_SHARED_IO) this.#polls.set(position, poll);
     return poll;
   }
 }

@@ -1,9 +1,10 @@
 /**
  * One HTTP exchange. It uses `fetch`, except on Node.js, where `node:http` saves about 1 ms per request
- * (journal/typescript-sdk.md). That module is loaded without an import, so bundlers for other runtimes ignore it.
+ * (journal/typescript-sdk.md).
  */
 
 import type { ClientConfig } from "./config.js";
+import { loadNodeModule } from "./runtime.js";
 
 export interface HttpRequest {
   method: "GET" | "POST" | "PUT" | "DELETE";
@@ -13,7 +14,11 @@ export interface HttpRequest {
 
 export interface HttpResponse {
   statusCode: number;
+  /** Whether the body went to the `ChunkHandler`, in which case `text` is empty. */
+  isStreamed: boolean;
   text: string;
+  gatewayId: number | undefined;
+  preferredGatewayId: number | undefined;
 }
 
 export interface Exchange {
@@ -22,7 +27,10 @@ export interface Exchange {
   abort: () => void;
 }
 
-export type StartExchange = (gatewayUrl: string, request: HttpRequest) => Exchange;
+/** Receives the parts of a successful response to a batch as they arrive. It must not throw. */
+type ChunkHandler = (text: string) => void;
+
+export type StartExchange = (gatewayUrl: string, request: HttpRequest, handleChunk?: ChunkHandler) => Exchange;
 
 /** The used part of `node:http` and `node:https`. */
 interface NodeHttp {
@@ -38,34 +46,51 @@ interface NodeRequest {
 
 interface NodeResponse {
   statusCode: number;
+  headers: Record<string, string | undefined>;
   setEncoding(encoding: "utf8"): void;
   on(event: "data" | "end", listener: (chunk: string) => void): void;
   on(event: "error", listener: (error: Error) => void): void;
 }
 
-interface Runtime {
-  process?: { getBuiltinModule?: (name: string) => NodeHttp };
-  navigator?: { userAgent?: string };
-}
-
+const LINES_MEDIA_TYPE = "application/x-ndjson";
 /** Shorter than the idle timeout of a node and of common load balancers. */
 const IDLE_SOCKET_TIMEOUT_MS = 50_000;
 
-function createNodeSender(loadModule: (name: string) => NodeHttp, headers: object): StartExchange {
-  const [http, https] = ["node:http", "node:https"].map(loadModule).map((module) => ({
+/** Returns a response whose `text` is still empty. */
+function parseHead(
+  statusCode: number,
+  getHeader: (name: string) => string | null | undefined,
+  isBatch: boolean,
+): HttpResponse {
+  const getNodeId = (name: string) => {
+    const text = getHeader(name);
+    return text ? Number(text) : undefined;
+  };
+  return {
+    statusCode,
+    isStreamed: isBatch && statusCode === 200 && getHeader("content-type")?.startsWith(LINES_MEDIA_TYPE) === true,
+    text: "",
+    gatewayId: getNodeId("kuroshio-gateway"),
+    preferredGatewayId: getNodeId("kuroshio-preferred-gateway"),
+  };
+}
+
+function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: object): StartExchange {
+  const [http, https] = modules.map((module) => ({
     module,
     agent: new module.Agent({ keepAlive: true, maxFreeSockets: Infinity, timeout: IDLE_SOCKET_TIMEOUT_MS }),
   }));
-  return (gatewayUrl, { method, path, body }) => {
+  return (gatewayUrl, { method, path, body }, handleChunk) => {
     const { module, agent } = gatewayUrl.startsWith("https:") ? https! : http!;
     let request: NodeRequest | undefined;
     const response = new Promise<HttpResponse>((resolve, reject) => {
-      request = module.request(gatewayUrl + path, { method, headers, agent }, (response) => {
-        let text = "";
-        response.setEncoding("utf8");
-        response.on("data", (chunk) => (text += chunk));
-        response.on("end", () => resolve({ statusCode: response.statusCode, text }));
-        response.on("error", reject);
+      const options = { method, headers: handleChunk ? batchHeaders : headers, agent };
+      request = module.request(gatewayUrl + path, options, (message) => {
+        const response = parseHead(message.statusCode, (name) => message.headers[name], handleChunk !== undefined);
+        message.setEncoding("utf8");
+        message.on("data", response.isStreamed ? handleChunk! : (chunk) => (response.text += chunk));
+        message.on("end", () => resolve(response));
+        message.on("error", reject);
       });
       request.on("error", reject);
       request.end(body);
@@ -74,20 +99,35 @@ function createNodeSender(loadModule: (name: string) => NodeHttp, headers: objec
   };
 }
 
+async function readChunks(body: ReadableStream<Uint8Array>, handleChunk: ChunkHandler): Promise<void> {
+  const [reader, decoder] = [body.getReader(), new TextDecoder()];
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    handleChunk(decoder.decode(chunk.value, { stream: true }));
+  }
+}
+
 export function createSender(config: ClientConfig): StartExchange {
   const headers = { authorization: `Bearer ${config.token}`, "content-type": "application/json" };
-  // Other runtimes emulate `process`, but name themselves in `navigator`, which Node.js 20 lacks.
-  const { process, navigator } = globalThis as Runtime;
-  const isNode = navigator?.userAgent?.startsWith("Node.js") ?? true;
-  if (!config.fetch && isNode && process?.getBuiltinModule) {
-    return createNodeSender((name) => process.getBuiltinModule!(name), headers);
-  }
-  return (gatewayUrl, { method, path, body }) => {
+  const batchHeaders = { ...headers, "content-type": LINES_MEDIA_TYPE };
+  const modules = config.fetch
+    ? []
+    : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name) ?? []);
+  if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders);
+  return (gatewayUrl, { method, path, body }, handleChunk) => {
     const controller = new AbortController();
     const sendRequest = async () => {
-      const init = { method, headers, body, redirect: "manual", signal: controller.signal } as const;
-      const response = await (config.fetch ?? fetch)(gatewayUrl + path, init);
-      return { statusCode: response.status, text: await response.text() };
+      const init = {
+        method,
+        headers: handleChunk ? batchHeaders : headers,
+        body,
+        redirect: "manual",
+        signal: controller.signal,
+      } as const;
+      const message = await (config.fetch ?? fetch)(gatewayUrl + path, init);
+      const response = parseHead(message.status, (name) => message.headers.get(name), handleChunk !== undefined);
+      if (response.isStreamed) await readChunks(message.body!, handleChunk!);
+      else response.text = await message.text();
+      return response;
     };
     return { response: sendRequest(), abort: () => controller.abort() };
   };

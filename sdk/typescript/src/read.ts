@@ -108,7 +108,7 @@ const RANGE_READ_FIELDS = {
   count: allowUndefined(parseBoolean),
 };
 
-function encodeRangeRead(parameter: string, read: unknown): object {
+function encodeRangeRead(parameter: string, read: unknown) {
   const fields = checkRangeBounds(parameter, parseFields(parameter, read, {}, RANGE_READ_FIELDS));
   return { ...fields, limit: fields.limit?.toString() };
 }
@@ -119,8 +119,12 @@ const READ_FIELDS = {
   consistency: parseConsistency,
 };
 
-export function formatReadRequest(request: ReadRequest): string {
-  return JSON.stringify(parseFields("request", request, {}, READ_FIELDS));
+/** Returns the body of `request`, and an upper bound of the entries in its result. */
+export function formatReadRequest(request: ReadRequest): { body: string; maxEntryCount: number } {
+  const fields = parseFields("request", request, {}, READ_FIELDS);
+  let maxEntryCount = fields.keys?.length ?? 0;
+  for (const { count, limit } of fields.ranges ?? []) maxEntryCount += count ? 0 : Number(limit ?? Infinity);
+  return { body: JSON.stringify(fields), maxEntryCount };
 }
 
 export function decodeReadResult(reply: WireReadResult): ReadResult {

@@ -32,6 +32,17 @@ function decodeError(statusCode: number, reply: WireError, token: string): Reque
   return new RequestError(reason, redactToken(message, token), { retryable, oldestSequence });
 }
 
+/** Returns `undefined`, or throws, if the parsed `reply` does not have a form of the API. */
+export function interpretReply<T>(
+  token: string,
+  statusCode: number,
+  reply: unknown,
+  decodeReply: DecodeReply<T>,
+): { result: T } | RequestError | undefined {
+  if (statusCode >= 200 && statusCode < 300) return { result: decodeReply(reply as never) };
+  return decodeError(statusCode, reply as WireError, token);
+}
+
 export function interpretResponse<T>(
   gatewayUrl: string,
   token: string,
@@ -39,10 +50,8 @@ export function interpretResponse<T>(
   decodeReply: DecodeReply<T>,
 ): { result: T } | RequestError {
   try {
-    const reply = parseJson(text);
-    if (statusCode >= 200 && statusCode < 300) return { result: decodeReply(reply as never) };
-    const error = decodeError(statusCode, reply as WireError, token);
-    if (error) return error;
+    const result = interpretReply(token, statusCode, parseJson(text), decodeReply);
+    if (result) return result;
   } catch {
     // The body is not JSON, or has another form. That is reported below.
   }
@@ -50,4 +59,16 @@ export function interpretResponse<T>(
   const message = `${gatewayUrl} answered HTTP ${statusCode} with ${quotedBody}, expected a reply of the Kuroshio API`;
   const retryable = statusCode >= 500 || statusCode === 408 || statusCode === 429;
   return new RequestError("unexpected_response", message, { retryable });
+}
+
+/** Returns the error of the calls that `response` to a batch has left unanswered. It is never an outcome. */
+export function describeBatchFailure(gatewayUrl: string, token: string, response: HttpResponse): RequestError {
+  if (response.isStreamed) {
+    const message = `the response of ${gatewayUrl} to a batch ended without the reply to this call`;
+    return new RequestError("unexpected_response", message, { retryable: true });
+  }
+  const { reason, message, retryable } = interpretResponse(gatewayUrl, token, response, () => {
+    throw new TypeError("the response to a batch is one document, expected lines");
+  }) as RequestError;
+  return new RequestError(reason, message, { retryable });
 }

@@ -31,7 +31,7 @@ export class ObservedNetwork {
   readonly fetch = async (url: string, init: RequestInit): Promise<Response> => {
     const response = await fetch(url, init);
     // A feed poll runs in the background, and a refusal is a transient state of the cluster.
-    if (/\/(read|commit)$/.test(url) && ![429, 503].includes(response.status)) this.tripCount++;
+    if (/\/(read|commit|batch)$/.test(url) && ![429, 503].includes(response.status)) this.tripCount++;
     const { pathname } = new URL(url);
     const pathSuffix = pathname.slice(pathname.lastIndexOf("/"));
     const action = this.#actions.get(pathSuffix);

@@ -88,7 +88,7 @@ export class ReadSet {
 
   /** Makes the run depend on one page of a range, and returns it. */
   async loadPage(read: RangeRead): Promise<Page> {
-    const readText = formatReadRequest({ ranges: [read] });
+    const readText = formatReadRequest({ ranges: [read] }).body;
     if (!this.#pages.has(readText)) {
       const { ranges, sequence } = await this.database.read({ ranges: [read] });
       const { entries, cursor, rangeToken } = ranges[0]!;

@@ -1,0 +1,153 @@
+/**
+ * The attempts of one call. Each sends the same body, and so the same request id. An attempt that times out stays
+ * open, so a slow reply still completes the call. A call has its own timer, because in an edge runtime a shared one
+ * would end with the incoming request that started it.
+ */
+
+import type { ResolvedConfig } from "./config.js";
+import { RequestError } from "./errors.js";
+import type { Gateway } from "./gateways.js";
+import type { HttpRequest } from "./http.js";
+import type { DecodeReply } from "./response.js";
+import { drawBackoffMs, type RetryBudget } from "./retry.js";
+
+/** A single URL can be a load balancer, behind which a new connection reaches another node. */
+const MIN_OPEN_ATTEMPT_LIMIT = 3;
+
+export interface CallRequest extends HttpRequest {
+  /** The database of a commit or a read, whose reply can name a preferred gateway. */
+  database?: string;
+  /** The request as a line of a batch, unless it must be sent alone. */
+  batchLine?: string;
+}
+
+export interface CallOptions {
+  /** The time that the node may deliberately take. It extends the attempt timeout and the total timeout. */
+  waitMs?: number;
+  /** Sends the request only once, because it is not idempotent. */
+  isSingleAttempt?: boolean;
+  signal?: AbortSignal;
+}
+
+/** An HTTP request that carries an attempt of one or more calls. */
+export interface Carrier {
+  readonly gateway: Gateway;
+  /** Records that one of its calls no longer waits for it. */
+  releaseCall(): void;
+}
+
+/** What the calls of one client share. */
+export interface CallContext {
+  readonly config: ResolvedConfig;
+  readonly retryBudget: RetryBudget;
+  sendRetry(call: Call): void;
+  removeCall(call: Call): void;
+}
+
+export class Call {
+  /** `queued` until a carrier takes the next attempt, and `waiting` between a failure or timeout and the retry. */
+  state: "queued" | "sent" | "waiting" | "finished" = "queued";
+  attemptCount = 0;
+  /** The carriers of the unanswered attempts, oldest first. */
+  readonly carriers: Carrier[] = [];
+  readonly deadlineMs: number;
+  readonly #context: CallContext;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #failureCount = 0;
+  #lastError: RequestError | undefined;
+
+  constructor(
+    context: CallContext,
+    readonly request: CallRequest,
+    readonly decodeReply: DecodeReply<unknown>,
+    private readonly options: CallOptions,
+    private readonly resolve: (result: never) => void,
+    private readonly reject: (error: unknown) => void,
+  ) {
+    this.#context = context;
+    this.deadlineMs = performance.now() + context.config.totalTimeoutMs + (options.waitMs ?? 0);
+    options.signal?.addEventListener("abort", this);
+  }
+
+  /** Handles the abort of `options.signal`. */
+  handleEvent(): void {
+    this.#failCall(this.options.signal?.reason);
+  }
+
+  startAttempt(carrier: Carrier): void {
+    this.state = "sent";
+    this.attemptCount++;
+    this.carriers.push(carrier);
+    const { isSingleAttempt, waitMs = 0 } = this.options;
+    this.#setTimer(isSingleAttempt ? Infinity : this.#context.config.attemptTimeoutMs + waitMs);
+  }
+
+  /** Handles the end of the attempt in `carrier`. The call must not be finished. */
+  handleResult(carrier: Carrier, result: { result: unknown } | RequestError, isFromNode: boolean): void {
+    carrier.gateway.isSuspected = !isFromNode;
+    if (!(result instanceof RequestError)) {
+      this.#context.retryBudget.recordAnswer(this.attemptCount > 1);
+      this.#finishCall();
+      return this.resolve(result.result as never);
+    }
+    // Another gateway may be reachable without the proxy that answered.
+    const hasUntriedGateway = !isFromNode && this.attemptCount < this.#context.config.gatewayUrls.length;
+    if (this.options.isSingleAttempt || !(result.retryable || hasUntriedGateway)) return this.#failCall(result);
+    this.carriers.splice(this.carriers.indexOf(carrier), 1);
+    carrier.releaseCall();
+    this.#lastError = result;
+    if (this.state === "queued") return;
+    if (hasUntriedGateway) this.#retryCall();
+    else this.#startBackoff();
+  }
+
+  /** Sends the call to another gateway if its latest attempt waits for `gateway`. */
+  leaveGateway(gateway: Gateway): void {
+    if (this.state === "sent" && this.carriers.at(-1)?.gateway === gateway) this.#retryCall();
+  }
+
+  #retryCall(): void {
+    const { config, retryBudget } = this.#context;
+    if (this.carriers.length >= Math.max(config.gatewayUrls.length, MIN_OPEN_ATTEMPT_LIMIT)) {
+      // The next failure of an attempt schedules the retry.
+      this.state = "waiting";
+      return this.#setTimer(Infinity);
+    }
+    if (performance.now() >= this.deadlineMs || !retryBudget.takeToken()) return this.#startBackoff();
+    this.state = "queued";
+    clearTimeout(this.#timer);
+    this.#context.sendRetry(this);
+  }
+
+  #startBackoff(): void {
+    this.state = "waiting";
+    this.#setTimer(drawBackoffMs(this.#failureCount++));
+  }
+
+  /** Schedules a retry after `delayMs`, or the call's failure if its deadline comes first. */
+  #setTimer(delayMs: number): void {
+    clearTimeout(this.#timer);
+    const remainingMs = Math.max(Math.ceil(this.deadlineMs - performance.now()), 0);
+    this.#timer = setTimeout(() => this.#handleTimer(delayMs >= remainingMs), Math.min(delayMs, remainingMs));
+  }
+
+  #handleTimer(isDeadline: boolean): void {
+    if (this.state === "sent") this.carriers.at(-1)!.gateway.isSuspected = true;
+    if (!isDeadline) return this.#retryCall();
+    const message = `no reply within ${this.#context.config.totalTimeoutMs + (this.options.waitMs ?? 0)} ms`;
+    this.#failCall(this.#lastError ?? new RequestError("timeout", message, { retryable: true }));
+  }
+
+  #failCall(error: unknown): void {
+    this.#finishCall();
+    this.reject(error);
+  }
+
+  #finishCall(): void {
+    this.state = "finished";
+    clearTimeout(this.#timer);
+    this.options.signal?.removeEventListener("abort", this);
+    for (const carrier of this.carriers) carrier.releaseCall();
+    this.#context.removeCall(this);
+  }
+}

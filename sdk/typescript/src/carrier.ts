@@ -1,0 +1,127 @@
+/** One HTTP request to a gateway: a lone call on its own route, or several calls on the batch route. */
+
+import type { Call, Carrier } from "./call.js";
+import { redactToken, RequestError } from "./errors.js";
+import type { Gateway, GatewayPool } from "./gateways.js";
+import type { Exchange, HttpResponse, StartExchange } from "./http.js";
+import { parseJson } from "./json.js";
+import { describeBatchFailure, interpretReply, interpretResponse } from "./response.js";
+
+/** Silence is counted in ticks of a timer, so that one pause of this process does not look like it. */
+const SILENCE_TICK_COUNT = 3;
+
+export interface CarrierContext {
+  readonly token: string;
+  readonly pool: GatewayPool;
+  readonly startExchange: StartExchange;
+  readonly silenceTimeoutMs: number;
+  /** Handles a `gateway` that has sent nothing for `silenceTimeoutMs`, although it got a batch with `calls`. */
+  handleSilence(gateway: Gateway, calls: Call[]): void;
+}
+
+interface ReplyLine {
+  index: number;
+  status_code: number;
+  preferred_gateway?: number;
+  body: unknown;
+}
+
+export class HttpCarrier implements Carrier {
+  readonly #context: CarrierContext;
+  readonly #exchange: Exchange;
+  /** An element is removed when its reply arrives. */
+  readonly #calls: (Call | undefined)[];
+  #unansweredCount: number;
+  #waitingCount: number;
+  #incompleteLine = "";
+  #silenceTimer: ReturnType<typeof setInterval> | undefined;
+
+  /** Sends `calls`. If there are several, each must have a `batchLine`. */
+  constructor(
+    context: CarrierContext,
+    readonly gateway: Gateway,
+    calls: Call[],
+  ) {
+    this.#context = context;
+    this.#calls = calls;
+    this.#unansweredCount = this.#waitingCount = calls.length;
+    for (const call of calls) call.startAttempt(this);
+    this.#exchange = calls.length > 1 ? this.#startBatch(calls) : context.startExchange(gateway.url, calls[0]!.request);
+    this.#exchange.response.then(
+      (response) => this.#handleResponse(response),
+      (error) => this.#handleNetworkError(error),
+    );
+  }
+
+  releaseCall(): void {
+    if (--this.#waitingCount > 0) return;
+    clearInterval(this.#silenceTimer);
+    // A response that has all its replies ends by itself, which keeps the connection.
+    if (this.#unansweredCount > 0) this.#exchange.abort();
+  }
+
+  #startBatch(calls: Call[]): Exchange {
+    const { gateway } = this;
+    let [receiptCount, tickCount] = [gateway.receiptCount, 0];
+    this.#silenceTimer = setInterval(() => {
+      if (gateway.receiptCount !== receiptCount) [receiptCount, tickCount] = [gateway.receiptCount, 0];
+      else if (++tickCount === SILENCE_TICK_COUNT) this.#context.handleSilence(gateway, calls);
+    }, this.#context.silenceTimeoutMs / SILENCE_TICK_COUNT);
+    const body = calls.map((call) => call.request.batchLine).join("\n");
+    const request = { method: "POST", path: "/v1/batch", body } as const;
+    return this.#context.startExchange(gateway.url, request, (text) => this.#handleChunk(text));
+  }
+
+  #handleChunk(text: string): void {
+    this.gateway.receiptCount++;
+    clearInterval(this.#silenceTimer);
+    const lines = text.split("\n");
+    lines[0] = this.#incompleteLine + lines[0];
+    this.#incompleteLine = lines.pop()!;
+    try {
+      for (const line of lines) if (line) this.#handleLine(parseJson(line) as ReplyLine);
+    } catch {
+      // The parser's message is omitted, because it quotes a part of the text, which can be a part of the token.
+      this.#handleNetworkError("a line of the response is not the reply to an unanswered call");
+      this.#exchange.abort();
+    }
+  }
+
+  #handleLine({ index, status_code, preferred_gateway, body }: ReplyLine): void {
+    const call = this.#calls[index];
+    const result = call && interpretReply(this.#context.token, status_code, body, call.decodeReply);
+    if (!result) throw new TypeError(`the reply with the index ${index} is invalid`);
+    this.#deliverResult(index, result, true, preferred_gateway);
+  }
+
+  #handleResponse(response: HttpResponse): void {
+    const [{ gateway }, { token }] = [this, this.#context];
+    gateway.receiptCount++;
+    gateway.nodeId = response.gatewayId ?? gateway.nodeId;
+    if (this.#waitingCount === 0) return;
+    const result =
+      this.#calls.length > 1
+        ? describeBatchFailure(gateway.url, token, response)
+        : interpretResponse(gateway.url, token, response, this.#calls[0]!.decodeReply);
+    const isFromNode = !(result instanceof RequestError) || result.reason !== "unexpected_response";
+    this.#calls.forEach((_, index) => this.#deliverResult(index, result, isFromNode, response.preferredGatewayId));
+  }
+
+  #handleNetworkError(error: unknown): void {
+    const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
+    const message = `the request to ${this.gateway.url} failed: ${redactToken(String(cause), this.#context.token)}`;
+    const failure = new RequestError("unavailable", message, { retryable: true });
+    this.#calls.forEach((_, index) => this.#deliverResult(index, failure, false));
+  }
+
+  #deliverResult(index: number, result: { result: unknown } | RequestError, isFromNode: boolean, preferredId?: number) {
+    const call = this.#calls[index];
+    if (!call) return;
+    this.#calls[index] = undefined;
+    this.#unansweredCount--;
+    if (call.state === "finished") return;
+    const { database } = call.request;
+    if (database && !(result instanceof RequestError)) this.#context.pool.recordPreference(database, preferredId);
+    call.handleResult(this, result, isFromNode);
+  }
+}

@@ -1,0 +1,99 @@
+/**
+ * The choice of a gateway.
+ *
+ * Requests rotate over the gateways. One that fails or times out is suspected: it gets new requests only if all are,
+ * until it answers a request or a readiness probe. Replies can name a database's preferred gateway, which saves a hop
+ * between two nodes. In each window a gateway gets at most twice its even share of the calls by preference, plus a
+ * number that a quiet client never reaches, so that a hot database is still spread.
+ */
+
+import type { StartExchange } from "./http.js";
+
+const PROBE_INTERVAL_MS = 1000;
+/** The table of preferred gateways starts again at this size. */
+const MAX_DATABASE_COUNT = 100_000;
+const WINDOW_MS = 100;
+const MAX_SHARE_RATIO = 2;
+const UNLIMITED_CALL_COUNT = 32;
+
+export class Gateway {
+  /** The node that last answered at `url`. */
+  nodeId: number | undefined;
+  isSuspected = false;
+  nextProbeTimeMs = 0;
+  /** Increases whenever something arrives from it. */
+  receiptCount = 0;
+  /** The calls that it got by preference in the current window. */
+  preferredCallCount = 0;
+
+  constructor(readonly url: string) {}
+}
+
+export class GatewayPool {
+  readonly gateways: readonly Gateway[];
+  readonly #startExchange: StartExchange;
+  readonly #preferredNodeIds = new Map<string, number>();
+  #rotationIndex: number;
+  #windowEndMs = 0;
+  #windowCallCount = 0;
+
+  constructor(urls: string[], startExchange: StartExchange) {
+    this.gateways = urls.map((url) => new Gateway(url));
+    this.#startExchange = startExchange;
+    this.#rotationIndex = Math.floor(Math.random() * urls.length);
+  }
+
+  /** Records the hint in a successful reply, or its absence. */
+  recordPreference(database: string, nodeId: number | undefined): void {
+    if (nodeId === undefined) return void this.#preferredNodeIds.delete(database);
+    if (this.#preferredNodeIds.size >= MAX_DATABASE_COUNT) this.#preferredNodeIds.clear();
+    this.#preferredNodeIds.set(database, nodeId);
+  }
+
+  findPreferredGateway(database: string): Gateway | undefined {
+    const nodeId = this.#preferredNodeIds.get(database);
+    if (nodeId === undefined) return undefined;
+    return this.gateways.find((gateway) => gateway.nodeId === nodeId && !gateway.isSuspected);
+  }
+
+  /** Returns the gateway for a request with `callCount` calls: `preferredGateway` within its share, or the next. */
+  chooseGateway(callCount: number, preferredGateway: Gateway | undefined): Gateway {
+    const nowMs = performance.now();
+    if (nowMs >= this.#windowEndMs) {
+      [this.#windowEndMs, this.#windowCallCount] = [nowMs + WINDOW_MS, 0];
+      for (const gateway of this.gateways) gateway.preferredCallCount = 0;
+    }
+    this.#windowCallCount += callCount;
+    const maxCallCount = UNLIMITED_CALL_COUNT + (MAX_SHARE_RATIO * this.#windowCallCount) / this.gateways.length;
+    if (preferredGateway && preferredGateway.preferredCallCount < maxCallCount) {
+      preferredGateway.preferredCallCount += callCount;
+      return preferredGateway;
+    }
+    this.#rotationIndex++;
+    return this.chooseOtherGateway([]);
+  }
+
+  /** Returns the gateway whose turn it is. It avoids first those in `busyGateways`, then the suspected ones. */
+  chooseOtherGateway(busyGateways: Gateway[]): Gateway {
+    const idleGateways = this.gateways.filter((gateway) => !busyGateways.includes(gateway));
+    const candidates = idleGateways.length > 0 ? idleGateways : this.gateways;
+    const unsuspected = candidates.filter((gateway) => !gateway.isSuspected);
+    if (unsuspected.length === 0) return candidates[this.#rotationIndex % candidates.length]!;
+    for (const gateway of candidates) {
+      if (gateway.isSuspected) this.#probeGateway(gateway);
+    }
+    return unsuspected[this.#rotationIndex % unsuspected.length]!;
+  }
+
+  #probeGateway(gateway: Gateway): void {
+    const nowMs = performance.now();
+    if (nowMs < gateway.nextProbeTimeMs) return;
+    gateway.nextProbeTimeMs = nowMs + PROBE_INTERVAL_MS;
+    const { response, abort } = this.#startExchange(gateway.url, { method: "GET", path: "/readyz" });
+    const timer = setTimeout(abort, PROBE_INTERVAL_MS);
+    void response
+      .then(({ statusCode }) => (gateway.isSuspected &&= statusCode !== 200))
+      .catch(() => undefined)
+      .finally(() => clearTimeout(timer));
+  }
+}

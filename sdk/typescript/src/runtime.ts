@@ -1,0 +1,21 @@
+/** The properties of the JavaScript runtime that the SDK depends on. */
+
+interface Runtime {
+  process?: { versions?: { node?: string }; getBuiltinModule?: (name: string) => unknown };
+  navigator?: { userAgent?: string };
+}
+
+const { process, navigator } = globalThis as Runtime;
+// Other runtimes emulate `process`, but name themselves in `navigator`, which Node.js 20 lacks.
+const runtimeName = navigator?.userAgent?.split("/")[0] ?? (process?.versions?.node ? "Node.js" : "");
+
+/**
+ * Whether timers and connections belong to the process. In an edge runtime they belong to the incoming request that
+ * created them: they end with it, and no other request may use them. An unknown runtime is treated like that.
+ */
+export const HAS_SHARED_IO = ["Node.js", "Deno", "Bun"].includes(runtimeName);
+
+/** Returns a module of Node.js 20.16 or later, without an import that a bundler would have to resolve. */
+export function loadNodeModule<Module>(name: string): Module | undefined {
+  return runtimeName === "Node.js" ? (process?.getBuiltinModule?.(name) as Module | undefined) : undefined;
+}

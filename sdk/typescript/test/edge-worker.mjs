@@ -1,0 +1,29 @@
+// The worker of edge.test.ts. All incoming requests share one client.
+import { BundleBuilder, Client, requireCommitted } from "./sdk/index.js";
+
+let client;
+
+export default {
+  async fetch(request) {
+    const { config, name, action } = await request.json();
+    client ??= new Client(config);
+    const database = client.getDatabase(name);
+    const startCommits = (key) =>
+      Array.from({ length: 10 }, () => database.commit(new BundleBuilder().addToCounter([key], 1)));
+    const readEvent = async () => Number((await database.watchChanges({ after: 0 }).next()).value.sequence);
+    switch (action) {
+      case "commit": {
+        const outcomes = await Promise.all(startCommits("counter"));
+        return Response.json(outcomes.map((outcome) => Number(requireCommitted(outcome).results[0].value)));
+      }
+      case "abandon commits":
+        startCommits("abandoned");
+        return Response.json(client.getMetrics().pendingCallCount);
+      case "watch":
+        return Response.json((await Promise.all([readEvent(), ...startCommits("counter")]))[0]);
+      case "abandon watch":
+        readEvent();
+        return Response.json(null);
+    }
+  },
+};
