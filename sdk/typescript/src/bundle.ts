@@ -1,6 +1,7 @@
 /** The bundle builder. It serializes each element at once, so later changes to an argument have no effect. */
 
-import { encodeKey, encodeRange, type Key, type KeyRange } from "./key.js";
+import { quoteString } from "./json.js";
+import { encodeKey, encodeRange, formatWireKey, type Key, type KeyRange } from "./key.js";
 import type { MutationResult } from "./outcome.js";
 import {
   checkArgumentCount,
@@ -45,8 +46,13 @@ export interface CounterBounds {
 const TTL_FIELDS = { ttlMs: parsePositive };
 const ADD_FIELDS = { min: parseSigned, max: parseSigned, clamp: parseBoolean, ...TTL_FIELDS };
 
-function encodeTtl(options: TtlOptions | undefined): string | undefined {
-  return parseOptions(options, TTL_FIELDS).ttlMs?.toString();
+/** Returns a comma and the field `name`, or nothing if `integer` is absent. */
+function formatIntegerField(name: string, integer: bigint | undefined): string {
+  return integer === undefined ? "" : `,"${name}":"${integer}"`;
+}
+
+function formatTtlField(options: TtlOptions | undefined): string {
+  return formatIntegerField("ttl_ms", parseOptions(options, TTL_FIELDS).ttlMs);
 }
 
 export function parseAddOptions(options: AddOptions | undefined): CounterBounds & { ttlMs?: bigint } {
@@ -61,19 +67,14 @@ export function parseAddOptions(options: AddOptions | undefined): CounterBounds 
   return fields;
 }
 
-/** Returns the JSON text of `fields`, which is not empty, with `value` in the field `valueName`. */
-function formatWithValue(fields: object, valueName: string, value: Value): string {
-  return `${JSON.stringify(fields).slice(0, -1)},"${valueName}":${formatValue(value)}}`;
-}
-
 /**
  * Checks and mutations that apply together or not at all. Each method changes the builder and returns it, and
  * throws a `TypeError` or `RangeError` for an invalid argument. `Results` is the tuple of the results of a chain
  * of calls; to add mutations in separate statements, start with `new BundleBuilder<MutationResult[]>()`.
  */
 export class BundleBuilder<Results extends MutationResult[] = []> {
-  readonly #checks: string[] = [];
-  readonly #mutations: string[] = [];
+  #checks = "";
+  #mutations = "";
 
   constructor() {
     checkArgumentCount("BundleBuilder", arguments.length, 0);
@@ -85,7 +86,9 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
     if (versionstamp !== null && !(typeof versionstamp === "string" && /^[\da-f]{20}$/i.test(versionstamp))) {
       throw describeMismatch("versionstamp", versionstamp, "20 hex digits, or null for an absent key");
     }
-    return this.#appendCheck({ key: encodeKey("key", key), versionstamp });
+    return this.#appendCheck(
+      `{"key":${formatWireKey("key", key)},"versionstamp":${versionstamp && `"${versionstamp}"`}}`,
+    );
   }
 
   checkAbsent(key: Key): this {
@@ -96,47 +99,48 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   /** Requires that `key` has the type and content of `value`. */
   checkEquals(key: Key, value: Value): this {
     checkArgumentCount("checkEquals", arguments.length, 2);
-    this.#checks.push(formatWithValue({ key: encodeKey("key", key) }, "equals", value));
-    return this;
+    return this.#appendCheck(`{"key":${formatWireKey("key", key)},"equals":${formatValue(value)}}`);
   }
 
   /** Requires a counter of at least `bound`. An absent key is 0. */
   checkAtLeast(key: Key, bound: Integer): this {
     checkArgumentCount("checkAtLeast", arguments.length, 2);
-    return this.#appendCheck({ key: encodeKey("key", key), at_least: parseSigned("bound", bound).toString() });
+    return this.#appendCheck(`{"key":${formatWireKey("key", key)},"at_least":"${parseSigned("bound", bound)}"}`);
   }
 
   /** Requires a counter of at most `bound`. An absent key is 0. */
   checkAtMost(key: Key, bound: Integer): this {
     checkArgumentCount("checkAtMost", arguments.length, 2);
-    return this.#appendCheck({ key: encodeKey("key", key), at_most: parseSigned("bound", bound).toString() });
+    return this.#appendCheck(`{"key":${formatWireKey("key", key)},"at_most":"${parseSigned("bound", bound)}"}`);
   }
 
   /** Requires that the keys and versionstamps that a read covered are unchanged. */
   checkRangeUnchanged(rangeToken: string): this {
     checkArgumentCount("checkRangeUnchanged", arguments.length, 1);
-    return this.#appendCheck({ range_token: parseString("rangeToken", rangeToken) });
+    return this.#appendCheck(JSON.stringify({ range_token: parseString("rangeToken", rangeToken) }));
   }
 
   /** Requires that `range` holds at most `count` keys. */
   checkCountAtMost(range: KeyRange, count: number): this {
     checkArgumentCount("checkCountAtMost", arguments.length, 2);
-    return this.#appendCheck({
-      range: encodeRange("range", range),
-      count_at_most: parseUnsigned("count", count).toString(),
-    });
+    return this.#appendCheck(
+      JSON.stringify({
+        range: encodeRange("range", range),
+        count_at_most: parseUnsigned("count", count).toString(),
+      }),
+    );
   }
 
   /** Replaces the value and the TTL of `key`. */
   setValue(key: Key, value: Value, options?: TtlOptions): BundleBuilder<[...Results, NoResult]> {
     checkArgumentCount("setValue", arguments.length, 3);
-    const fields = { op: "set", key: encodeKey("key", key), ttl_ms: encodeTtl(options) };
-    return this.#appendMutation(formatWithValue(fields, "value", value));
+    const fields = `"op":"set","key":${formatWireKey("key", key)}${formatTtlField(options)}`;
+    return this.#appendMutation(`{${fields},"value":${formatValue(value)}}`);
   }
 
   deleteKey(key: Key): BundleBuilder<[...Results, NoResult]> {
     checkArgumentCount("deleteKey", arguments.length, 1);
-    return this.#appendMutation(JSON.stringify({ op: "delete", key: encodeKey("key", key) }));
+    return this.#appendMutation(`{"op":"delete","key":${formatWireKey("key", key)}}`);
   }
 
   deleteRange(range: KeyRange): BundleBuilder<[...Results, NoResult]> {
@@ -148,27 +152,28 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   addToCounter(key: Key, amount: Integer, options?: AddOptions): BundleBuilder<[...Results, { value: bigint }]> {
     checkArgumentCount("addToCounter", arguments.length, 3);
     const { min, max, clamp, ttlMs } = parseAddOptions(options);
-    const fields = { min: min?.toString(), max: max?.toString(), clamp, ttl_ms: ttlMs?.toString() };
-    return this.#appendCounter("add", key, amount, fields);
+    const bounds = formatIntegerField("min", min) + formatIntegerField("max", max);
+    const clampField = clamp === undefined ? "" : `,"clamp":${clamp}`;
+    return this.#appendCounter("add", key, amount, bounds + clampField + formatIntegerField("ttl_ms", ttlMs));
   }
 
   /** Keeps the smaller of the counter and `amount`. An absent key takes `amount`. */
   keepMinimum(key: Key, amount: Integer, options?: TtlOptions): BundleBuilder<[...Results, { value: bigint }]> {
     checkArgumentCount("keepMinimum", arguments.length, 3);
-    return this.#appendCounter("min", key, amount, { ttl_ms: encodeTtl(options) });
+    return this.#appendCounter("min", key, amount, formatTtlField(options));
   }
 
   /** Keeps the larger of the counter and `amount`. An absent key takes `amount`. */
   keepMaximum(key: Key, amount: Integer, options?: TtlOptions): BundleBuilder<[...Results, { value: bigint }]> {
     checkArgumentCount("keepMaximum", arguments.length, 3);
-    return this.#appendCounter("max", key, amount, { ttl_ms: encodeTtl(options) });
+    return this.#appendCounter("max", key, amount, formatTtlField(options));
   }
 
   /** Sets a new key under `prefix` that sorts in commit order. The result is that key. */
   pushValue(prefix: Key, value: Value, options?: TtlOptions): BundleBuilder<[...Results, { key: Key }]> {
     checkArgumentCount("pushValue", arguments.length, 3);
-    const fields = { op: "push", prefix: encodeKey("prefix", prefix), ttl_ms: encodeTtl(options) };
-    return this.#appendMutation(formatWithValue(fields, "value", value));
+    const fields = `"op":"push","prefix":${formatWireKey("prefix", prefix)}${formatTtlField(options)}`;
+    return this.#appendMutation(`{${fields},"value":${formatValue(value)}}`);
   }
 
   /** Removes the first `count` entries under `prefix`. The result is those entries. */
@@ -183,23 +188,23 @@ export class BundleBuilder<Results extends MutationResult[] = []> {
   /** Returns the JSON body of a commit of this bundle. */
   formatRequest(requestId: string): string {
     checkArgumentCount("formatRequest", arguments.length, 1);
-    const [checks, mutations] = [this.#checks.join(), this.#mutations.join()];
-    const idText = JSON.stringify(parseString("requestId", requestId));
-    return `{"request_id":${idText},"checks":[${checks}],"mutations":[${mutations}]}`;
+    const idText = quoteString(parseString("requestId", requestId));
+    // Unlike a concatenation, `join` returns one flat string, so a call in flight keeps none of the parts alive.
+    return ['{"request_id":', idText, ',"checks":[', this.#checks, '],"mutations":[', this.#mutations, "]}"].join("");
   }
 
-  #appendCheck(check: object): this {
-    this.#checks.push(JSON.stringify(check));
+  #appendCheck(checkText: string): this {
+    this.#checks += this.#checks ? `,${checkText}` : checkText;
     return this;
   }
 
-  #appendCounter(op: string, key: Key, amount: Integer, optionFields: object) {
-    const fields = { op, key: encodeKey("key", key), amount: parseSigned("amount", amount).toString() };
-    return this.#appendMutation<{ value: bigint }>(JSON.stringify({ ...fields, ...optionFields }));
+  #appendCounter(op: string, key: Key, amount: Integer, optionFields: string) {
+    const fields = `"op":"${op}","key":${formatWireKey("key", key)},"amount":"${parseSigned("amount", amount)}"`;
+    return this.#appendMutation<{ value: bigint }>(`{${fields}${optionFields}}`);
   }
 
   #appendMutation<Result extends MutationResult>(mutationText: string): BundleBuilder<[...Results, Result]> {
-    this.#mutations.push(mutationText);
+    this.#mutations += this.#mutations ? `,${mutationText}` : mutationText;
     return this as BundleBuilder<MutationResult[]> as BundleBuilder<[...Results, Result]>;
   }
 }

@@ -102,7 +102,8 @@ export class Database {
     checkArgumentCount("commit", arguments.length, 2);
     if (!(bundle instanceof BundleBuilder)) throw describeMismatch("bundle", bundle, "a BundleBuilder");
     const request = this.#buildRequest("commit", bundle.formatRequest(requestId));
-    return (await this.#requestOutcome(requestId, request, true)) as CommitOutcome<Results>;
+    // An `await` would keep `bundle` alive during the round trip.
+    return this.#requestOutcome(requestId, request, true) as Promise<CommitOutcome<Results>>;
   }
 
   /** Returns the recorded outcome of `requestId`. If there is none, no copy of that request can commit from now on. */

@@ -25,6 +25,11 @@ const MAX_EXPANDED_ZERO_COUNT = 1000;
 /** JSON has one number type. Beyond every fixed-width integer, a number that is spelt like a float is read as one. */
 const MIN_FLOAT_MAGNITUDE = 2 ** 512;
 
+/** Like `JSON.stringify`, and faster for a string that needs no escape. */
+export function quoteString(text: string): string {
+  return UNESCAPED_STRING.test(text) ? `"${text}"` : JSON.stringify(text);
+}
+
 /** Returns the value of the JSON number `token`, or `undefined` if it is to be read as a float. */
 function parseLargeInteger(token: string): bigint | undefined {
   const number = Number(token);
@@ -72,9 +77,8 @@ export function formatDocument(parameter: string, document: unknown, shouldSortF
     `${parameter} contains ${description} at the path ${JSON.stringify(path)}, expected ${expected}`;
 
   const formatString = (text: string): string => {
-    if (UNESCAPED_STRING.test(text)) return `"${text}"`;
     if (!text.isWellFormed()) throw new TypeError(describeInvalidPart("a lone surrogate", "well-formed strings"));
-    return JSON.stringify(text);
+    return quoteString(text);
   };
   const formatChild = (name: string | number, child: unknown): string => {
     path.push(name);

@@ -1,6 +1,7 @@
 /** Keys and ranges: their JSON forms, and the order in which the server sorts them. */
 
 import { compareBytes, compareText, decodeBase64, encodeBase64 } from "./bytes.js";
+import { quoteString } from "./json.js";
 import { createArrayParser, describeMismatch, isOrdinaryObject, parseFields, parseString } from "./validation.js";
 
 /**
@@ -74,6 +75,19 @@ function encodePart(parameter: string, part: unknown): WireKey[number] {
 /** Validates a key. Equal keys have equal JSON text in the returned form. */
 export const encodeKey = createArrayParser(encodePart);
 export const encodeKeys = createArrayParser(encodeKey);
+
+/** Returns `JSON.stringify(encodeKey(parameter, key))`, without the copy for a key of strings and numbers. */
+export function formatWireKey(parameter: string, key: unknown): string {
+  if (!Array.isArray(key)) throw describeMismatch(parameter, key, "an array");
+  let text = "";
+  for (const part of key as unknown[]) {
+    if (text) text += ",";
+    if (typeof part === "string" && part.isWellFormed()) text += quoteString(part);
+    else if (typeof part === "number" && isSafeNumber(part)) text += part;
+    else return JSON.stringify(encodeKey(parameter, key));
+  }
+  return `[${text}]`;
+}
 
 export function decodeKey(key: WireKey): Key {
   return key.map((part) => {

@@ -80,14 +80,15 @@ export type WireOutcome = { sequence: WireInteger; time_ms: number } & (
 
 /** Throws if `reply` is not a recorded outcome. */
 export function decodeOutcome(requestId: string, reply: WireOutcome): Committed | Rejected {
-  const common = { requestId, sequence: BigInt(reply.sequence), timeMs: reply.time_ms };
+  const sequence = BigInt(reply.sequence);
+  const timeMs = reply.time_ms;
   switch (reply.status) {
     case "committed": {
       const results = reply.results.map(({ value, key, entries }): MutationResult => {
         if (value) return { value: decodeValue(value) as bigint };
         return key ? { key: decodeKey(key) } : entries ? { entries: entries.map(decodeEntry) } : {};
       });
-      return { status: reply.status, ...common, versionstamp: reply.versionstamp, results };
+      return { status: reply.status, requestId, sequence, timeMs, versionstamp: reply.versionstamp, results };
     }
     case "not_committed": {
       const failedChecks = reply.failed_checks.map(({ index, entry }) => ({
@@ -95,7 +96,7 @@ export function decodeOutcome(requestId: string, reply: WireOutcome): Committed 
         entry: entry && decodeEntry(entry),
       }));
       const mutationIndex = reply.mutation_index;
-      return { status: reply.status, reason: reply.reason, ...common, failedChecks, mutationIndex };
+      return { status: reply.status, reason: reply.reason, requestId, sequence, timeMs, failedChecks, mutationIndex };
     }
     default:
       throw new TypeError("status is neither committed nor not_committed");

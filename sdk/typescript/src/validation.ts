@@ -51,15 +51,19 @@ export function parseFields<Required extends FieldParsers, Optional extends Fiel
     throw new TypeError(`${parameter} has the unknown field ${name}, expected only ${expected}`);
   }
   const fields: Record<string, unknown> = {};
-  for (const [name, parseField] of Object.entries({ ...required, ...optional })) {
-    if (name in required || name in value) fields[name] = parseField(`${parameter}.${name}`, value[name]);
+  for (const name of Object.keys(required)) fields[name] = required[name]!(`${parameter}.${name}`, value[name]);
+  for (const name of Object.keys(optional)) {
+    if (name in value) fields[name] = optional[name]!(`${parameter}.${name}`, value[name]);
   }
   return fields as ParsedFields<Required> & Partial<ParsedFields<Optional>>;
 }
 
 /** Parses a last argument that may be omitted. */
-export function parseOptions<Optional extends FieldParsers>(options: unknown, optional: Optional) {
-  return parseFields("options", options === undefined ? {} : options, {}, optional);
+export function parseOptions<Optional extends FieldParsers>(
+  options: unknown,
+  optional: Optional,
+): Partial<ParsedFields<Optional>> {
+  return options === undefined ? {} : parseFields("options", options, {}, optional);
 }
 
 /** For a parameter whose default cannot widen a range or drop a check, bound or TTL. */

@@ -4,14 +4,14 @@
  */
 
 import { parseJson } from "../json.js";
-import { decodeKey, encodeKey, type Key, type WireKey } from "../key.js";
+import { decodeKey, formatWireKey, type Key, type WireKey } from "../key.js";
 import { decodeValue, type Value, type WireValue } from "../value.js";
 
 export type KeyText = string;
 export type ValueText = string;
 
 export function formatKey(key: Key): KeyText {
-  return JSON.stringify(encodeKey("key", key));
+  return formatWireKey("key", key);
 }
 
 export function parseKey(text: KeyText): Key {
