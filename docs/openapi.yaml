@@ -69,13 +69,7 @@ paths:
       summary: Returns the recorded outcome. If there is none, records a cancellation.
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [request_id]
-              properties: {request_id: {$ref: "#/components/schemas/RequestId"}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         default: {$ref: "#/components/responses/Error"}
@@ -91,7 +85,26 @@ paths:
       responses:
         "200":
           description: One result per key and per range.
+          headers:
+            Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
+            Kuroshio-Preferred-Gateway: {$ref: "#/components/headers/PreferredGateway"}
           content: {application/json: {schema: {$ref: "#/components/schemas/ReadReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/batch:
+    post:
+      operationId: runBatch
+      summary: Runs up to 1,024 independent calls concurrently.
+      requestBody:
+        required: true
+        description: One call per line, in at most 1 MiB.
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchCall"}}}
+      responses:
+        "200":
+          description: One line per call, sent when its reply is ready. The first line can be empty.
+          headers:
+            Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchReply"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/databases/{name}/changes:
@@ -442,9 +455,16 @@ components:
       schema: {type: integer, minimum: 0}
     TokenId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
 
+  headers:
+    Gateway: {description: "The id of the answering node, if it names preferred gateways.", schema: {type: integer}}
+    PreferredGateway: {description: "The id of the database's preferred gateway, if it has one.", schema: {type: integer}}
+
   responses:
     Outcome:
       description: The final outcome, which is not necessarily committed.
+      headers:
+        Kuroshio-Gateway: {$ref: "#/components/headers/Gateway"}
+        Kuroshio-Preferred-Gateway: {$ref: "#/components/headers/PreferredGateway"}
       content:
         application/json:
           schema: {oneOf: [$ref: "#/components/schemas/Committed", $ref: "#/components/schemas/Rejected"]}
@@ -772,6 +792,40 @@ components:
                   exact: {type: boolean}
                   cursor: {type: string}
                   range_token: {type: string}
+
+    OutcomeRequest:
+      type: object
+      additionalProperties: false
+      required: [request_id]
+      properties: {request_id: {$ref: "#/components/schemas/RequestId"}}
+
+    BatchCall:
+      type: object
+      additionalProperties: false
+      required: [database]
+      minProperties: 2
+      maxProperties: 2
+      properties:
+        database: {$ref: "#/components/schemas/DatabaseName"}
+        commit: {$ref: "#/components/schemas/Bundle"}
+        cancel: {$ref: "#/components/schemas/OutcomeRequest"}
+        lookup: {$ref: "#/components/schemas/OutcomeRequest"}
+        read: {$ref: "#/components/schemas/ReadRequest"}
+
+    BatchReply:
+      type: object
+      additionalProperties: false
+      required: [index, status_code, body]
+      properties:
+        index: {type: integer, minimum: 0}
+        status_code: {type: integer}
+        preferred_gateway: {type: integer}
+        body:
+          anyOf:
+            - $ref: "#/components/schemas/Committed"
+            - $ref: "#/components/schemas/Rejected"
+            - $ref: "#/components/schemas/ReadReply"
+            - $ref: "#/components/schemas/Error"
 
     FeedEvent:
       type: object

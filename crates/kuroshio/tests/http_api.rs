@@ -126,12 +126,33 @@ async fn server_agrees_with_the_openapi_file() {
     check_bundles(&client).await;
     check_reads(&client).await;
     check_feed(&client).await;
+    check_batch(&client).await;
     check_errors(&client).await;
     check_unknown_query_parameters(&client).await;
     check_tokens(&client).await;
     check_cluster(&client).await;
     let operations = client.list_operations().map(|(_, _, operation)| operation["operationId"].to_string());
     assert_eq!(client.succeeded_operations.take(), operations.collect());
+}
+
+/// Sends the example of `api.md`, and a read.
+async fn check_batch(client: &ValidatingClient) {
+    const MEDIA_TYPE: &str = "application/x-ndjson";
+    let operation = client.find_operation("POST", "/v1/batch").unwrap();
+    let example_calls = REFERENCE_TEXT.lines().filter(|line| line.starts_with(r#"{"database": "#));
+    let calls = Vec::from_iter(example_calls.chain([r#"{"database": "game", "read": {"keys": [["a"]]}}"#]));
+    let file = &client.cluster.file;
+    let request = client.cluster.http.post(format!("{}/v1/batch", file.nodes[0].url));
+    let response = request.bearer_auth(&file.admin_token).body(calls.join("\n")).send().await.unwrap();
+    let text = response.text().await.unwrap();
+    let replies = Vec::from_iter(text.trim_start().lines());
+    assert!(replies.len() == 3 && text.contains(r#""status":"committed""#), "the response is {text}");
+    for (description, lines) in [(&operation["requestBody"], calls), (&operation["responses"]["200"], replies)] {
+        for line in lines {
+            client.validate_content(description, MEDIA_TYPE, &serde_json::from_str(line).unwrap());
+        }
+    }
+    client.succeeded_operations.borrow_mut().insert(operation["operationId"].to_string());
 }
 
 async fn check_unknown_query_parameters(client: &ValidatingClient) {
