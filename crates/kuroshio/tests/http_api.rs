@@ -147,7 +147,9 @@ async fn check_batch(client: &ValidatingClient) {
     let text = response.text().await.unwrap();
     let replies = Vec::from_iter(text.trim_start().lines());
     assert!(replies.len() == 3 && text.contains(r#""status":"committed""#), "the response is {text}");
-    for (description, lines) in [(&operation["requestBody"], calls), (&operation["responses"]["200"], replies)] {
+    for (description, lines) in
+        [(&operation["requestBody"], calls), (&operation["responses"]["200"], replies)]
+    {
         for line in lines {
             client.validate_content(description, MEDIA_TYPE, &serde_json::from_str(line).unwrap());
         }
