@@ -49,8 +49,11 @@ export class Call {
   state: "queued" | "sent" | "waiting" | "finished" = "queued";
   attemptCount = 0;
   /** The carriers of the unanswered attempts, oldest first. */
-  readonly carriers: Carrier[] = [];
+  carriers: readonly Carrier[] = [];
   readonly deadlineMs: number;
+  /** The links of the `CallList`. */
+  previous: Call | undefined;
+  next: Call | undefined;
   readonly #context: CallContext;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #failureCount = 0;
@@ -77,7 +80,8 @@ export class Call {
   startAttempt(carrier: Carrier): void {
     this.state = "sent";
     this.attemptCount++;
-    this.carriers.push(carrier);
+    // `push` would allocate room for 17 elements.
+    this.carriers = this.carriers.length === 0 ? [carrier] : [...this.carriers, carrier];
     const { isSingleAttempt, waitMs = 0 } = this.options;
     this.#setTimer(isSingleAttempt ? Infinity : this.#context.config.attemptTimeoutMs + waitMs);
   }
@@ -93,7 +97,7 @@ export class Call {
     // Another gateway may be reachable without the proxy that answered.
     const hasUntriedGateway = !isFromNode && this.attemptCount < this.#context.config.gatewayUrls.length;
     if (this.options.isSingleAttempt || !(result.retryable || hasUntriedGateway)) return this.#failCall(result);
-    this.carriers.splice(this.carriers.indexOf(carrier), 1);
+    this.carriers = this.carriers.filter((other) => other !== carrier);
     carrier.releaseCall();
     this.#lastError = result;
     if (this.state === "queued") return;

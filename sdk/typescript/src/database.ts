@@ -136,15 +136,14 @@ export class Database {
     return { method: "POST", path: `${this.#path}/${operation}`, body, batchLine, database: this.name };
   }
 
-  async #requestOutcome(requestId: string, request: CallRequest, isCommit: boolean): Promise<CommitOutcome> {
-    try {
-      return await this.#dispatcher.sendRequest(request, (reply: WireOutcome) => decodeOutcome(requestId, reply));
-    } catch (error) {
+  #requestOutcome(requestId: string, request: CallRequest, isCommit: boolean): Promise<CommitOutcome> {
+    const decodeReply = (reply: WireOutcome) => decodeOutcome(requestId, reply);
+    return this.#dispatcher.sendRequest(request, decodeReply).catch((error: unknown): CommitOutcome => {
       if (!(error instanceof RequestError)) throw error;
       // An invalid cancellation or lookup proves nothing about the commit that it asks about.
       if (!isCommit || error.status === "unknown") return convertToUnknown(requestId, error);
       return { status: "not_committed", requestId, reason: "invalid_request", message: error.message };
-    }
+    });
   }
 
   /** Reads keys and one page of each range, from one snapshot. */

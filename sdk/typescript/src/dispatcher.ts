@@ -1,6 +1,7 @@
 /** The unfinished calls of a client. Nothing runs while there is none. */
 
 import { Batcher } from "./batcher.js";
+import { CallList } from "./call-list.js";
 import { Call, type CallContext, type CallOptions, type CallRequest } from "./call.js";
 import type { ResolvedConfig } from "./config.js";
 import { RequestError } from "./errors.js";
@@ -27,8 +28,7 @@ export class Dispatcher implements CallContext {
   readonly retryBudget: RetryBudget;
   readonly #pool: GatewayPool;
   readonly #batcher: Batcher;
-  /** In the order of their start. */
-  readonly #calls = new Set<Call>();
+  readonly #calls = new CallList();
   #callCount = 0;
   #retryCount = 0;
 
@@ -61,7 +61,7 @@ export class Dispatcher implements CallContext {
       }
       const call = new Call(this, request, decodeReply, options, resolve, reject);
       this.#callCount++;
-      this.#calls.add(call);
+      this.#calls.addCall(call);
       if (request.batchLine) this.#batcher.pendingCount++;
       this.#batcher.sendCall(call);
     });
@@ -73,7 +73,7 @@ export class Dispatcher implements CallContext {
   }
 
   removeCall(call: Call): void {
-    if (this.#calls.delete(call) && call.request.batchLine) this.#batcher.pendingCount--;
+    if (this.#calls.removeCall(call) && call.request.batchLine) this.#batcher.pendingCount--;
   }
 
   /** An edge runtime drops the timers and the I/O of an incoming request that has ended, so its calls never finish. */
