@@ -43,9 +43,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (rate, duration_s): (f64, f64) = (rate.parse()?, duration_s.parse()?);
     let client = Client::connect(ClientConfig::new(urls.split(','), env::var("KUROSHIO_TOKEN")?)).await?;
     let database = client.get_database(name);
-    for player in 0..PLAYER_COUNT {
-        let bundle = BundleBuilder::new().add_to_counter(key!["gold", player], 1 << 40);
-        commit_bundle(&database, bundle.set_value(key!["profile", player], "x".repeat(100))).await;
+    for (prefix, value) in [("gold", Value::from(1_i64 << 40)), ("profile", "x".repeat(100).into())] {
+        let set_key = |bundle: BundleBuilder, player| bundle.set_value(key![prefix, player], value.clone());
+        commit_bundle(&database, (0..PLAYER_COUNT).fold(BundleBuilder::new(), set_key)).await;
     }
     println!("ready");
 

@@ -40,9 +40,10 @@ function waitForTick(): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, 1));
 }
 
-for (let player = 0; player < PLAYER_COUNT; player++) {
-  const bundle = new BundleBuilder().addToCounter(["gold", player], 2 ** 40);
-  requireCommitted(await database.commit(bundle.setValue(["profile", player], "x".repeat(100))));
+for (const [prefix, value] of Object.entries({ gold: 2n ** 40n, profile: "x".repeat(100) })) {
+  const bundle = new BundleBuilder();
+  for (let player = 0; player < PLAYER_COUNT; player++) bundle.setValue([prefix, player], value);
+  requireCommitted(await database.commit(bundle));
 }
 console.log("ready");
 
