@@ -10,12 +10,12 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardReply};
+use kuroshio_proto::{NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply};
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
     Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
     encode_control_message, encode_replica_message, encode_reply, is_bulk_request, is_ok_result,
-    is_result_message, is_tenant_commit,
+    is_result_message,
 };
 use kuroshio_storage::{LogReader, StateStore};
 use parking_lot::Mutex;
@@ -75,7 +75,7 @@ impl NodeCore {
         for (index, submissions) in group_by_index(submissions, get_index) {
             self.update_router(now, index, outputs, |router| {
                 for Submission { tag, request } in submissions {
-                    let commit_start = is_tenant_commit(&request)
+                    let commit_start = (request.class == RequestClass::Commit)
                         .then_some((request.route.shard.get_region(), now.monotonic_us));
                     let caller = Caller { sink: sink.clone(), tag, commit_start };
                     router.submit_request(now, caller, request, timeout.as_micros() as u64);

@@ -5,6 +5,7 @@
 //! an enum variant by its index. Add variants at the end of an enum, and never reorder fields.
 
 mod bundle;
+mod class;
 pub mod codec;
 mod counter;
 mod error;
@@ -25,6 +26,7 @@ mod validation;
 mod value;
 
 pub use bundle::*;
+pub use class::RequestClass;
 pub use error::*;
 pub use feed::*;
 pub use identifier::*;

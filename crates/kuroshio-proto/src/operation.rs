@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Bundle, BundleHash, ChangesRequest, ChangesResponse, Consistency, DatabaseId, Forwarding, MoveStatus,
-    MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestError, RequestId, ShardId, codec,
+    MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError, RequestId, ShardId,
+    codec,
 };
 
 /// An operation on one database, or on the shard itself.
@@ -223,6 +224,10 @@ pub struct ShardRequest {
     /// The highest revision of the database that the sender is authorized for. A higher one belongs to a later
     /// database of the same name, which answers `PermissionDenied`.
     pub max_revision: Option<u64>,
+    /// The class of the operation, which forwarding does not change.
+    pub class: RequestClass,
+    /// The time for which the sender still waits. A router sets it for each transmission.
+    pub timeout_ms: u32,
     /// Whether a follower may answer.
     pub allows_follower: bool,
     /// The time for which the shard may hold the request by design, which delays retransmission.
@@ -255,7 +260,9 @@ impl ShardRequest {
             Operation::Changes(changes) | Operation::SmallChanges(changes) => (false, changes.wait_ms),
             _ => (false, 0),
         };
-        Self { route, max_revision, allows_follower, wait_ms, operation: codec::encode(operation) }
+        let (class, operation) =
+            (RequestClass::from_operation(route.database, operation), codec::encode(operation));
+        Self { route, max_revision, class, timeout_ms: u32::MAX, allows_follower, wait_ms, operation }
     }
 
     /// Addresses the request to the shard that a [`ShardReply::Moved`] named.

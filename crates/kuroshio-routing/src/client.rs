@@ -77,6 +77,11 @@ pub fn decode_result(encoded_result: &[u8]) -> OperationResult {
     })
 }
 
+/// Returns whether an encoded `OperationResult` is `Ok`, without decoding its content.
+pub fn is_ok_result(encoded_result: &[u8]) -> bool {
+    matches!(codec::decode_prefix::<Result<(), ()>>(encoded_result), Ok((Ok(()), _)))
+}
+
 struct OneshotSink(Mutex<Option<oneshot::Sender<Bytes>>>);
 
 impl ResultSink for OneshotSink {

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use kuroshio_proto::codec::{self, DecodeError};
-use kuroshio_proto::{Forwarding, NodeId, Route, ShardId, ShardReply, ShardRequest};
+use kuroshio_proto::{Forwarding, NodeId, RequestClass, Route, ShardId, ShardReply, ShardRequest};
 use serde::{Deserialize, Serialize};
 
 /// An upper bound on the size of every header but `Group`.
-const HEADER_CAPACITY_BYTES: usize = 48;
+const HEADER_CAPACITY_BYTES: usize = 56;
 /// The size above which a request that waits by design is a bulk transfer.
 const BULK_REQUEST_BYTES: usize = 128 * 1024;
 
@@ -24,8 +24,6 @@ pub(crate) struct GroupView {
 /// Asks the receiver to find the leader on the sender's behalf.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Relay {
-    /// The time after which the sender no longer waits.
-    pub timeout_ms: u32,
     /// The number of routers that the request has passed.
     pub hop_count: u8,
 }
@@ -40,6 +38,8 @@ pub(crate) enum Header {
         relay: Option<Relay>,
         route: Route,
         max_revision: Option<u64>,
+        class: RequestClass,
+        timeout_ms: u32,
         allows_follower: bool,
         wait_ms: u32,
     },
@@ -140,8 +140,10 @@ pub fn decode_message(mut message: Bytes) -> Result<Message, DecodeError> {
 }
 
 pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> Bytes {
-    let ShardRequest { route, max_revision, allows_follower, wait_ms, ref operation } = *request;
-    Header::Request { token, relay, route, max_revision, allows_follower, wait_ms }.encode_message(operation)
+    let ShardRequest { route, max_revision, class, timeout_ms, allows_follower, wait_ms, ref operation } =
+        *request;
+    Header::Request { token, relay, route, max_revision, class, timeout_ms, allows_follower, wait_ms }
+        .encode_message(operation)
 }
 
 fn announce_large_result(token: u64, result: &[u8]) -> Option<Bytes> {

@@ -46,6 +46,12 @@ struct Network {
     results: BTreeMap<u64, (u64, Bytes)>,
 }
 
+/// Returns a commit whose operation is replaced by the number of its `caller`.
+fn build_request(route: Route, caller: u64) -> ShardRequest {
+    let request = ShardRequest::new(route, &Operation::Describe);
+    ShardRequest { class: RequestClass::Commit, operation: codec::encode(&caller), ..request }
+}
+
 impl Network {
     fn new(config: RouterConfig) -> Self {
         let mut network = Self::default();
@@ -86,13 +92,7 @@ impl Network {
 
     fn submit_request(&mut self, node: NodeId, caller: u64, allows_follower: bool) {
         let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
-        let request = ShardRequest {
-            route,
-            max_revision: None,
-            allows_follower,
-            wait_ms: 0,
-            operation: codec::encode(&caller),
-        };
+        let request = ShardRequest { allows_follower, ..build_request(route, caller) };
         let now = self.now;
         self.get_router(node).submit_request(now, caller, request, TIMEOUT_US);
     }
@@ -301,13 +301,7 @@ fn poll_of_a_system_database_causes_no_message_until_its_reply_is_overdue() {
         let mut network = Network::new(build_config());
         let router = network.get_router(node);
         let route = Route { shard: SHARD, database: DatabaseId::CATALOG };
-        let request = ShardRequest {
-            route,
-            max_revision: None,
-            allows_follower: false,
-            wait_ms: 3000,
-            operation: Bytes::new(),
-        };
+        let request = ShardRequest { class: RequestClass::Feed, wait_ms: 3000, ..build_request(route, 1) };
         router.submit_request(Now::default(), 1, request, TIMEOUT_US);
         assert_eq!(router.take_outputs().len(), 1);
         let mut has_output_at = |time_ms: u64| {
@@ -362,13 +356,7 @@ fn overloaded_database_leaves_memory_for_another() {
     let refused_count = router.get_metrics().refused_count;
     assert!((100..200).contains(&refused_count), "refused_count is {refused_count}");
     let route = Route { shard: SHARD, database: DatabaseId(DatabaseId::FIRST_TENANT.0 + 1) };
-    let request = ShardRequest {
-        route,
-        max_revision: None,
-        allows_follower: false,
-        wait_ms: 0,
-        operation: codec::encode(&200u64),
-    };
+    let request = build_request(route, 200);
     router.submit_request(Now::default(), 200, request, TIMEOUT_US);
     assert_eq!(router.get_metrics().refused_count, refused_count);
     network.run_for_ms(200);

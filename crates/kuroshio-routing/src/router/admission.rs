@@ -33,7 +33,7 @@ impl<C> Router<C> {
         relay: Option<Relay>,
         request: ShardRequest,
     ) {
-        let Some(Relay { timeout_ms, hop_count }) = relay else {
+        let Some(Relay { hop_count }) = relay else {
             if self.shards.get(&request.route.shard).is_some_and(|state| state.local_view.is_some()) {
                 self.outputs.push(RouterOutput::Request(address, request));
             } else {
@@ -43,13 +43,8 @@ impl<C> Router<C> {
         };
         if hop_count <= MAX_HOP_COUNT && self.relayed_addresses.insert(address) {
             self.metrics.relayed_count += 1;
-            self.admit_request(
-                now_us,
-                Origin::Gateway(address),
-                request,
-                u64::from(timeout_ms) * 1000,
-                hop_count,
-            );
+            let timeout_us = u64::from(request.timeout_ms) * 1000;
+            self.admit_request(now_us, Origin::Gateway(address), request, timeout_us, hop_count);
         }
     }
 

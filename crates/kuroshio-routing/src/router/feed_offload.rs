@@ -4,9 +4,8 @@
 //! replication. After a large page, a shard's polls therefore try a follower of this region first. A follower without
 //! the next event refuses at once, and the poll goes to the leader. An idle feed never takes that extra hop.
 
-use kuroshio_proto::NodeId;
+use kuroshio_proto::{NodeId, RequestClass};
 
-use super::peek::is_tenant_feed_poll;
 use super::{Pending, Router, Target};
 
 /// The time after a large page for which polls try a follower.
@@ -32,7 +31,7 @@ impl<C> Router<C> {
     pub(super) fn choose_feed_follower(&mut self, now_us: u64, token: u64, target: Target) -> Option<NodeId> {
         let Target::Replica(leader) = target else { return None };
         let Pending { ref request, send_count, resend_at_us, .. } = self.pending[&token];
-        if !is_tenant_feed_poll(request) {
+        if request.class != RequestClass::Feed {
             return None;
         }
         let state = self.shards.get_mut(&request.route.shard)?;

@@ -3,7 +3,6 @@
 mod admission;
 mod feed_offload;
 mod leaders;
-mod peek;
 mod replies;
 mod timeouts;
 mod transmission;
@@ -22,7 +21,6 @@ use kuroshio_proto::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::feed_offload::FeedOffload;
-pub use self::peek::{is_ok_result, is_tenant_commit};
 use self::windows::{Permit, Windows};
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
@@ -252,9 +250,25 @@ impl<C> Router<C> {
             Header::Request { relay, route, .. }
                 if !self.knows_removed_nodes && (relay.is_some() || route.shard != ShardId::CATALOG) => {}
             Header::Ping if !self.knows_removed_nodes => {}
-            Header::Request { token, relay, route, max_revision, allows_follower, wait_ms } => {
-                let request =
-                    ShardRequest { route, max_revision, allows_follower, wait_ms, operation: payload };
+            Header::Request {
+                token,
+                relay,
+                route,
+                max_revision,
+                class,
+                timeout_ms,
+                allows_follower,
+                wait_ms,
+            } => {
+                let request = ShardRequest {
+                    route,
+                    max_revision,
+                    class,
+                    timeout_ms,
+                    allows_follower,
+                    wait_ms,
+                    operation: payload,
+                };
                 self.handle_request(now_us, ReplyAddress { node: sender, token }, relay, request);
             }
             Header::Done { token, leader } => self.handle_result(now_us, sender, token, leader, payload),

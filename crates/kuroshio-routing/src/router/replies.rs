@@ -1,10 +1,9 @@
 //! Handles the replies to pending requests, and returns results to their origin.
 
 use bytes::Bytes;
-use kuroshio_proto::{Forwarding, NodeId, Now, ReplyAddress, ShardReply};
+use kuroshio_proto::{Forwarding, NodeId, Now, ReplyAddress, RequestClass, ShardReply};
 
 use super::admission::{get_memory_bytes, get_share_index};
-use super::peek::is_tenant_feed_poll;
 use super::window::Completion;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::message::encode_result;
@@ -39,7 +38,7 @@ impl<C> Router<C> {
             _ if state.leader == Some(sender) => state.last_reply_us = now_us,
             _ => {}
         }
-        if result.len() >= self.config.large_feed_page_bytes && is_tenant_feed_poll(&request) {
+        if result.len() >= self.config.large_feed_page_bytes && request.class == RequestClass::Feed {
             state.feed_offload.record_large_page(now_us);
         }
         let known_leader = state.leader;

@@ -49,6 +49,8 @@ impl<C> Router<C> {
         let feed_follower = self.choose_feed_follower(now_us, token, target);
         let target = feed_follower.map_or(target, Target::Replica);
         let pending = self.pending.get_mut(&token).expect("only a pending request is transmitted");
+        let timeout_ms = pending.deadline_us.saturating_sub(now_us).div_ceil(1000);
+        pending.request.timeout_ms = u32::try_from(timeout_ms).unwrap_or(u32::MAX);
         let follower_request =
             feed_follower.map(|_| ShardRequest { allows_follower: true, ..pending.request.clone() });
         let request = follower_request.as_ref().unwrap_or(&pending.request);
@@ -62,9 +64,7 @@ impl<C> Router<C> {
             }
             Target::Replica(peer) => (peer, None, DIRECT_RESEND_US / 2, wait_us),
             Target::Ingress(peer) => {
-                let timeout_ms =
-                    u32::try_from(pending.deadline_us.saturating_sub(now_us) / 1000).unwrap_or(u32::MAX);
-                let relay = Relay { timeout_ms, hop_count: pending.hop_count + 1 };
+                let relay = Relay { hop_count: pending.hop_count + 1 };
                 let mut hold_us = get_poll_check_us(request);
                 let allowance_bytes = &mut self.ingresses.get_peer(peer).allowance_bytes;
                 *allowance_bytes = allowance_bytes.map(|bytes| bytes.saturating_sub(request.operation.len()));

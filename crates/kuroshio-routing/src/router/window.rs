@@ -17,8 +17,7 @@ use std::collections::VecDeque;
 
 use kuroshio_proto::{RequestError, UnknownReason};
 
-use super::is_ok_result;
-use crate::decode_result;
+use crate::{decode_result, is_ok_result};
 
 const ROUND_US: u64 = 100_000;
 /// The queue delay at which a database is held that has all requests in flight, and one that has none. The requests

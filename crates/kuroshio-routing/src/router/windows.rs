@@ -5,11 +5,10 @@
 
 use bytes::Bytes;
 use kuroshio_budget::SHARE_COUNT;
-use kuroshio_proto::{RegionId, ShardId, ShardRequest, UnknownReason};
+use kuroshio_proto::{RegionId, RequestClass, ShardId, ShardRequest, UnknownReason};
 
 use super::admission::get_share_index;
 use super::encode_unknown;
-use super::peek::{is_tenant_commit, is_tenant_read};
 use super::window::{Completion, Window};
 use crate::DeterministicMap;
 
@@ -51,7 +50,7 @@ impl Windows {
     /// Adds `request` to its windows, or returns its refusal. Only a tenant's commits and reads need a permit:
     /// other operations are rare, wait by design, or are the means to end an overload.
     pub fn acquire_permit(&mut self, now_us: u64, request: &ShardRequest) -> Result<Option<Permit>, Bytes> {
-        if !is_tenant_commit(request) && !is_tenant_read(request) {
+        if matches!(request.class, RequestClass::Feed | RequestClass::Control) {
             return Ok(None);
         }
         let (shard, share_index) = (request.route.shard, get_share_index(request));

@@ -1,0 +1,46 @@
+//! The classes by which routers and schedulers treat a request without decoding it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Consistency, DatabaseId, Operation};
+
+/// The kind of work that a request causes. The classes of one database wait, and are refused, separately.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RequestClass {
+    /// A commit.
+    Commit,
+    /// A cancellation.
+    Cancel,
+    /// A strong read or a lookup.
+    Read,
+    /// An eventual read.
+    EventualRead,
+    /// A poll of the change feed.
+    Feed,
+    /// Any other operation, and every operation on a system database. An overload does not refuse it.
+    Control,
+}
+
+impl RequestClass {
+    /// Returns the class of `operation` on `database`.
+    pub fn from_operation(database: DatabaseId, operation: &Operation) -> Self {
+        match operation {
+            _ if database.is_system() => Self::Control,
+            Operation::Commit { .. } => Self::Commit,
+            Operation::Cancel(_) => Self::Cancel,
+            Operation::Read(read) | Operation::SmallRead(read)
+                if read.consistency == Consistency::Eventual =>
+            {
+                Self::EventualRead
+            }
+            Operation::Read(_) | Operation::SmallRead(_) | Operation::Lookup(_) => Self::Read,
+            Operation::Changes(_) | Operation::SmallChanges(_) => Self::Feed,
+            Operation::Describe
+            | Operation::Configure { .. }
+            | Operation::Delete { .. }
+            | Operation::Shard(_)
+            | Operation::Move { .. }
+            | Operation::Forwarded { .. } => Self::Control,
+        }
+    }
+}
