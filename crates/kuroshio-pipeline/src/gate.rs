@@ -50,6 +50,7 @@ struct WaiterState {
     arrival_number: u64,
     address: ReplyAddress,
     max_revision: u64,
+    deadline_us: u64,
 }
 
 #[derive(Default)]
@@ -63,9 +64,14 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    pub fn register_waiter(&mut self, address: ReplyAddress, max_revision: u64) -> Waiter {
+    pub fn register_waiter(&mut self, address: ReplyAddress, max_revision: u64, deadline_us: u64) -> Waiter {
         self.arrival_count += 1;
-        Waiter(self.waiters.insert(WaiterState { arrival_number: self.arrival_count, address, max_revision }))
+        Waiter(self.waiters.insert(WaiterState {
+            arrival_number: self.arrival_count,
+            address,
+            max_revision,
+            deadline_us,
+        }))
     }
 
     /// Returns whether `waiter` may neither observe nor change a database at `revision`.
@@ -75,6 +81,11 @@ impl Gate {
 
     pub fn get_arrival_number(&self, waiter: &Waiter) -> u64 {
         self.waiters[waiter.0].arrival_number
+    }
+
+    /// Returns the monotonic time from which nobody waits for the reply.
+    pub fn get_deadline_us(&self, waiter: &Waiter) -> u64 {
+        self.waiters[waiter.0].deadline_us
     }
 
     pub fn get_requester(&self, waiter: &Waiter) -> NodeId {

@@ -98,23 +98,31 @@ impl Pipeline {
         database: DatabaseId,
         operation: Operation,
     ) {
-        self.handle_fenced_request(now, address, database, None, operation);
+        self.handle_fenced_request(now, address, database, None, u32::MAX, operation);
     }
 
     /// Like [`Self::handle_request`]. Once the database's revision exceeds `max_revision`, the operation has no
-    /// effect and its reply is `PermissionDenied`.
+    /// effect and its reply is `PermissionDenied`. A read that is still queued after `timeout_ms` is dropped.
     pub fn handle_fenced_request(
         &mut self,
         now: Now,
         address: ReplyAddress,
         database: DatabaseId,
         max_revision: Option<u64>,
+        timeout_ms: u32,
         operation: Operation,
     ) {
         self.context.now = now;
-        let waiter = self.context.gate.register_waiter(address, max_revision.unwrap_or(u64::MAX));
+        let deadline_us = now.monotonic_us + u64::from(timeout_ms) * 1000;
+        let waiter =
+            self.context.gate.register_waiter(address, max_revision.unwrap_or(u64::MAX), deadline_us);
         let (database, context) = self.wake_database(database);
         database.handle_request(waiter, operation, context);
+    }
+
+    /// Returns whether `database` would evaluate another bundle soon. Otherwise the host should hold its bundles back.
+    pub fn has_bundle_capacity(&self, database: DatabaseId) -> bool {
+        self.databases.get(&database).is_none_or(|database| database.has_bundle_capacity(&self.context))
     }
 
     /// Sets the highest Unix time that the clocks of a quorum have reached. A decrease is ignored.

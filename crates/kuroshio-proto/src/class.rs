@@ -21,6 +21,15 @@ pub enum RequestClass {
     Control,
 }
 
+/// The requests of one class to one database.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Flow {
+    /// The database.
+    pub database: DatabaseId,
+    /// The class.
+    pub class: RequestClass,
+}
+
 impl RequestClass {
     /// Returns the class of `operation` on `database`.
     pub fn from_operation(database: DatabaseId, operation: &Operation) -> Self {

@@ -26,7 +26,7 @@ mod validation;
 mod value;
 
 pub use bundle::*;
-pub use class::RequestClass;
+pub use class::{Flow, RequestClass};
 pub use error::*;
 pub use feed::*;
 pub use identifier::*;

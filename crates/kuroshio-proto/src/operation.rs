@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleHash, ChangesRequest, ChangesResponse, Consistency, DatabaseId, Forwarding, MoveStatus,
-    MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError, RequestId, ShardId,
-    codec,
+    Bundle, BundleHash, ChangesRequest, ChangesResponse, Consistency, DatabaseId, Flow, Forwarding,
+    MoveStatus, MoveStep, NodeId, Outcome, ReadRequest, ReadResponse, RequestClass, RequestError, RequestId,
+    ShardId, codec,
 };
 
 /// An operation on one database, or on the shard itself.
@@ -263,6 +263,11 @@ impl ShardRequest {
         let (class, operation) =
             (RequestClass::from_operation(route.database, operation), codec::encode(operation));
         Self { route, max_revision, class, timeout_ms: u32::MAX, allows_follower, wait_ms, operation }
+    }
+
+    /// Returns the flow in which the request waits.
+    pub fn get_flow(&self) -> Flow {
+        Flow { database: self.route.database, class: self.class }
     }
 
     /// Addresses the request to the shard that a [`ShardReply::Moved`] named.

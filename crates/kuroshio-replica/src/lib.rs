@@ -43,7 +43,6 @@ mod records;
 mod recovery;
 mod replica;
 mod replication;
-mod request_queue;
 mod requests;
 mod snapshot;
 mod snapshot_receiver;

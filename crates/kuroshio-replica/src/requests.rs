@@ -1,25 +1,27 @@
 //! Directs each request to the pipeline, to a bounded queue, to a follower's read or back to its router.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use kuroshio_pipeline::{ResultLimit, exceeds_revision, serve_eventual_read, serve_follower_changes};
 use kuroshio_proto::{
-    ChangesRequest, Consistency, FencedRoute, NodeId, Now, Operation, ReadRequest, ReplyAddress, ShardReply,
-    ShardRequest, Unknown, UnknownReason, codec,
+    ChangesRequest, Consistency, FencedRoute, Flow, NodeId, Now, Operation, ReadRequest, ReplyAddress,
+    RequestClass, ShardReply, ShardRequest, Unknown, UnknownReason, codec,
 };
+use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
 use raft::StateRole;
 
 use crate::Replica;
 use crate::entry_log::collect_entries;
 use crate::job::{Completion, JobKind};
-use crate::request_queue::{DelayLimit, QueuedRequest, RequestQueue, measure_request_bytes};
+use crate::leader::Leadership;
 
-/// The size of the requests that enter the pipeline between two calls of `advance`: about 1 ms of CPU time. It
-/// keeps a backlog from delaying acknowledgments, heartbeats and replies.
-const MAX_ITERATION_BYTES: usize = 128 << 10;
-/// The share of `MAX_ITERATION_BYTES` that the refusal of a request uses.
-const REFUSAL_COST_BYTES: usize = 16;
+/// The cost of the requests that enter the pipeline between two calls of `advance`. It keeps a backlog from delaying
+/// acknowledgments, heartbeats and replies.
+const MAX_TURN_COST_US: u32 = 1000;
+const REQUEST_OVERHEAD_BYTES: usize = 256;
+/// The size of the requests that the event loop serves in a microsecond.
+const BYTES_PER_US: usize = 128;
 const MAX_READ_COUNT: usize = 1 << 13;
 const READS_PER_JOB: usize = 64;
 
@@ -51,17 +53,36 @@ impl FollowerRead {
 pub(crate) struct Requests {
     /// The requests that wait for a later iteration, for the result of an election or a transfer, or for the
     /// pipeline to start.
-    held: RequestQueue,
-    /// The size of the requests that entered the pipeline since the last call of `advance`.
-    iteration_bytes: usize,
-    /// The last time at which the replica did not serve. Earlier waiting is no sign of overload.
-    interrupted_us: u64,
-    delay_limit: DelayLimit,
+    held: FairQueue<Flow, (ReplyAddress, ShardRequest)>,
+    /// The cost of the requests that entered the pipeline since the last call of `advance`.
+    turn_cost_us: u32,
     /// A follower's reads that are not yet in a job.
     reads: Vec<(ReplyAddress, FencedRoute, FollowerRead, ResultLimit)>,
     /// A follower's reads that are not yet answered.
     read_count: usize,
 }
+
+fn measure_request_bytes(request: &ShardRequest) -> usize {
+    REQUEST_OVERHEAD_BYTES + request.operation.len()
+}
+
+fn estimate_cost_us(request: &ShardRequest) -> u32 {
+    (measure_request_bytes(request) / BYTES_PER_US) as u32
+}
+
+/// Returns whether the pipeline takes a request of `flow`. A backlog of bundles stays in the queue, where it is unstamped
+/// and can still be refused.
+fn is_flow_ready(leadership: Option<&Leadership>, Flow { database, class }: Flow) -> bool {
+    let pipeline = leadership.and_then(|leadership| leadership.pipeline.as_ref());
+    !matches!(class, RequestClass::Commit | RequestClass::Cancel)
+        || pipeline.is_some_and(|pipeline| pipeline.has_bundle_capacity(database))
+}
+
+static REFUSAL: LazyLock<ShardReply> = LazyLock::new(|| {
+    let message =
+        format!("the request waited more than {} ms for an overloaded leader", TARGET_DELAY_US / 1000);
+    build_unknown_reply(UnknownReason::Overloaded, message)
+});
 
 pub(crate) fn build_unknown_reply(reason: UnknownReason, message: String) -> ShardReply {
     ShardReply::from_result(&Err(Unknown::new(reason, message).into()))
@@ -71,7 +92,13 @@ impl Replica {
     /// Accepts a request. Its reply appears in a later `ReplicaOutput::Replies`.
     pub fn handle_request(&mut self, now: Now, address: ReplyAddress, request: ShardRequest) {
         self.update_time(now);
-        if self.is_serving() && self.requests.held.is_empty() && self.has_iteration_capacity() {
+        // Half of a turn is left to the queue, so that a database need not wait behind the burst of another.
+        let may_bypass_queue =
+            self.requests.held.is_empty() && self.requests.turn_cost_us < MAX_TURN_COST_US / 2;
+        if may_bypass_queue
+            && self.is_serving()
+            && is_flow_ready(self.leadership.as_ref(), request.get_flow())
+        {
             self.serve_request(address, &request);
         } else if self.should_hold_requests() {
             self.hold_request(address, request);
@@ -95,13 +122,10 @@ impl Replica {
             .is_some_and(|leadership| leadership.pipeline.is_some() && leadership.transfer.is_none())
     }
 
-    fn has_iteration_capacity(&self) -> bool {
-        self.requests.iteration_bytes < MAX_ITERATION_BYTES
-    }
-
     /// Returns whether the next call of `advance` would serve held requests.
     pub(crate) fn has_request_backlog(&self) -> bool {
-        self.is_serving() && !self.requests.held.is_empty()
+        self.is_serving()
+            && self.requests.held.iter_keys().any(|flow| is_flow_ready(self.leadership.as_ref(), flow))
     }
 
     fn should_hold_requests(&self) -> bool {
@@ -109,18 +133,19 @@ impl Replica {
     }
 
     fn serve_request(&mut self, address: ReplyAddress, request: &ShardRequest) {
-        self.requests.iteration_bytes += measure_request_bytes(request);
+        self.requests.turn_cost_us += estimate_cost_us(request);
         match codec::decode(&request.operation) {
             Ok(Operation::Shard(operation)) => self.handle_shard_operation(address, operation),
             Ok(operation) => {
                 let pipeline = self.leadership.as_mut().and_then(|leadership| leadership.pipeline.as_mut());
                 let pipeline = pipeline.expect("a serving replica has a pipeline");
-                let ShardRequest { route, max_revision, .. } = *request;
+                let ShardRequest { route, max_revision, timeout_ms, .. } = *request;
                 pipeline.handle_fenced_request(
                     self.clock.now,
                     address,
                     route.database,
                     max_revision,
+                    timeout_ms,
                     operation,
                 );
             }
@@ -133,40 +158,56 @@ impl Replica {
     }
 
     fn hold_request(&mut self, address: ReplyAddress, request: ShardRequest) {
-        if !self.has_request_backlog() {
-            self.requests.delay_limit.idle_us = self.clock.time_us;
+        let (flow, max_bytes) = (request.get_flow(), self.config.max_request_queue_bytes);
+        if !self.requests.held.check_capacity(flow, max_bytes) {
+            let reason =
+                if self.is_serving() { UnknownReason::Overloaded } else { UnknownReason::Unavailable };
+            let message = format!("the database's queued requests fill its share of {max_bytes} bytes");
+            return self.outbox.replies.push((address, build_unknown_reply(reason, message)));
         }
-        let queued = QueuedRequest { address, request, arrival_us: self.clock.time_us };
-        if let Err(queued_bytes) =
-            self.requests.held.push_request(queued, self.config.max_request_queue_bytes)
-        {
-            let message =
-                format!("the database has {queued_bytes} bytes of queued requests, its whole share");
-            self.outbox.replies.push((address, build_unknown_reply(UnknownReason::Overloaded, message)));
-        }
+        let terms = Terms {
+            cost_us: estimate_cost_us(&request),
+            size_bytes: measure_request_bytes(&request),
+            deadline_us: self.clock.time_us + u64::from(request.timeout_ms) * 1000,
+            is_refusable: flow.class != RequestClass::Control,
+        };
+        self.requests.held.push_item(self.clock.time_us, flow, (address, request), terms);
     }
 
     pub(crate) fn serve_held_requests(&mut self) {
-        let mut refusal = None;
-        while self.is_serving()
-            && self.has_iteration_capacity()
-            && let Some(QueuedRequest { address, request, arrival_us }) = self.requests.held.pop_request()
-        {
-            let delay_us = self.clock.time_us - arrival_us.max(self.requests.interrupted_us);
-            let Err(max_delay_us) = self.requests.delay_limit.check_delay(self.clock.time_us, delay_us)
-            else {
-                self.serve_request(address, &request);
-                continue;
-            };
-            let refusal = refusal.get_or_insert_with(|| {
-                let message =
-                    format!("the request waited more than {} ms for the leader", max_delay_us / 1000);
-                build_unknown_reply(UnknownReason::Overloaded, message)
-            });
-            self.outbox.replies.push((address, refusal.clone()));
-            self.requests.iteration_bytes += REFUSAL_COST_BYTES;
-            self.metrics.shed_request_count += 1;
+        if self.requests.held.is_empty() || !self.is_serving() {
+            return;
         }
+
+        for ((address, request), verdict) in self.requests.held.sweep_items(self.clock.time_us) {
+            self.apply_verdict(address, &request, verdict);
+        }
+        while self.is_serving()
+            && self.requests.turn_cost_us < MAX_TURN_COST_US
+            && let Some(((address, request), verdict)) = self
+                .requests
+                .held
+                .pop_item(self.clock.time_us, |flow| is_flow_ready(self.leadership.as_ref(), flow))
+        {
+            if let Some((_, later)) = self.requests.held.peek_item(ShardRequest::PREFETCH_DISTANCE) {
+                later.prefetch_operation();
+            }
+            self.apply_verdict(address, &request, verdict);
+        }
+    }
+
+    fn apply_verdict(&mut self, address: ReplyAddress, request: &ShardRequest, verdict: Verdict) {
+        let reply = match verdict {
+            Verdict::Serve => return self.serve_request(address, request),
+            Verdict::Refuse => REFUSAL.clone(),
+            Verdict::Expire => {
+                let message =
+                    format!("the request waited for the leader beyond its timeout_ms {}", request.timeout_ms);
+                build_unknown_reply(UnknownReason::Timeout, message)
+            }
+        };
+        self.outbox.replies.push((address, reply));
+        self.metrics.shed_request_count += 1;
     }
 
     /// Returns the leader, or else the candidate that has this replica's vote.
@@ -186,15 +227,14 @@ impl Replica {
     }
 
     pub(crate) fn redirect_held_requests(&mut self) {
-        let mut held = std::mem::take(&mut self.requests.held);
-        self.redirect_requests(std::iter::from_fn(|| held.pop_request()).map(|queued| queued.address));
+        let requests = self.requests.held.drain_items();
+        self.redirect_requests(requests.map(|(address, _)| address));
     }
 
     pub(crate) fn advance_requests(&mut self) {
-        self.requests.iteration_bytes = 0;
+        self.requests.turn_cost_us = 0;
         if !self.is_serving() {
-            self.requests.interrupted_us = self.clock.time_us;
-            self.requests.delay_limit.idle_us = self.clock.time_us;
+            self.requests.held.record_interruption(self.clock.time_us);
         }
         if !self.requests.held.is_empty() && !self.should_hold_requests() {
             self.redirect_held_requests();

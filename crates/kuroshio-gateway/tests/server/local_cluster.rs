@@ -144,6 +144,7 @@ impl ClusterClient for LocalCluster {
                 ReplyAddress { node: NODE, token: state.next_token },
                 database,
                 request.max_revision,
+                request.timeout_ms,
                 operation,
             );
         }

@@ -25,12 +25,6 @@ use crate::recent_ids::IdStatus;
 use crate::requests::{Request, RequestIndex, discard_deleted_record, hide_deleted_record};
 use crate::sequencer::{Input, Refusal};
 
-/// The bundles that may wait for the fetches of earlier batches. Cold reads are slow, so the memory limit alone
-/// would admit a backlog of many seconds.
-const MAX_QUEUED_BUNDLE_COUNT: usize = 40_960;
-/// The waiting jobs at which reads are refused, for the same reason. A cold read is one job.
-const MAX_WAITING_JOB_COUNT: usize = 4096;
-
 impl Database {
     pub fn handle_request(&mut self, waiter: Waiter, operation: Operation, context: &mut Context) {
         self.request_count += 1;
@@ -47,13 +41,6 @@ impl Database {
                 return self.admit_work(waiter, request_id, None, Work::Cancellation, cost_bytes, context);
             }
             Operation::Lookup(request_id) => QueryKind::Lookup(request_id),
-            Operation::Read(_) | Operation::SmallRead(_)
-                if self.waiting_jobs.len() >= MAX_WAITING_JOB_COUNT =>
-            {
-                let message =
-                    format!("the database has {MAX_WAITING_JOB_COUNT} jobs that wait for the store");
-                return refuse_as_overloaded(waiter, message, context);
-            }
             Operation::Read(request) | Operation::SmallRead(request) => {
                 QueryKind::Read { request: Arc::new(request), start_time_ms: None, is_small_only }
             }
@@ -112,11 +99,6 @@ impl Database {
             let message = format!("the database has {max_bundle_count} bundles in flight, the maximum");
             return refuse_as_overloaded(waiter, message, context);
         }
-        if self.sequencer.count_queued_inputs() >= MAX_QUEUED_BUNDLE_COUNT {
-            let message =
-                format!("the database has {MAX_QUEUED_BUNDLE_COUNT} bundles that wait for evaluation");
-            return refuse_as_overloaded(waiter, message, context);
-        }
         let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
         let waiters = smallvec![(waiter, bundle_hash)];
         let request = Request { id, bundle_hash, work: Some(work), cost_bytes, waiters, record: None };
@@ -159,6 +141,7 @@ impl Database {
         }
 
         context.metrics.id_lookup_count += uncertain_ids.len() as u64;
+        self.progress.lookup_count += uncertain_ids.len();
         uncertain_ids.sort_unstable_by(|first, second| first.0.cmp(&second.0));
         let reads = uncertain_ids.chunk_by(|first, second| share_bucket(&first.0, &second.0)).collect_vec();
         for task_reads in reads.chunks(context.config.job_read_count.max(1)) {
@@ -175,6 +158,7 @@ impl Database {
         records: Vec<Option<RequestRecord>>,
         context: &mut Context,
     ) -> Result<(), StorageError> {
+        self.progress.lookup_count -= indexes.len();
         // The database may have been deleted and created again during the lookup.
         let DatabaseSettings { initial_sequence, load_id, .. } = self.committed.header.settings;
         let mut new_indexes = Vec::new();

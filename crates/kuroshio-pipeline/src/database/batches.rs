@@ -440,6 +440,7 @@ impl Database {
             logged_batch.as_ref().map_or(0, |batch| contents.move_log_bytes + batch.writes.len() as u64);
         let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, kind);
         self.unapplied_bytes += size_bytes;
+        self.progress.record_evaluation(context.now.monotonic_us, bundle_count, size_bytes);
         self.charge_memory(size_bytes, context);
         context.metrics.batch_count += 1;
         context.metrics.speculated_bundle_count += bundle_count;
@@ -463,6 +464,7 @@ impl Database {
     pub fn handle_batch_committed(&mut self, context: &mut Context) {
         let batch = &mut self.evaluated_batches[self.committed_batch_count];
         self.committed_batch_count += 1;
+        self.progress.record_commit(context.now.monotonic_us, batch.size_bytes);
         self.committed = batch.descriptor.clone();
         context.metrics.speculated_bundle_count -= batch.bundle_count;
         context.metrics.durable_bundle_count += batch.bundle_count;

@@ -4,6 +4,7 @@
 //! iteration share a batch. Nothing here blocks or waits for another database.
 
 mod admission;
+mod backlog;
 mod batches;
 mod fetches;
 mod moves;
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::{ReadError, ReadMode, StorageError};
 
+use self::backlog::ProgressMeter;
 use self::batches::{EvaluatedBatch, UnresolvedBatch};
 use self::moves::MoveState;
 use self::reads::WaitingReads;
@@ -70,6 +72,7 @@ pub(crate) struct Database {
     evaluated_batches: VecDeque<EvaluatedBatch>,
     committed_batch_count: usize,
     unapplied_bytes: usize,
+    progress: ProgressMeter,
 
     ready_queries: VecDeque<Query>,
     waiting_reads: WaitingReads,
@@ -118,6 +121,7 @@ impl Database {
             evaluated_batches: VecDeque::new(),
             committed_batch_count: 0,
             unapplied_bytes: 0,
+            progress: ProgressMeter::default(),
             ready_queries: VecDeque::new(),
             waiting_reads: WaitingReads::default(),
             long_polls: BTreeMap::new(),

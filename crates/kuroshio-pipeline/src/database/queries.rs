@@ -45,16 +45,22 @@ impl Database {
     /// Returns `true` if it stopped after a slice of rows.
     pub(super) fn execute_queries(&mut self, context: &mut Context) -> Result<bool, StorageError> {
         let max_row_count = context.metrics.scanned_row_count + context.config.slice_row_count as u64;
-        while context.metrics.scanned_row_count < max_row_count {
-            let next_query = (self.waiting_reads.pop_read(self.applied.batch_count))
-                .or_else(|| Some((self.ready_queries.pop_front()?, ReadAttempt::default())));
-            let Some((query, attempt)) = next_query else {
+        let is_turn_over = |context: &Context| context.metrics.scanned_row_count >= max_row_count;
+        loop {
+            if !is_turn_over(context)
+                && let Some((query, attempt)) = (self.waiting_reads.pop_read(self.applied.batch_count))
+                    .or_else(|| Some((self.pop_queued_read(context)?, ReadAttempt::default())))
+            {
+                self.execute_query(query, attempt, context)?;
+            } else if let Some(query) = self.ready_queries.pop_front() {
+                if let Some(query) = self.try_queue_read(query, is_turn_over(context), context) {
+                    self.execute_query(query, ReadAttempt::default(), context)?;
+                }
+            } else {
                 self.ready_queries.shrink_to(4);
-                return Ok(false);
-            };
-            self.execute_query(query, attempt, context)?;
+                return Ok(is_turn_over(context));
+            }
         }
-        Ok(true)
     }
 
     pub(super) fn answer_query(&mut self, query: Query, reply: Bytes, context: &mut Context) {

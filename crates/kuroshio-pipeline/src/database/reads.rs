@@ -1,22 +1,29 @@
 //! Starts reads, and holds those that cannot finish within one slice of work.
 //!
+//! Reads beyond the database's turn or its jobs wait in a queue, which refuses the excess of an overload.
+//!
 //! A read whose ranges hold too many unapplied writes waits until those are applied, and then reads the store alone.
 //! Reads that were interrupted by a long run of expired rows continue one at a time, so that the run is passed once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kuroshio_proto::Consistency;
+use kuroshio_proto::{Consistency, UnknownReason};
+use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
 use kuroshio_storage::StorageError;
 
 use super::Database;
 use crate::context::Context;
-use crate::gate::{Query, QueryKind};
+use crate::gate::{Query, QueryKind, encode_unknown};
 use crate::job::Task;
 use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput};
 
 #[derive(Default)]
 pub(super) struct WaitingReads {
+    /// The reads that have not started. Most databases never need it.
+    queued: Option<Box<FairQueue<(), Query>>>,
+    /// The attempts that are jobs.
+    running_count: usize,
     /// Each with the `batch_count` that must be applied first, in ascending order.
     unapplied: VecDeque<(u64, Query, ReadAttempt)>,
     interrupted: VecDeque<(Query, ReadAttempt)>,
@@ -26,7 +33,11 @@ pub(super) struct WaitingReads {
 
 impl WaitingReads {
     pub fn is_empty(&self) -> bool {
-        self.unapplied.is_empty() && self.interrupted.is_empty()
+        !self.has_queued_read() && self.unapplied.is_empty() && self.interrupted.is_empty()
+    }
+
+    fn has_queued_read(&self) -> bool {
+        self.queued.as_ref().is_some_and(|queue| !queue.is_empty())
     }
 
     /// Returns the next read that can continue.
@@ -41,11 +52,66 @@ impl WaitingReads {
 
     pub fn drain_queries(&mut self) -> impl Iterator<Item = Query> {
         let interrupted = self.interrupted.drain(..).map(|(query, _)| query);
-        self.unapplied.drain(..).map(|(_, query, _)| query).chain(interrupted)
+        let queued = self.queued.iter_mut().flat_map(|queue| queue.drain_items());
+        self.unapplied.drain(..).map(|(_, query, _)| query).chain(interrupted).chain(queued)
     }
 }
 
 impl Database {
+    /// Each job has a successor, so that no thread waits for the event loop to prepare one.
+    fn has_read_capacity(&self, context: &Context) -> bool {
+        self.waiting_reads.running_count < 2 * context.config.max_database_job_count
+    }
+
+    /// Queues `query` if it is a read that is ready but cannot start now, and otherwise returns it.
+    pub(super) fn try_queue_read(
+        &mut self,
+        query: Query,
+        is_turn_over: bool,
+        context: &Context,
+    ) -> Option<Query> {
+        let is_ready = matches!(&query.kind, QueryKind::Read { request, .. }
+            if query.is_confirmed || request.consistency == Consistency::Eventual);
+        let must_wait =
+            is_turn_over || self.waiting_reads.has_queued_read() || !self.has_read_capacity(context);
+        if !(is_ready && must_wait) {
+            return Some(query);
+        }
+        let deadline_us = context.gate.get_deadline_us(&query.waiter);
+        let terms = Terms { cost_us: 0, size_bytes: 0, deadline_us, is_refusable: !self.id.is_system() };
+        self.waiting_reads.queued.get_or_insert_default().push_item(
+            context.now.monotonic_us,
+            (),
+            query,
+            terms,
+        );
+        None
+    }
+
+    /// Returns the next queued read that can start, and answers those before it that will not.
+    pub(super) fn pop_queued_read(&mut self, context: &mut Context) -> Option<Query> {
+        let (now_us, has_capacity) = (context.now.monotonic_us, self.has_read_capacity(context));
+        loop {
+            let (query, verdict) = self.waiting_reads.queued.as_mut()?.pop_item(now_us, |()| has_capacity)?;
+            let reply = match verdict {
+                Verdict::Serve => return Some(query),
+                Verdict::Refuse => encode_unknown(
+                    UnknownReason::Overloaded,
+                    format!(
+                        "the read waited more than {} ms behind others of its database",
+                        TARGET_DELAY_US / 1000
+                    ),
+                ),
+                Verdict::Expire => encode_unknown(
+                    UnknownReason::Timeout,
+                    "the read did not start before its deadline".to_owned(),
+                ),
+            };
+            context.metrics.refused_count += 1;
+            self.answer_query(query, reply, context);
+        }
+    }
+
     /// Starts an attempt of the read in `query`, which the committed state may answer.
     pub(super) fn start_read(
         &mut self,
@@ -78,6 +144,7 @@ impl Database {
             return Ok(());
         };
         read.attempt = attempt;
+        self.waiting_reads.running_count += 1;
         self.waiting_reads.resumed_count += usize::from(attempt.interruption_count > 0);
         self.charge_memory(read.get_range_memory_bytes(), context);
         let read_count = read.count_reads(&request);
@@ -94,6 +161,7 @@ impl Database {
         context: &mut Context,
     ) {
         let mut attempt = read.attempt;
+        self.waiting_reads.running_count -= 1;
         self.waiting_reads.resumed_count -= usize::from(attempt.interruption_count > 0);
         self.release_memory(read.get_range_memory_bytes(), context);
         // The result of a job, or of the store alone, may be older than a version that was written meanwhile.

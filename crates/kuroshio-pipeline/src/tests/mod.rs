@@ -1,5 +1,6 @@
 //! Tests of the whole pipeline, driven by a host whose every step the test controls.
 
+mod backlog;
 mod bounded_work;
 mod configuration;
 mod decoders;

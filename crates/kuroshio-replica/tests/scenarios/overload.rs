@@ -8,52 +8,69 @@ use kuroshio_replica::Role;
 use crate::cluster::*;
 
 const FIRST_TOKEN: u64 = 1 << 40;
-const BACKLOG_COUNT: u64 = 20_000;
-const OTHER_TOKEN: u64 = FIRST_TOKEN + BACKLOG_COUNT;
+const OTHER_DATABASE: DatabaseId = DatabaseId(DatabaseId::FIRST_TENANT.0 + 1);
 
-/// Gives the leader a backlog of reads of one database and then a read of another, and lets each iteration of its
-/// loop take `iteration_us`. Returns the number of refusals.
-fn count_refusals(cluster: &mut Cluster, iteration_us: u64) -> usize {
-    let previous_count = cluster.get_metrics(0).shed_request_count;
+/// Runs one turn of 10 ms, in which the leader gets `read_count` reads of one database and then a read of another. Returns
+/// the reasons of the turn's `Unknown` replies to the former, and the number of its other replies.
+fn run_turn(cluster: &mut Cluster, read_count: u64, timeout_ms: u32) -> (Vec<UnknownReason>, usize) {
     cluster.replies.clear();
-    cluster.call_replica(0, |replica, now| {
-        for token in FIRST_TOKEN..=OTHER_TOKEN {
-            let database = DatabaseId(DatabaseId::FIRST_TENANT.0 + u64::from(token == OTHER_TOKEN));
+    cluster.time_us += 10 * MS;
+    cluster.call_replica(0, move |replica, now| {
+        for token in (FIRST_TOKEN..=FIRST_TOKEN + read_count).rev() {
+            let database = if token == FIRST_TOKEN { OTHER_DATABASE } else { DatabaseId::FIRST_TENANT };
             let request =
                 ShardRequest::new(Route { shard: SHARD, database }, &build_read(Consistency::Strong));
-            replica.handle_request(now, ReplyAddress { node: get_node_id(0), token }, request);
+            let address = ReplyAddress { node: get_node_id(0), token };
+            replica.handle_request(now, address, ShardRequest { timeout_ms, ..request });
         }
     });
-    let first_count = cluster.replies.len();
-    assert!((1..1000).contains(&first_count), "the first iteration has {first_count} replies");
-    for iteration_count in 1..1000 {
-        cluster.time_us += iteration_us;
-        cluster.call_replica(0, |_, _| {});
-        assert!(iteration_count > 1 || cluster.find_reply(OTHER_TOKEN).is_some());
-        if cluster.replies.len() as u64 > BACKLOG_COUNT {
-            break;
-        }
-    }
-    assert_eq!((cluster.replies.len() as u64, cluster.get_status(0).role), (BACKLOG_COUNT + 1, Role::Leader));
-    let refusals = cluster.replies.iter().filter(|(_, reply)| {
-        matches!(decode_result(reply), Some(Err(RequestError::Unknown(cause))) if cause.reason == UnknownReason::Overloaded)
-    });
-    let refusal_count = refusals.count();
-    assert_eq!(cluster.get_metrics(0).shed_request_count - previous_count, refusal_count as u64);
-    refusal_count
+    let get_reason = |reply| match decode_result(reply) {
+        Some(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => Some(cause.reason),
+        _ => None,
+    };
+    assert_eq!(
+        get_reason(cluster.find_reply(FIRST_TOKEN).expect("the other database waits for no turn")),
+        None
+    );
+    let reasons: Vec<_> = cluster.replies.iter().filter_map(|(_, reply)| get_reason(reply)).collect();
+    let answer_count = cluster.replies.len() - 1 - reasons.len();
+    assert!(answer_count < 1000, "one turn has answer_count {answer_count}");
+    (reasons, answer_count)
+}
+
+fn start_single_replica() -> Cluster {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.commit_once();
+    cluster
 }
 
 #[test]
-fn backlog_is_served_in_steps_and_shed_only_after_the_delay_limit() {
-    let mut cluster = Cluster::start(1, |_| {});
-    cluster.commit_once();
-    cluster.run_for(3 * SECOND);
-    // A burst may wait for 500 ms. After a refusal, the limit is 100 ms.
-    assert_eq!(count_refusals(&mut cluster, 10 * MS), 0);
-    assert!(count_refusals(&mut cluster, 20 * MS) > 0);
-    assert_eq!(count_refusals(&mut cluster, MS), 0);
-    let refusal_count = count_refusals(&mut cluster, 10 * MS);
-    assert!((10_000..18_000).contains(&refusal_count), "refusal_count is {refusal_count}");
+fn burst_is_served_in_turns_until_its_deadline() {
+    for timeout_ms in [u32::MAX, 700] {
+        let mut cluster = start_single_replica();
+        let turns =
+            (0..200).map(|index| run_turn(&mut cluster, if index == 0 { 50_000 } else { 0 }, timeout_ms));
+        let (reasons, answer_counts): (Vec<_>, Vec<_>) = turns.unzip();
+        let (reasons, answer_count) = (reasons.concat(), answer_counts.iter().sum::<usize>());
+        assert_eq!(reasons, vec![UnknownReason::Timeout; 50_000 - answer_count]);
+        assert_eq!((reasons.is_empty(), answer_counts[70] > 0), (timeout_ms > 700, timeout_ms > 700));
+    }
+}
+
+#[test]
+fn growing_backlog_is_refused_and_the_leader_stays_at_its_capacity() {
+    let mut cluster = start_single_replica();
+    let (mut waiting_count, mut refusal_count) = (0, 0);
+    for index in 0..100 {
+        let (reasons, answer_count) = run_turn(&mut cluster, 1500, u32::MAX);
+        assert!(reasons.iter().all(|&reason| reason == UnknownReason::Overloaded));
+        refusal_count += reasons.len() as u64;
+        waiting_count = waiting_count + 1500 - reasons.len() - answer_count;
+        assert!(answer_count >= 490, "answer_count is {answer_count} in turn {index}");
+        assert!(index < 60 || waiting_count <= 4 * 1500, "waiting_count is {waiting_count} in turn {index}");
+    }
+    assert_eq!(cluster.get_metrics(0).shed_request_count, refusal_count);
+    assert_eq!(cluster.get_status(0).role, Role::Leader);
 }
 
 #[test]

@@ -1,0 +1,66 @@
+//! Decides whether a database takes further bundles, from the progress of its earlier ones.
+//!
+//! The cost of a bundle depends on cold rows, ranges and the disk, so its size does not predict it. A database instead takes
+//! as many unevaluated bundles as it has recently evaluated. The rest waits in the replica's queue.
+
+use super::Database;
+use crate::context::Context;
+
+/// A database's unevaluated bundles are the work of one to two of these periods.
+const PERIOD_US: u64 = 10_000;
+/// The unevaluated bundles that a database may have in addition, which is all that an idle one may have.
+const SPARE_BUNDLE_COUNT: u64 = 256;
+/// The size of a database's uncommitted batches, behind which the other databases wait for the log.
+const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
+/// The time without a commit after which the log is stalled, not saturated. Evaluation then continues speculatively.
+const LOG_STALL_US: u64 = 200_000;
+
+/// The recent progress of a database's bundles.
+#[derive(Default)]
+pub(super) struct ProgressMeter {
+    /// The time of the latest evaluation, divided by `PERIOD_US`.
+    period_number: u64,
+    /// The bundles that were evaluated in that period and in the one before.
+    bundle_counts: [u64; 2],
+    uncommitted_bytes: usize,
+    /// The time from which the log counts as stalled.
+    log_stall_us: u64,
+    /// The bundles whose request id is being looked up in the store.
+    pub lookup_count: usize,
+}
+
+impl ProgressMeter {
+    pub fn record_evaluation(&mut self, now_us: u64, bundle_count: u64, size_bytes: usize) {
+        self.bundle_counts = self.get_bundle_counts(now_us);
+        self.period_number = now_us / PERIOD_US;
+        self.bundle_counts[0] += bundle_count;
+        self.uncommitted_bytes += size_bytes;
+    }
+
+    pub fn record_commit(&mut self, now_us: u64, size_bytes: usize) {
+        self.uncommitted_bytes -= size_bytes;
+        self.log_stall_us = now_us + LOG_STALL_US;
+    }
+
+    fn get_bundle_counts(&self, now_us: u64) -> [u64; 2] {
+        match (now_us / PERIOD_US).saturating_sub(self.period_number) {
+            0 => self.bundle_counts,
+            1 => [0, self.bundle_counts[0]],
+            _ => [0, 0],
+        }
+    }
+}
+
+impl Database {
+    /// See the module documentation.
+    pub fn has_bundle_capacity(&self, context: &Context) -> bool {
+        let (now_us, progress) = (context.now.monotonic_us, &self.progress);
+        let unstamped_count =
+            self.arrivals.len() + progress.lookup_count + self.sequencer.count_queued_inputs();
+        let stamped_sequence = self.unresolved_batches.back().map_or(0, |batch| batch.header.sequence);
+        let unevaluated_count =
+            unstamped_count as u64 + stamped_sequence.saturating_sub(self.evaluated.header.sequence);
+        unevaluated_count < SPARE_BUNDLE_COUNT + progress.get_bundle_counts(now_us).iter().sum::<u64>()
+            && (progress.uncommitted_bytes < MAX_UNCOMMITTED_BYTES || now_us >= progress.log_stall_us)
+    }
+}

@@ -1,0 +1,97 @@
+//! The limit on a database's unevaluated bundles, and the queue of its reads.
+
+use kuroshio_proto::*;
+
+use super::host::Host;
+use super::scenarios::{DATABASE, build_add, start_host};
+use crate::PipelineConfig;
+
+fn start_default_host() -> Host {
+    start_host(PipelineConfig::default(), DatabaseSettings::default())
+}
+
+/// Sends bundles while the database takes them, and returns their number.
+fn fill_database(host: &mut Host, mut build_mutation: impl FnMut() -> Mutation) -> usize {
+    let mut bundle_count = 0;
+    while host.pipeline.has_bundle_capacity(DATABASE) {
+        host.send_mutations(DATABASE, vec![build_mutation()]);
+        bundle_count += 1;
+    }
+    bundle_count
+}
+
+fn build_set(key: Key, value_bytes: usize) -> Mutation {
+    Mutation::Set { key, value: vec![0; value_bytes].into(), expiry: None }
+}
+
+/// Returns a read of too many keys for the event loop.
+fn build_large_read() -> Operation {
+    let keys = (0..50_u32).map(|index| key![index]).collect();
+    Operation::Read(ReadRequest { keys, consistency: Consistency::Eventual, ..ReadRequest::default() })
+}
+
+/// Lets the running jobs take 10 ms.
+fn run_job_round(host: &mut Host) {
+    host.advance_pipeline();
+    host.advance_time(10);
+    host.finish_jobs();
+}
+
+#[test]
+fn database_takes_as_many_bundles_as_it_recently_evaluated() {
+    let mut host = start_default_host();
+    for expected_count in [256, 512, 1024] {
+        assert_eq!(fill_database(&mut host, build_add), expected_count);
+        host.run_until_idle();
+    }
+    host.advance_time(20);
+    host.advance_pipeline();
+    let mut indexes = 0_u32..;
+    assert_eq!(fill_database(&mut host, || build_set(key![indexes.next().unwrap()], 1)), 256);
+    host.advance_pipeline();
+    assert!(!host.jobs.is_empty() && !host.pipeline.has_bundle_capacity(DATABASE));
+    assert!(host.pipeline.has_bundle_capacity(DatabaseId(DATABASE.0 + 1)));
+    host.run_evaluation();
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
+}
+
+#[test]
+fn saturated_log_holds_bundles_back_but_a_stalled_one_does_not() {
+    let mut host = start_default_host();
+    (0..200_u32).for_each(|index| _ = host.send_mutations(DATABASE, vec![build_set(key![index], 50_000)]));
+    host.run_evaluation();
+    assert!(!host.pipeline.has_bundle_capacity(DATABASE));
+    host.advance_time(200);
+    host.advance_pipeline();
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
+    host.run_until_idle();
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
+}
+
+#[test]
+fn reads_beyond_the_capacity_of_the_jobs_are_refused_and_the_others_wait_briefly() {
+    let mut host = start_default_host();
+    let job_count = PipelineConfig::default().max_database_job_count;
+    for _ in 0..100 {
+        (0..3 * job_count).for_each(|_| _ = host.send_request(DATABASE, build_large_read()));
+        run_job_round(&mut host);
+    }
+    let answer_count = host.replies.values().filter(|result| matches!(result, Ok(Response::Read(_)))).count();
+    let waiter_count = host.pipeline.get_metrics().waiter_count as usize;
+    assert_eq!(answer_count, 99 * job_count);
+    assert!(waiter_count <= 5 * 3 * job_count, "waiter_count is {waiter_count}, expected the reads of 50 ms");
+    assert_eq!(host.count_replies(UnknownReason::Overloaded), 200 * job_count - waiter_count);
+}
+
+#[test]
+fn burst_of_reads_is_served_until_its_deadline() {
+    let mut host = start_default_host();
+    let job_count = PipelineConfig::default().max_database_job_count;
+    for token in 1000..1000 + 200 * job_count as u64 {
+        let address = ReplyAddress { node: NodeId(1), token };
+        host.pipeline.handle_fenced_request(host.now, address, DATABASE, None, 1500, build_large_read());
+    }
+    (0..200).for_each(|_| run_job_round(&mut host));
+    assert_eq!(host.count_replies(UnknownReason::Overloaded), 0);
+    assert_eq!(host.count_replies(UnknownReason::Timeout), 49 * job_count);
+}

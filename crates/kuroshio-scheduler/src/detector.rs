@@ -1,0 +1,78 @@
+//! The rule that distinguishes an overload from a burst.
+//!
+//! Both delay requests. The backlog that follows a failover, a pause or a bulk submission shrinks while it is served, and
+//! that of callers with a fixed concurrency is constant. Only the backlog of an overload keeps growing.
+
+use crate::OVERLOAD_TIMEOUT_US;
+
+/// The longest wait in one queue during an overload.
+pub const TARGET_DELAY_US: u64 = 30_000;
+/// An overload starts after this many intervals in each of which the backlog exceeded its maximum by an eighth.
+const GROWTH_INTERVAL_COUNT: u32 = 3;
+const GROWTH_INTERVAL_US: u64 = 150_000;
+
+/// A period in which requests are served late.
+struct Episode {
+    last_sample_us: u64,
+    interval_start_us: u64,
+    /// The backlog at the start of the episode, or the peak of the latest interval of growth.
+    reference_count: usize,
+    peak_count: usize,
+    has_overflowed: bool,
+    growth_count: u32,
+}
+
+/// Observes the delays of one queue. See the module documentation.
+#[derive(Default)]
+pub struct OverloadDetector {
+    episode: Option<Episode>,
+}
+
+impl OverloadDetector {
+    /// Records that a request left the queue after `delay_us`, with `backlog_count` requests behind it. A queue that serves
+    /// nothing records nothing, so a stall is no overload.
+    pub fn record_delay(&mut self, now_us: u64, delay_us: u64, backlog_count: usize) {
+        if delay_us <= TARGET_DELAY_US {
+            return;
+        }
+        self.episode.take_if(|episode| now_us >= episode.last_sample_us + OVERLOAD_TIMEOUT_US);
+        let episode = self.episode.get_or_insert(Episode {
+            last_sample_us: now_us,
+            interval_start_us: now_us,
+            reference_count: backlog_count,
+            peak_count: 0,
+            has_overflowed: false,
+            growth_count: 0,
+        });
+        episode.last_sample_us = now_us;
+        episode.peak_count = episode.peak_count.max(backlog_count);
+        if now_us >= episode.interval_start_us + GROWTH_INTERVAL_US {
+            episode.interval_start_us = now_us;
+            let has_grown = episode.peak_count > episode.reference_count + episode.reference_count / 8;
+            if std::mem::take(&mut episode.has_overflowed) || has_grown {
+                episode.reference_count = episode.peak_count;
+                episode.growth_count = episode.growth_count.saturating_add(1);
+            }
+        }
+    }
+
+    /// Records that only a memory bound kept the backlog from growing.
+    pub(crate) fn record_overflow(&mut self) {
+        if let Some(episode) = &mut self.episode {
+            episode.has_overflowed = true;
+        }
+    }
+
+    /// Records that the queue is empty. That ends a burst, but not an overload, whose refusals empty the queue too.
+    pub(crate) fn record_empty_queue(&mut self) {
+        self.episode.take_if(|episode| episode.growth_count < GROWTH_INTERVAL_COUNT);
+    }
+
+    /// Returns whether requests that have waited more than [`TARGET_DELAY_US`] are refused.
+    pub fn is_overloaded(&self, now_us: u64) -> bool {
+        self.episode.as_ref().is_some_and(|episode| {
+            episode.growth_count >= GROWTH_INTERVAL_COUNT
+                && now_us < episode.last_sample_us + OVERLOAD_TIMEOUT_US
+        })
+    }
+}

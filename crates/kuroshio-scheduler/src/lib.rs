@@ -1,0 +1,19 @@
+//! The overload control of all stages at which requests wait. It performs no I/O and takes the time as a parameter.
+//!
+//! A *flow* is the requests of one class to one database. In a [`FairQueue`], flows take turns by cost, so only a flow
+//! above its share waits for long. An [`OverloadDetector`] decides when such a wait ends in a refusal. After a refusal,
+//! the flow's [`CreditAccounts`] at the gateways admit it only as fast as it is answered. See `docs/overload.md`.
+
+mod credits;
+mod detector;
+mod queue;
+
+pub use credits::CreditAccounts;
+pub use detector::{OverloadDetector, TARGET_DELAY_US};
+pub use queue::{FairQueue, Terms, Verdict};
+
+/// The time without a sign of an overload after which it has ended.
+const OVERLOAD_TIMEOUT_US: u64 = 1_000_000;
+
+/// A hash map whose iteration order depends only on its history, as the simulator requires.
+type DeterministicMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

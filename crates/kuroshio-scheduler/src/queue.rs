@@ -1,0 +1,234 @@
+//! A deficit round-robin queue with deadlines and delay-based refusal.
+//!
+//! Each flow is first in, first out. A flow's turn lasts until it has spent a quantum of cost, and an excess counts against
+//! its next turns. Items are refused at the head of their flow, so an overloaded server works at its capacity and
+//! refuses exactly the excess.
+
+use std::collections::VecDeque;
+use std::hash::Hash;
+
+use crate::{DeterministicMap, OverloadDetector, TARGET_DELAY_US};
+
+/// The cost that a flow spends in one turn.
+const QUANTUM_US: i64 = 100;
+/// The interval between two searches of all flows for items that will not be served.
+const SWEEP_INTERVAL_US: u64 = 10_000;
+
+/// The conditions under which an item waits.
+#[derive(Debug, Clone, Copy)]
+pub struct Terms {
+    /// The expected time to serve it.
+    pub cost_us: u32,
+    /// Its memory.
+    pub size_bytes: usize,
+    /// The time from which nobody waits for its result.
+    pub deadline_us: u64,
+    /// Whether an overload may refuse it.
+    pub is_refusable: bool,
+}
+
+/// What the caller does with an item that leaves the queue.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// It performs the work.
+    Serve,
+    /// It answers `Overloaded`.
+    Refuse,
+    /// It answers `Timeout`.
+    Expire,
+}
+
+struct Entry<T> {
+    item: T,
+    terms: Terms,
+    arrival_us: u64,
+}
+
+struct Flow<T> {
+    /// Never empty.
+    entries: VecDeque<Entry<T>>,
+    size_bytes: usize,
+    /// The cost that the flow may still spend. It is at most `QUANTUM_US`.
+    balance_us: i64,
+}
+
+/// The items of type `T` that wait for one resource, in flows with keys of type `K`. See the module documentation.
+pub struct FairQueue<K, T> {
+    flows: DeterministicMap<K, Flow<T>>,
+    /// The keys of `flows`, in the order of their turns.
+    turns: VecDeque<K>,
+    item_count: usize,
+    size_bytes: usize,
+    detector: OverloadDetector,
+    /// Earlier waiting does not count as delay.
+    resume_us: u64,
+    next_sweep_us: u64,
+}
+
+impl<K, T> Default for FairQueue<K, T> {
+    fn default() -> Self {
+        Self {
+            flows: DeterministicMap::default(),
+            turns: VecDeque::new(),
+            item_count: 0,
+            size_bytes: 0,
+            detector: OverloadDetector::default(),
+            resume_us: 0,
+            next_sweep_us: 0,
+        }
+    }
+}
+
+impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
+    /// Returns whether no item waits.
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    /// Returns the keys of the flows that have items, in the order of their turns.
+    pub fn iter_keys(&self) -> impl Iterator<Item = K> {
+        self.turns.iter().copied()
+    }
+
+    /// Returns the item at `index` in the flow whose turn it is.
+    pub fn peek_item(&self, index: usize) -> Option<&T> {
+        Some(&self.flows[self.turns.front()?].entries.get(index)?.item)
+    }
+
+    /// Returns whether the flow of `key` may grow. It may hold twice what is free of `max_bytes`, so that it leaves a third
+    /// to the others.
+    pub fn check_capacity(&mut self, key: K, max_bytes: usize) -> bool {
+        let flow_bytes = self.flows.get(&key).map_or(0, |flow| flow.size_bytes);
+        let has_capacity = self.size_bytes + flow_bytes / 2 < max_bytes;
+        if !has_capacity {
+            self.detector.record_overflow();
+        }
+        has_capacity
+    }
+
+    /// Appends `item` to the flow of `key`.
+    pub fn push_item(&mut self, now_us: u64, key: K, item: T, terms: Terms) {
+        let flow = self.flows.entry(key).or_insert_with(|| {
+            self.turns.push_back(key);
+            Flow { entries: VecDeque::new(), size_bytes: 0, balance_us: QUANTUM_US }
+        });
+        flow.entries.push_back(Entry { item, terms, arrival_us: now_us });
+        flow.size_bytes += terms.size_bytes;
+        self.size_bytes += terms.size_bytes;
+        self.item_count += 1;
+    }
+
+    /// Removes the next item of the flows that satisfy `is_ready`.
+    pub fn pop_item(&mut self, now_us: u64, mut is_ready: impl FnMut(K) -> bool) -> Option<(T, Verdict)> {
+        loop {
+            // The highest balance of a ready flow, if none is positive.
+            let mut max_balance_us = None;
+            for _ in 0..self.turns.len() {
+                let key = self.turns[0];
+                if is_ready(key) {
+                    let balance_us = self.flows[&key].balance_us;
+                    if balance_us > 0 {
+                        return Some(self.remove_head(now_us));
+                    }
+                    max_balance_us = max_balance_us.max(Some(balance_us));
+                }
+                self.turns.rotate_left(1);
+            }
+            // All rounds in which no flow could be served pass at once.
+            let gain_us = QUANTUM_US - max_balance_us?;
+            for key in &self.turns {
+                let flow = self.flows.get_mut(key).expect("each key in turns has a flow");
+                flow.balance_us = QUANTUM_US.min(flow.balance_us + gain_us);
+            }
+        }
+    }
+
+    /// Adds a measured cost to the flow of `key`, if it still has items.
+    pub fn charge_cost(&mut self, key: K, cost_us: u32) {
+        if let Some(flow) = self.flows.get_mut(&key) {
+            flow.balance_us -= i64::from(cost_us);
+        }
+    }
+
+    /// Returns the time from which [`Self::sweep_items`] has work, if any item waits.
+    pub fn get_sweep_deadline_us(&self) -> Option<u64> {
+        (!self.is_empty()).then_some(self.next_sweep_us)
+    }
+
+    /// Removes the refused and the expired items at the heads of all flows, so that they do not wait for a turn.
+    pub fn sweep_items(&mut self, now_us: u64) -> Vec<(T, Verdict)> {
+        let mut items = Vec::new();
+        if now_us < self.next_sweep_us {
+            return items;
+        }
+        self.next_sweep_us = now_us + SWEEP_INTERVAL_US;
+        for _ in 0..self.turns.len() {
+            let key = self.turns[0];
+            while let Some(flow) = self.flows.get(&key) {
+                if choose_verdict(&self.detector, now_us, self.resume_us, &flow.entries[0]) == Verdict::Serve
+                {
+                    self.turns.rotate_left(1);
+                    break;
+                }
+                items.push(self.remove_head(now_us));
+            }
+        }
+        items
+    }
+
+    /// Records that the resource was unavailable until `now_us`, as during an election. That wait is no sign of overload.
+    pub fn record_interruption(&mut self, now_us: u64) {
+        (self.resume_us, self.detector) = (now_us, OverloadDetector::default());
+    }
+
+    /// Removes all items, flow by flow.
+    pub fn drain_items(&mut self) -> impl Iterator<Item = T> + use<K, T> {
+        let Self { mut flows, turns, .. } = std::mem::take(self);
+        let flows = turns.into_iter().filter_map(move |key| flows.remove(&key));
+        flows.flat_map(|flow| flow.entries).map(|entry| entry.item)
+    }
+
+    /// Removes the oldest item of the flow whose turn it is.
+    fn remove_head(&mut self, now_us: u64) -> (T, Verdict) {
+        let key = self.turns[0];
+        let flow = self.flows.get_mut(&key).expect("each key in turns has a flow");
+        let entry = flow.entries.pop_front().expect("no flow is empty");
+        let verdict = choose_verdict(&self.detector, now_us, self.resume_us, &entry);
+        flow.size_bytes -= entry.terms.size_bytes;
+        self.size_bytes -= entry.terms.size_bytes;
+        self.item_count -= 1;
+        if verdict == Verdict::Serve {
+            flow.balance_us -= i64::from(entry.terms.cost_us);
+        }
+        if flow.entries.is_empty() {
+            self.flows.remove(&key);
+            self.turns.pop_front();
+        } else if flow.balance_us <= 0 && verdict == Verdict::Serve {
+            self.turns.rotate_left(1);
+        }
+        if entry.terms.is_refusable && verdict != Verdict::Expire {
+            self.detector.record_delay(now_us, entry.get_delay_us(now_us, self.resume_us), self.item_count);
+        }
+        if self.is_empty() {
+            self.detector.record_empty_queue();
+        }
+        (entry.item, verdict)
+    }
+}
+
+impl<T> Entry<T> {
+    fn get_delay_us(&self, now_us: u64, resume_us: u64) -> u64 {
+        now_us.saturating_sub(self.arrival_us.max(resume_us))
+    }
+}
+
+fn choose_verdict<T>(detector: &OverloadDetector, now_us: u64, resume_us: u64, entry: &Entry<T>) -> Verdict {
+    let is_late = entry.get_delay_us(now_us, resume_us) > TARGET_DELAY_US;
+    if now_us >= entry.terms.deadline_us {
+        Verdict::Expire
+    } else if entry.terms.is_refusable && is_late && detector.is_overloaded(now_us) {
+        Verdict::Refuse
+    } else {
+        Verdict::Serve
+    }
+}

@@ -1,0 +1,197 @@
+//! A queue in front of one server, with open-loop callers, in virtual time.
+
+use std::ops::Range;
+
+use kuroshio_scheduler::{CreditAccounts, FairQueue, TARGET_DELAY_US, Terms, Verdict};
+
+const HEAVY: u32 = 0;
+const LIGHT: u32 = 1;
+const CAPACITY_PER_MS: u64 = 20;
+const TERMS: Terms = Terms { cost_us: 50, size_bytes: 100, deadline_us: u64::MAX, is_refusable: true };
+
+struct Completion {
+    key: u32,
+    start_ms: u64,
+    delay_ms: u64,
+    verdict: Verdict,
+}
+
+#[derive(Default)]
+struct Server {
+    queue: FairQueue<u32, (u32, u64)>,
+    time_ms: u64,
+    is_stalled: bool,
+    completions: Vec<Completion>,
+}
+
+impl Server {
+    fn submit_requests(&mut self, key: u32, request_count: u64, terms: Terms) {
+        (0..request_count)
+            .for_each(|_| self.queue.push_item(self.time_ms * 1000, key, (key, self.time_ms), terms));
+    }
+
+    /// Offers `rate_per_ms` requests of the heavy flow and one of the light flow, and returns the interval of the run.
+    fn run_load(&mut self, duration_ms: u64, rate_per_ms: u64) -> Range<u64> {
+        let interval_ms = self.time_ms..self.time_ms + duration_ms;
+        for time_ms in interval_ms.clone() {
+            self.submit_requests(HEAVY, rate_per_ms, TERMS);
+            self.submit_requests(LIGHT, 1, TERMS);
+            let (mut items, mut served_count) = (self.queue.sweep_items(time_ms * 1000), 0);
+            while served_count < CAPACITY_PER_MS
+                && let Some(item) = self.queue.pop_item(time_ms * 1000, |_| !self.is_stalled)
+            {
+                served_count += u64::from(item.1 == Verdict::Serve);
+                items.push(item);
+            }
+            for ((key, start_ms), verdict) in items {
+                self.completions.push(Completion { key, start_ms, delay_ms: time_ms - start_ms, verdict });
+            }
+            self.time_ms += 1;
+        }
+        interval_ms
+    }
+
+    fn count_verdicts(&self, interval_ms: &Range<u64>, verdict: Verdict) -> u64 {
+        let completions =
+            self.completions.iter().filter(|completion| interval_ms.contains(&completion.start_ms));
+        completions.filter(|completion| completion.verdict == verdict).count() as u64
+    }
+
+    fn find_max_delay_ms(&self, interval_ms: &Range<u64>, key: u32) -> u64 {
+        let completions =
+            self.completions.iter().filter(|completion| interval_ms.contains(&completion.start_ms));
+        completions
+            .filter(|completion| completion.key == key)
+            .map(|completion| completion.delay_ms)
+            .max()
+            .unwrap()
+    }
+}
+
+#[test]
+fn overload_refuses_only_the_excess_of_the_flow_that_causes_it() {
+    for rate_per_ms in [CAPACITY_PER_MS + 1, 3 * CAPACITY_PER_MS, 10 * CAPACITY_PER_MS] {
+        let mut server = Server::default();
+        let onset_ms = server.run_load(1000, rate_per_ms);
+        let overload_ms = server.run_load(1000, rate_per_ms);
+        server.run_load(100, rate_per_ms);
+        server.run_load(100, CAPACITY_PER_MS / 2);
+        let recovered_ms = server.run_load(1000, CAPACITY_PER_MS / 2);
+        assert!(server.find_max_delay_ms(&onset_ms, HEAVY) < 500);
+        assert!(server.find_max_delay_ms(&overload_ms, HEAVY) <= TARGET_DELAY_US / 1000 + 1);
+        assert!(server.count_verdicts(&overload_ms, Verdict::Serve) >= 999 * CAPACITY_PER_MS);
+        assert_eq!(server.count_verdicts(&recovered_ms, Verdict::Refuse), 0);
+        let mut light_completions = server.completions.iter().filter(|completion| completion.key == LIGHT);
+        assert!(
+            light_completions
+                .all(|completion| (completion.verdict, completion.delay_ms) == (Verdict::Serve, 0))
+        );
+    }
+}
+
+#[test]
+fn stalls_and_bursts_below_the_capacity_cause_no_refusal() {
+    let mut server = Server::default();
+    for stall_ms in [100, 400, 1000, 3000] {
+        server.is_stalled = true;
+        server.run_load(stall_ms, 15);
+        server.is_stalled = false;
+        server.run_load(5 * stall_ms, 15);
+        server.submit_requests(HEAVY, stall_ms * CAPACITY_PER_MS, TERMS);
+        server.run_load(3 * stall_ms, 10);
+    }
+    assert!(server.queue.is_empty());
+    assert_eq!(server.count_verdicts(&(0..u64::MAX), Verdict::Refuse), 0);
+}
+
+#[test]
+fn constant_backlog_causes_no_refusal() {
+    let mut server = Server::default();
+    server.submit_requests(HEAVY, 300 * CAPACITY_PER_MS, TERMS);
+    let interval_ms = server.run_load(5000, CAPACITY_PER_MS - 1);
+    assert!(server.find_max_delay_ms(&(4000..5000), HEAVY) >= 300);
+    assert_eq!(server.count_verdicts(&interval_ms, Verdict::Refuse), 0);
+}
+
+#[test]
+fn burst_is_served_after_the_end_of_an_overload_or_after_an_interruption() {
+    for is_interrupted in [false, true] {
+        let mut server = Server::default();
+        server.run_load(1000, 3 * CAPACITY_PER_MS);
+        server.run_load(if is_interrupted { 100 } else { 1100 }, 0);
+        if is_interrupted {
+            server.queue.record_interruption(server.time_ms * 1000);
+        }
+        server.submit_requests(HEAVY, 500 * CAPACITY_PER_MS, TERMS);
+        let interval_ms = server.run_load(1000, 0);
+        assert_eq!(server.count_verdicts(&interval_ms, Verdict::Refuse), 0);
+    }
+}
+
+#[test]
+fn overload_serves_items_that_are_not_refusable() {
+    let mut server = Server::default();
+    server.run_load(1000, 3 * CAPACITY_PER_MS);
+    server.submit_requests(2, 2000, Terms { is_refusable: false, ..TERMS });
+    server.run_load(1000, 3 * CAPACITY_PER_MS);
+    let is_served = |completion: &&Completion| (completion.key, completion.verdict) == (2, Verdict::Serve);
+    assert_eq!(server.completions.iter().filter(is_served).count(), 2000);
+}
+
+#[test]
+fn items_expire_whether_or_not_their_flow_is_served() {
+    for (is_stalled, expected_count) in [(false, 1000 - 10 * (CAPACITY_PER_MS - 1)), (true, 1000)] {
+        let mut server = Server { is_stalled, ..Server::default() };
+        server.submit_requests(HEAVY, 1000, Terms { deadline_us: 10_000, ..TERMS });
+        let interval_ms = server.run_load(11, 0);
+        assert_eq!(server.count_verdicts(&interval_ms, Verdict::Expire), expected_count);
+    }
+}
+
+#[test]
+fn flows_get_equal_shares_of_expected_and_of_measured_cost() {
+    let mut queue = FairQueue::default();
+    for (key, cost_us) in [(0, 10), (1, 1000), (2, 10)] {
+        (0..10_000).for_each(|_| queue.push_item(0, key, key, Terms { cost_us, ..TERMS }));
+    }
+    let mut served_counts = [0u32; 3];
+    while served_counts[0] < 5000 {
+        let (key, _) = queue.pop_item(0, |_| true).unwrap();
+        queue.charge_cost(key, if key == 2 { 490 } else { 0 });
+        served_counts[key] += 1;
+    }
+    assert!(served_counts[1].abs_diff(50) <= 3 && served_counts[2].abs_diff(100) <= 3, "{served_counts:?}");
+}
+
+#[test]
+fn full_flow_leaves_memory_to_others_and_counts_as_growing() {
+    const MAX_BYTES: usize = 300 * CAPACITY_PER_MS as usize * TERMS.size_bytes;
+    let mut server = Server::default();
+    for _ in 0..600 {
+        while server.queue.check_capacity(HEAVY, MAX_BYTES) {
+            server.submit_requests(HEAVY, 1, TERMS);
+        }
+        assert!(server.queue.check_capacity(LIGHT, MAX_BYTES));
+        server.run_load(1, 0);
+    }
+    assert!(server.count_verdicts(&(0..600), Verdict::Refuse) > 0);
+}
+
+#[test]
+fn refused_flow_is_admitted_as_fast_as_it_is_answered() {
+    let mut accounts = CreditAccounts::default();
+    let count_admissions = |accounts: &mut CreditAccounts<u32>, now_us, key| {
+        (0..1000).filter(|_| accounts.try_spend_credit(now_us, &key)).count()
+    };
+    accounts.record_refusal(0, HEAVY);
+    assert_eq!([HEAVY, LIGHT].map(|key| count_admissions(&mut accounts, 0, key)), [0, 1000]);
+    assert_eq!(accounts.record_answer(0, &LIGHT), None);
+    assert_eq!(count_admissions(&mut accounts, 10_000, HEAVY), 1);
+    for (now_us, expected_count) in [(20_000, 330), (300_000, 340), (900_000, 480)] {
+        let credits = (0..320).map(|_| usize::from(accounts.record_answer(now_us, &HEAVY).unwrap()));
+        assert_eq!(credits.sum::<usize>(), expected_count);
+        assert_eq!(count_admissions(&mut accounts, now_us, HEAVY), expected_count);
+    }
+    assert_eq!(count_admissions(&mut accounts, 1_000_000, HEAVY), 1000);
+    assert_eq!(accounts.record_answer(1_000_000, &HEAVY), None);
+}
