@@ -21,6 +21,7 @@ import sys
 import threading
 import time
 import tomllib
+import urllib.error
 import urllib.request
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -147,8 +148,11 @@ class Cluster:
     def send_request(self, node: Node, path: str, body: Any = None, timeout_s: float = 5) -> str:
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         request = urllib.request.Request(node.url + path, body and json.dumps(body).encode(), headers)
-        with OPENER.open(request, timeout=timeout_s) as response:
-            return response.read().decode()
+        try:
+            with OPENER.open(request, timeout=timeout_s) as response:
+                return response.read().decode()
+        except urllib.error.HTTPError as error:
+            raise OSError(f"{node.name} answered {path} with {error.code}: {error.read().decode()}") from None
 
     def wait_for_nodes(self, nodes: list[Node], description: str, condition: Callable[[Node], bool]) -> None:
         def is_waiting(node: Node) -> bool:

@@ -7,6 +7,9 @@ use crate::leader_table::ShardState;
 
 /// The round-trip time to a region that the topology does not list yet.
 const DEFAULT_RTT_US: u64 = 300_000;
+/// The nodes through which a router makes detours. Each may connect to the members of a silent shard, so with all nodes of
+/// the region, one request per region would make the whole cluster connect to them.
+const NEIGHBOR_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct PeerState {
@@ -36,7 +39,7 @@ struct Region {
 pub(crate) struct IngressTable {
     regions: DeterministicMap<RegionId, Region>,
     peers: DeterministicMap<NodeId, PeerState>,
-    /// The other nodes of the local region, and the number of times that one was chosen.
+    /// The nodes that follow this one in the local region, and the number of times that one was chosen.
     neighbors: Vec<NodeId>,
     neighbor_choice_count: usize,
 }
@@ -60,7 +63,12 @@ impl IngressTable {
         let first_index = get_first_ingress_index(local_node, nodes.len());
         let rotated_nodes = nodes[first_index..].iter().chain(&nodes[..first_index]);
         if region == local_node.get_region() {
-            self.neighbors = rotated_nodes.clone().copied().filter(|&node| node != local_node).collect();
+            self.neighbors = rotated_nodes
+                .clone()
+                .copied()
+                .filter(|&node| node != local_node)
+                .take(NEIGHBOR_COUNT)
+                .collect();
         }
         let ingresses: Vec<NodeId> = rotated_nodes.take(ingress_count).copied().collect();
         let state = self.regions.entry(region).or_default();
@@ -79,7 +87,7 @@ impl IngressTable {
         ingresses
     }
 
-    /// Returns each other node of the local region in turn.
+    /// Returns each neighbor in turn.
     pub fn choose_neighbor(&mut self) -> Option<NodeId> {
         self.neighbor_choice_count += 1;
         Some(self.neighbors[self.neighbor_choice_count.checked_rem(self.neighbors.len())?])

@@ -69,7 +69,7 @@ impl ClusterAuthority {
     }
 
     fn generate_with_constraints(name_constraints: Option<NameConstraints>) -> Result<Self, TransportError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         Ok(Self { certificate_pem: sign_authority_certificate(&key, name_constraints)?, key })
     }
 
@@ -143,11 +143,15 @@ impl ClusterAuthority {
     ) -> Result<IssuedCertificate, TransportError> {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.use_authority_key_identifier_extension = true;
-        let (key, issuer) =
-            (KeyPair::generate()?, Issuer::new(build_authority_parameters(&self.key), &self.key));
+        let (key, issuer) = (generate_key()?, Issuer::new(build_authority_parameters(&self.key), &self.key));
         let certificate_pem = parameters.signed_by(&key, &issuer)?.pem();
         Ok(IssuedCertificate { certificate_pem, key_pem: key.serialize_pem() })
     }
+}
+
+/// Returns a P-256 key. With P-384, the default of `rcgen`, handshakes take most of a small node's CPU time at startup.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// Returns the DNS name in the certificate of `node`.
@@ -172,4 +176,17 @@ fn build_authority_parameters(key: &KeyPair) -> CertificateParams {
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     parameters
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn authority_and_node_keys_are_p256() {
+        let authority = ClusterAuthority::generate().unwrap();
+        let node_key =
+            KeyPair::from_pem(&authority.issue_node_credentials(NodeId(0)).unwrap().key_pem).unwrap();
+        assert_eq!([authority.key.algorithm(), node_key.algorithm()], [&rcgen::PKCS_ECDSA_P256_SHA256; 2]);
+    }
 }

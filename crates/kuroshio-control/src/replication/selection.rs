@@ -1,4 +1,4 @@
-//! Decides from where a node reads the catalog. In each region only the two roots, and on average one more
+//! Decides from where a node reads the catalog. In each region only the two roots, and rarely one more
 //! node, ask the catalog itself, also while it is slow or down.
 
 use std::collections::BTreeSet;
@@ -7,14 +7,14 @@ use std::sync::Arc;
 use kuroshio_proto::NodeId;
 
 use super::source::{SILENCE_TIMEOUT, Source};
-use super::tree::{PeerSurvey, TreePosition, WITNESS_COUNT};
+use super::tree::{FAN_OUT, PeerSurvey, TreePosition, WITNESS_COUNT};
 use crate::{Catalog, NodeRecord, Topology};
 
 /// The time after which a node that does not follow its preferred source looks for a better one.
 const RESELECTION_INTERVAL_US: u64 = 10_000_000;
-/// The time per rank for which a node waits for a parent before it asks the catalog. Probes that time out on a busy
+/// The time per rank for which a node must lack a parent before it asks the catalog. Probes that time out on a busy
 /// machine then do not send a whole region there at once.
-const RANK_DELAY_US: u64 = 50_000;
+const RANK_DELAY_US: u64 = 250_000;
 /// The random peers, of its region and again of the cluster, that a root asks for a copy.
 const SAMPLE_COUNT: usize = 4;
 
@@ -80,16 +80,21 @@ impl<'a> SourceSelector<'a> {
         if let Some(selection) = self.selection.filter(is_current) {
             return selection;
         }
-        let (mut attempt_index, mut silence_start_us) = (0u32, start_us);
+        let (mut attempt_index, mut silence_start_us, mut isolation_start_us) = (0u32, start_us, None);
         loop {
-            let survey = self.survey_peers().await;
+            let isolation_us = isolation_start_us.map_or(0, |start_us| self.read_time_us() - start_us);
+            let may_be_root =
+                isolation_us >= self.position.rank.saturating_sub(WITNESS_COUNT) as u64 * RANK_DELAY_US;
+            let survey = self.survey_peers(may_be_root).await;
             let now_us = self.read_time_us();
             let mut is_parent_silent =
                 matches!(self.failed_source, Some(Source::Peer(_))) && attempt_index == 0;
             if now_us - silence_start_us >= SILENCE_TIMEOUT.as_micros() as u64 {
                 (is_parent_silent, silence_start_us) = (true, now_us);
             }
-            if let Some(selection) = self.choose_source(&survey, is_parent_silent, now_us - start_us) {
+            isolation_start_us =
+                isolation_start_us.or(Some(now_us)).filter(|_| survey.parents.len() < WITNESS_COUNT);
+            if let Some(selection) = self.choose_source(&survey, is_parent_silent, may_be_root) {
                 tracing::debug!(source = ?selection.source, "selected the source of the catalog");
                 self.failed_source = None;
                 return *self.selection.insert(selection);
@@ -103,11 +108,14 @@ impl<'a> SourceSelector<'a> {
         self.catalog.client.cluster.read_clock().monotonic_us
     }
 
-    async fn survey_peers(&self) -> PeerSurvey {
+    async fn survey_peers(&self, may_be_root: bool) -> PeerSurvey {
         let (peers, candidates) = (&self.catalog.peers, &self.position.candidates);
         let mut statuses = peers.probe_peers(candidates.iter().copied().collect()).await;
         let needs_copy = self.failed_source == Some(Source::Catalog) || !self.catalog.is_ready();
-        if needs_copy && PeerSurvey::new(candidates, statuses.clone()).parents.len() < WITNESS_COUNT {
+        if may_be_root
+            && needs_copy
+            && PeerSurvey::new(candidates, statuses.clone()).parents.len() < WITNESS_COUNT
+        {
             let mut sample =
                 self.sample_nodes(self.topology.iter_region_nodes(self.catalog.node.get_region()));
             sample.extend(self.sample_nodes(self.topology.nodes.values()));
@@ -132,13 +140,13 @@ impl<'a> SourceSelector<'a> {
         &self,
         survey: &PeerSurvey,
         is_parent_silent: bool,
-        elapsed_us: u64,
+        may_be_root: bool,
     ) -> Option<Selection> {
         let PeerSurvey { parents, latest_copy } = survey;
         let min_sequence = latest_copy.map_or(0, |(_, sequence)| sequence);
         let parent = parents.first().copied().filter(|_| parents.len() >= WITNESS_COUNT);
         if parent.is_none() {
-            if elapsed_us < self.position.rank.saturating_sub(WITNESS_COUNT) as u64 * RANK_DELAY_US {
+            if !may_be_root {
                 return None;
             }
             self.catalog.peers.set_source(Source::Catalog);
@@ -159,10 +167,12 @@ impl<'a> SourceSelector<'a> {
             });
         }
         let node_count = self.topology.iter_region_nodes(self.catalog.node.get_region()).count().max(1);
+        let draw_count = node_count * node_count.div_ceil(FAN_OUT);
         let source = match parent {
             None => Source::Catalog,
-            // About one node per region checks whether only its ancestors are cut off, as they are after their removal.
-            _ if is_parent_silent && self.catalog.client.generate_random_below(node_count as u64) == 0 => {
+            // A random node checks whether only its ancestors are cut off, as they are after their removal. Each such
+            // node connects to the catalog's replicas, so a large region draws one less often.
+            _ if is_parent_silent && self.catalog.client.generate_random_below(draw_count as u64) == 0 => {
                 Source::Catalog
             }
             Some((parent, _)) if latest_copy.is_some() => Source::Peer(parent),

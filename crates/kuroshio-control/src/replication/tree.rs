@@ -11,7 +11,7 @@ use super::message::PeerStatus;
 use crate::{ShardRecord, Topology, get_control_shard};
 
 /// The children of a node. A region of 108 nodes has two levels below its roots.
-const FAN_OUT: usize = 8;
+pub(super) const FAN_OUT: usize = 8;
 /// Consecutive ranks are in different zones, so this many include a node outside any failed zone or two.
 const ALTERNATIVE_COUNT: usize = 3;
 /// The peers with a copy that must answer before a node trusts one. A removed node does not know of its removal, so
