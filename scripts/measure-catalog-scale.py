@@ -118,14 +118,17 @@ def initialize_cluster(arguments: argparse.Namespace) -> None:
         shutil.move(node_directory / "spec.json", directory / "spec.json")
         config = (node_directory / "node.toml").read_text().replace('"spec.json"', '"../../spec.json"')
         network = f"rtt_ms = {rtts_ms[regions.index(region)]}\nloss_percent = 1\n"
-        (node_directory / "node.toml").write_text(f"{config}\n[testing]\nfsync_delay_ms = 8\n[testing.network]\n{network}")
+        (node_directory / "node.toml").write_text(
+            f"{config}\n[testing]\nfsync_delay_ms = 8\n[testing.network]\n{network}"
+        )
 
 
 class Cluster:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
         cluster, spec, host_indexes = (
-            json.loads((arguments.directory / f"{name}.json").read_text()) for name in ["cluster", "spec", "host-indexes"]
+            json.loads((arguments.directory / f"{name}.json").read_text())
+            for name in ["cluster", "spec", "host-indexes"]
         )
         # The low 16 bits of a shard id are 0 for the catalog and 1 for a control shard.
         limited_ids = {node for shard in spec["shards"] if shard["id"] & 0xFFFF <= 1 for node in shard["founders"]}
@@ -206,7 +209,8 @@ class Cluster:
 
     def create_databases(self, gateway: Node, prefix: str, count: int) -> None:
         databases = [
-            {"name": f"{prefix}-{index}", "home_region": self.regions[index % len(self.regions)]} for index in range(count)
+            {"name": f"{prefix}-{index}", "home_region": self.regions[index % len(self.regions)]}
+            for index in range(count)
         ]
         self.send_request(gateway, "/v1/databases", {"databases": databases}, self.arguments.timeout_s)
 

@@ -29,9 +29,13 @@ pub(crate) const CATALOG_ROUTE: Route = Route { shard: ShardId::CATALOG, databas
 pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The timeout of each window of a bulk operation.
 const WINDOW_TIMEOUT: Duration = Duration::from_secs(15);
-/// The operations that one bulk call keeps in flight, and their total size.
-const WINDOW_OPERATION_COUNT: usize = 20_000;
-const WINDOW_BYTES: usize = 4 << 20;
+/// The bounds on the size of the operations that one bulk call keeps in flight.
+const MIN_WINDOW_BYTES: usize = 128 << 10;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
+/// The size that each operation adds to a window, beyond its encoding.
+const OPERATION_OVERHEAD_BYTES: usize = 128;
+/// A window that completes sooner is doubled, and one that takes twice as long is halved.
+const WINDOW_TARGET_US: u64 = 600_000;
 
 /// A record with the versionstamp that a compare-and-swap must check.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -65,6 +69,18 @@ pub(crate) fn build_catalog_error(cause: impl Display) -> Unknown {
 
 pub(crate) fn build_response_type_error() -> Unknown {
     build_catalog_error("the response does not match the operation")
+}
+
+/// Returns the size of the window after one of `previous_bytes` that took `elapsed_us`.
+fn compute_window_bytes(previous_bytes: usize, elapsed_us: u64) -> usize {
+    let size_bytes = match elapsed_us / WINDOW_TARGET_US {
+        // A shard is down, so each further window may cost another timeout.
+        _ if Duration::from_micros(elapsed_us) >= WINDOW_TIMEOUT => MAX_WINDOW_BYTES,
+        0 => 2 * previous_bytes,
+        1 => previous_bytes,
+        _ => previous_bytes / 2,
+    };
+    size_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
 }
 
 impl CatalogClient {
@@ -120,17 +136,23 @@ impl CatalogClient {
         }
     }
 
-    /// Performs the requests in large windows, and returns their results in order.
+    /// Performs the requests in windows, and returns their results in order. Routers repeat the requests of a
+    /// window that takes seconds, which overloads a slow leader or link further, so the size follows the duration.
     pub(crate) async fn call_requests(&self, requests: &[ShardRequest]) -> Vec<OperationResult> {
         let mut results = Vec::with_capacity(requests.len());
+        let mut window_bytes = MIN_WINDOW_BYTES;
         while results.len() < requests.len() {
             let remaining = &requests[results.len()..];
             let (mut request_count, mut size_bytes) = (0, 0);
-            while request_count < remaining.len().min(WINDOW_OPERATION_COUNT) && size_bytes < WINDOW_BYTES {
-                size_bytes += remaining[request_count].operation.len();
+            while request_count < remaining.len() && size_bytes < window_bytes {
+                size_bytes += remaining[request_count].operation.len() + OPERATION_OVERHEAD_BYTES;
                 request_count += 1;
             }
-            results.extend(self.call_window(&remaining[..request_count], WINDOW_TIMEOUT).await);
+            let start_us = self.cluster.read_clock().monotonic_us;
+            let window_results = self.call_window(&remaining[..request_count], WINDOW_TIMEOUT).await;
+            window_bytes =
+                compute_window_bytes(window_bytes, self.cluster.read_clock().monotonic_us - start_us);
+            results.extend(window_results);
         }
         results
     }
@@ -286,5 +308,20 @@ impl ResultSink for ChannelSink {
     fn deliver_results(&self, results: Vec<(u64, Bytes)>) {
         // The caller may have been cancelled.
         let _ = self.0.unbounded_send(results);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_follows_its_duration() {
+        let mut window_bytes = MIN_WINDOW_BYTES;
+        let sizes_kib = [300, 300, 900, 2_000, 2_000, 2_000, 15_000, 300].map(|elapsed_ms| {
+            window_bytes = compute_window_bytes(window_bytes, elapsed_ms * 1000);
+            window_bytes >> 10
+        });
+        assert_eq!(sizes_kib, [256, 512, 512, 256, 128, 128, 4096, 4096]);
     }
 }

@@ -126,7 +126,11 @@ impl Lifecycle {
                 names.rotate_left(first_index as usize);
                 names.truncate(MAX_RECONCILED_COUNT);
             }
+            // A bulk creation that is making progress would lose a bundle of records to each change finished here.
+            let is_bulk_call_active =
+                revisions.len().abs_diff(previous_revisions.len()) > MAX_RECONCILED_COUNT;
             if !names.is_empty()
+                && !is_bulk_call_active
                 && let Err(error) = self.finish_changes(&names).await
             {
                 tracing::warn!(%error, database_count = names.len(), "cannot finish pending database changes");
