@@ -43,6 +43,13 @@ pub struct SimulationConfig {
     pub max_in_flight_bytes: usize,
     /// The memory of a node's pipeline caches.
     pub max_cache_bytes: usize,
+    /// The memory that a node's replicas divide, in place of the limits in `replica`.
+    pub replica_memory_bytes: Option<usize>,
+    /// The number of cores of every node.
+    pub core_count: usize,
+    /// The factor by which every core is slower than nominal. A high one lets few requests overload a node, and
+    /// with 0 work takes no time.
+    pub cpu_slowdown: u64,
     /// The probability that a read of the store on the event loop needs a job.
     pub not_cached_probability: f64,
     /// The conditions of the network while no fault changes them.
@@ -100,6 +107,9 @@ impl SimulationConfig {
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
             max_in_flight_bytes: 256 << 20,
             max_cache_bytes: 64 << 20,
+            replica_memory_bytes: None,
+            core_count: 2,
+            cpu_slowdown: 1,
             not_cached_probability: 0.1,
             network: NetworkConditions { jitter_us: 100, ..NetworkConditions::default() },
             max_sync_us: 8_000,
@@ -161,6 +171,9 @@ impl SimulationConfig {
             },
             max_in_flight_bytes: random.choose_value(&[24 << 10, 256 << 20, 256 << 20]),
             max_cache_bytes: random.choose_value(&[0, 6 << 10, 16 << 10, 64 << 20]),
+            replica_memory_bytes: random.random_ratio(1, 8).then_some(16 << 20),
+            core_count: random.choose_value(&[1, 2, 4]),
+            cpu_slowdown: random.choose_value(&[1, 1, 10, 30]),
             not_cached_probability: random.choose_value(&[0.0, 0.05, 0.5, 1.0]),
             network: NetworkConditions {
                 loss_probability: random.choose_value(&[0.0, 0.0, 0.002, 0.01]),
@@ -238,7 +251,6 @@ fn draw_pipeline_config(random: &mut Random) -> PipelineConfig {
         return PipelineConfig { speculation: false, ..PipelineConfig::default() };
     }
     PipelineConfig {
-        max_database_bundle_count: random.choose_value(&[16, 500_000, 500_000]),
         max_batch_bundle_count: random.choose_value(&[1, 3, 1024, 1024]),
         max_entry_bytes: random.choose_value(&[256, 4 << 10, 1 << 20]),
         max_unresolved_batch_count: random.choose_value(&[1, 3, 32]),

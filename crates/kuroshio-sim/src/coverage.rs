@@ -50,6 +50,10 @@ pub enum RarePath {
     RequestRetransmitted,
     RouterRefusedRequest,
     WindowFull,
+    OverloadRefused,
+    RetryStorm,
+    TaskYielded,
+    LinkCongested,
     BundleCommitted,
     CheckFailed,
     BundleCancelled,
@@ -170,7 +174,7 @@ impl Coverage {
         ]);
     }
 
-    fn add_counts(&mut self, counts: impl IntoIterator<Item = (RarePath, u64)>) {
+    pub(crate) fn add_counts(&mut self, counts: impl IntoIterator<Item = (RarePath, u64)>) {
         for (path, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
             *self.0.entry(Counter::Path(path)).or_default() += count;
         }

@@ -45,4 +45,6 @@ pub use placement::build_fast_placement;
 pub use run::{RunReport, run_seed};
 pub use simulation::{LIVENESS_TIMEOUT, Simulation, TaskResult};
 pub use trace::enable_trace;
-pub use workload::{DatabaseClient, Load, LoadOptions};
+pub use workload::{
+    DatabaseClient, FixedRateLoad, FixedRateOptions, Load, LoadOptions, LoadStatistics, OperationKind,
+};

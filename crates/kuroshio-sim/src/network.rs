@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kuroshio_control::RegionSpec;
+use kuroshio_core::LinkState;
 use kuroshio_proto::NodeId;
 use kuroshio_replica::MessagePriority;
 use rand::Rng;
@@ -18,6 +19,9 @@ const MIN_DELAY_US: u64 = 50;
 const LATE_DELAY_US: std::ops::RangeInclusive<u64> = 10_000..=8_000_000;
 /// The time to send a queue beyond which it drops messages.
 const MAX_QUEUE_US: u64 = 3_000_000;
+/// The time to send a queue at which a link's allowance is used up, and at which the link is congested.
+const TARGET_BACKLOG_US: u64 = 40_000;
+const CONGESTED_BACKLOG_US: u64 = 120_000;
 
 /// The quality of every link.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -92,6 +96,27 @@ impl Network {
 }
 
 impl Environment {
+    /// Returns what the transport of `from` would report. It measures only the links between regions.
+    pub fn list_link_states(&self, from: NodeId) -> Vec<LinkState> {
+        let build_state = |peer| {
+            let rtt_us = 2 * self.network.get_one_way_us(from, peer);
+            let Some(link) = self.network.capped_links.get(&from) else {
+                return LinkState { peer, rtt_us, is_congested: false, allowance_bytes: None };
+            };
+            let idle_us = link.idle_times_us.get(&(peer, MessagePriority::Normal));
+            let backlog_us = idle_us.map_or(0, |idle_us| idle_us.saturating_sub(self.time_us));
+            let allowance_bytes = TARGET_BACKLOG_US.saturating_sub(backlog_us) * link.bytes_per_s / 1_000_000;
+            LinkState {
+                peer,
+                rtt_us,
+                is_congested: backlog_us > CONGESTED_BACKLOG_US,
+                allowance_bytes: Some(allowance_bytes as usize),
+            }
+        };
+        let peers = self.spec.nodes.iter().map(|node| node.id);
+        peers.filter(|peer| peer.get_region() != from.get_region()).map(build_state).collect()
+    }
+
     pub fn send_message(&mut self, from: NodeId, to: NodeId, priority: MessagePriority, message: Bytes) {
         match self.network.disrupted_links.get_mut(&(from, to)) {
             Some((LinkFault::Drop, _)) => return,

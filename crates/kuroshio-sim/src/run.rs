@@ -10,7 +10,10 @@ use rand::{Rng, SeedableRng};
 use crate::placement::{draw_managed_config, simulate_managed_cluster};
 use crate::random::{Draw, Random};
 use crate::workload::{CatalogWorkload, LifecycleWorkload, MoveWorkload};
-use crate::{Coverage, DatabaseClient, Load, LoadOptions, Simulation, SimulationConfig, trace};
+use crate::{
+    Coverage, DatabaseClient, FixedRateLoad, FixedRateOptions, Load, LoadOptions, OperationKind, Simulation,
+    SimulationConfig, trace,
+};
 
 /// The first id of a database that the catalog does not know. The catalog's ids stay far below it.
 const FIRST_DATABASE_ID: u64 = 1 << 40;
@@ -19,6 +22,10 @@ const LONG_RETENTION_MS: u64 = 24 * 3_600_000;
 
 /// One seed in this many runs a cluster with controllers, which takes several times as long as another.
 const MANAGED_SEED_INTERVAL: u64 = 32;
+/// One seed in this many overloads a database.
+const OVERLOAD_SEED_INTERVAL: u64 = 16;
+/// With it, a node of one core commits about 500 bundles per second.
+const OVERLOAD_CPU_SLOWDOWN: u64 = 100;
 
 /// What a run without a violation did.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,7 +53,11 @@ pub fn run_seed(seed: u64) -> Result<RunReport, String> {
 
 fn simulate_seed(seed: u64) -> RunReport {
     let mut random = Random::seed_from_u64(seed);
-    let config = SimulationConfig::draw_config(&mut random);
+    let mut config = SimulationConfig::draw_config(&mut random);
+    let has_overload = seed % OVERLOAD_SEED_INTERVAL == 1;
+    if has_overload {
+        (config.core_count, config.cpu_slowdown) = (1, OVERLOAD_CPU_SLOWDOWN);
+    }
     if seed % MANAGED_SEED_INTERVAL == MANAGED_SEED_INTERVAL - 1 {
         let mut simulation = Simulation::new(draw_managed_config(config, &mut random), random.random());
         let history = simulate_managed_cluster(&mut simulation, &mut random);
@@ -63,12 +74,16 @@ fn simulate_seed(seed: u64) -> RunReport {
     let database_count = random.random_range(shards.len()..=shards.len() + 1);
     let operations_per_s = random.choose_value(&[100, 300, 700]) / (duration_s * database_count as u64);
     let (mut creations, mut loads, mut movers) = (Vec::new(), Vec::new(), Vec::new());
+    let mut overload = None;
     for (id, &shard) in (FIRST_DATABASE_ID..).zip(shards.iter().cycle()).take(database_count) {
         let route = Route { shard, database: DatabaseId(id) };
         let client = DatabaseClient::new(&simulation, route, draw_settings(&mut random));
         creations.push(simulation.spawn_task(None, client.clone().create_database()));
         if shards.len() > 1 && random.random() {
             movers.push(MoveWorkload::start(&mut simulation, client.clone(), shards.clone()));
+        }
+        if has_overload && id == FIRST_DATABASE_ID {
+            overload = Some(start_overload(&mut simulation, client.clone(), &mut random));
         }
         loads.push(Load::start(&mut simulation, client, draw_load_options(operations_per_s, &mut random)));
     }
@@ -93,6 +108,7 @@ fn simulate_seed(seed: u64) -> RunReport {
         workload.finish_cycle(&mut simulation);
     }
     movers.into_iter().for_each(|mover| mover.wait_until_ended(&mut simulation));
+    overload.iter().for_each(|load| load.wait_until_finished(&mut simulation));
     let mut history = Summary::default();
     for load in loads {
         history.merge_counts(&load.check_history(&mut simulation));
@@ -102,6 +118,22 @@ fn simulate_seed(seed: u64) -> RunReport {
     }
     simulation.wait_until_settled();
     build_report(simulation, history)
+}
+
+/// Sends several times the capacity of a node, from clients that may retry without backoff.
+fn start_overload(simulation: &mut Simulation, client: DatabaseClient, random: &mut Random) -> FixedRateLoad {
+    use OperationKind::*;
+    let options = FixedRateOptions {
+        kind: random.choose_value(&[Commit, Commit, Scan, Read]),
+        operations_per_s: 2_000,
+        duration: Duration::from_millis(random.random_range(100..=500)),
+        gateways: simulation.list_nodes(),
+        timeout: Duration::from_millis(random.choose_value(&[50, 500, 4_000])),
+        max_attempt_count: random.choose_value(&[1, 4]),
+    };
+    let delay = Duration::from_millis(random.random_range(500..=3_500));
+    tracing::info!(?delay, ?options, "scheduling an overload");
+    FixedRateLoad::start(simulation, client, delay, options)
 }
 
 fn build_report(simulation: Simulation, history: Summary) -> RunReport {

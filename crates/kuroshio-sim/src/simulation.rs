@@ -234,7 +234,8 @@ impl Simulation {
     }
 
     fn process_event(&mut self, event: Event) {
-        self.event_count += 1;
+        // A slice counts once, so that a scenario which steps through events covers the same inputs at any CPU cost.
+        self.event_count += u64::from(!matches!(event, Event::Process(_, ProcessInput::FinishSlice(..))));
         let max_event_count = self.environment.config.max_event_count;
         assert!(
             self.event_count < max_event_count,

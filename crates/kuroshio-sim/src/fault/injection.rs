@@ -61,6 +61,12 @@ impl Simulation {
         }
     }
 
+    /// Makes the cores of `node` slower than nominal by the factor `cpu_slowdown`, also for its later processes.
+    pub fn set_cpu_slowdown(&mut self, node: NodeId, cpu_slowdown: u64) {
+        self.get_node(node).0.cpu_slowdown = cpu_slowdown;
+        tracing::info!(cpu_slowdown, "setting the CPU speed");
+    }
+
     /// Applies `fault` to the messages from each of `senders` to each of `receivers`.
     pub fn disrupt_links(&mut self, senders: &[NodeId], receivers: &[NodeId], fault: LinkFault) {
         tracing::info!(?senders, ?receivers, ?fault, "disrupting links");
@@ -248,6 +254,7 @@ impl Simulation {
             self.resume_node(node);
             self.clear_io_faults(node);
             self.set_clock_rate(node, NOMINAL_RATE);
+            self.set_cpu_slowdown(node, self.environment.config.cpu_slowdown);
             self.set_disk_full(node, false);
             self.set_link_rate(node, None);
             self.update_process(node, |process| process.job_faults.clear());

@@ -22,6 +22,8 @@ use crate::{
 
 /// The range of the duration of a fault, from below a heartbeat interval to above the readmission timeout.
 const FAULT_DURATION_US: std::ops::RangeInclusive<u64> = 20_000..=6_000_000;
+/// With these factors, the shortest turn of a replica takes 1 to 70 ms.
+const SLOW_NODE_SLOWDOWN: std::ops::RangeInclusive<u64> = 150..=10_000;
 const MAX_TRANSITION_DELAY_US: u64 = 60_000;
 const HOUR_MS: i64 = 3_600_000;
 
@@ -36,6 +38,7 @@ pub enum FaultKind {
     GracefulRestart,
     SecondFailure,
     Pause,
+    SlowNode,
     Partition,
     OneWayPartition,
     LinkFailure,
@@ -183,7 +186,8 @@ impl Simulation {
     fn inject_fault(&mut self, kind: FaultKind, target: Target) -> Option<()> {
         use FaultKind::*;
         match kind {
-            Crash | PowerLoss | PowerLossDuringWrite | ClusterPowerLoss | GracefulRestart | Pause => {
+            Crash | PowerLoss | PowerLossDuringWrite | ClusterPowerLoss | GracefulRestart | Pause
+            | SlowNode => {
                 self.inject_process_fault(kind, target);
             }
             Partition | OneWayPartition | LinkFailure | ConnectionReset | LossyNetwork | CappedLink => {
@@ -247,6 +251,13 @@ impl Simulation {
             FaultKind::GracefulRestart => {
                 self.begin_handover(node);
                 self.schedule_restart(node, duration);
+            }
+            FaultKind::SlowNode => {
+                let cpu_slowdown = self.get_random().draw_logarithmic(SLOW_NODE_SLOWDOWN);
+                self.set_cpu_slowdown(node, cpu_slowdown);
+                self.schedule_action(2 * duration, move |simulation| {
+                    simulation.set_cpu_slowdown(node, simulation.environment.config.cpu_slowdown)
+                });
             }
             _ => {
                 let stops_clock = self.get_random().random();

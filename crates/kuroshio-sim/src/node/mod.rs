@@ -1,11 +1,13 @@
 //! A simulated machine: its clocks, its disk, and the process that it runs.
 
 mod clock;
+mod cpu;
 mod disk;
 mod log_host;
 mod placement_host;
 mod process;
 mod replica_host;
+mod work;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -45,6 +47,8 @@ pub(crate) struct Node {
     pub disk: Disk,
     pub process: Option<Process>,
     pub start_count: u64,
+    /// The factor by which the cores are slower than nominal.
+    pub cpu_slowdown: u64,
     /// Whether an injected fault explains an I/O error. Any other I/O error is a violation.
     pub has_io_fault: bool,
     /// Whether the machine loses power when its process next stops on a storage error.
@@ -68,6 +72,7 @@ impl Node {
             disk: Disk::new(spec.disk, &mut environment.random),
             process: None,
             start_count: 0,
+            cpu_slowdown: environment.config.cpu_slowdown,
             has_io_fault: false,
             loses_power_on_error: false,
             has_corruption_fault: false,
@@ -175,7 +180,7 @@ impl Node {
         match (&mut self.process, &mut self.pause, input) {
             (Some(_), Some(pause), input) => pause.deferred_inputs.push(input),
             (Some(process), None, input) => {
-                if let Err(error) = process.handle_input(input, environment) {
+                if let Err(error) = process.handle_input(input, self.cpu_slowdown, environment) {
                     self.stop_process(error, environment);
                 }
             }

@@ -20,10 +20,12 @@ use kuroshio_storage::{MemoryStore, StorageError};
 use parking_lot::Mutex;
 use rand::Rng;
 
+use super::cpu::{Cpu, TaskId};
 use super::disk::Disk;
 use super::log_host::LogHost;
 use super::placement_host::SimulatedPlacementHost;
 use super::replica_host::ReplicaHost;
+use super::work::{Work, WorkMeter};
 use super::{Clock, StopCause};
 use crate::audit::LogAudit;
 use crate::environment::Environment;
@@ -32,8 +34,10 @@ use crate::{RarePath, SimulationConfig};
 
 /// The interval at which a process looks for shards that pin its log.
 const MAINTENANCE_INTERVAL_US: u64 = 500_000;
-/// The time that a turn takes, which keeps a replica with immediate work from stopping the virtual clock.
-const MIN_TURN_US: u64 = 5;
+/// The shortest delay of a timer, which keeps a deadline in the past from stopping the virtual clock.
+const MIN_TIMER_DELAY_US: u64 = 5;
+/// The nominal CPU time after which a task that has further inputs yields its thread.
+const MAX_SLICE_COST_NS: u64 = 50_000;
 
 /// A node, and the number of times that it has started.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,6 +62,32 @@ pub(crate) enum ProcessInput {
     RunMaintenance,
     ApplyTopology,
     SampleNode(oneshot::Sender<NodeSample>),
+    /// The CPU time of a slice has passed.
+    FinishSlice(TaskId, Vec<NodeOutput>, Option<SliceEnd>),
+}
+
+impl ProcessInput {
+    /// Returns the task that handles the input, or `None` if it needs no thread of the event loops or the job pool.
+    fn get_task(&self) -> Option<TaskId> {
+        match self {
+            Self::Message(peer, _) | Self::Disconnect(peer) => Some(TaskId::Connection(*peer)),
+            Self::Submit(_) => Some(TaskId::Gateway),
+            Self::ReplicaTimer(handle, _) | Self::RunTurn(handle) => Some(TaskId::Shard(handle.shard)),
+            Self::RunJob(..) => Some(TaskId::JobPool),
+            Self::SendControlMessage(..)
+            | Self::RouterTimer(_)
+            | Self::RunMaintenance
+            | Self::ApplyTopology
+            | Self::SampleNode(_) => Some(TaskId::Node),
+            Self::Shard(..) | Self::FinishJob(..) | Self::FinishSync | Self::FinishSlice(..) => None,
+        }
+    }
+}
+
+/// The step that follows the outputs of a slice.
+pub(crate) enum SliceEnd {
+    CloseShard(ShardId),
+    ReturnJobResult(Arc<ShardHandle>, JobResult),
 }
 
 /// What happens to jobs of one kind.
@@ -88,6 +118,8 @@ pub(crate) struct Process {
     store: Arc<MemoryStore>,
     placement_host: Arc<SimulatedPlacementHost>,
     core: NodeCore,
+    cpu: Cpu,
+    meter: WorkMeter,
     router_timer_us: u64,
 }
 
@@ -109,7 +141,13 @@ impl Process {
         let budget = NodeBudget::with_limits(config.max_in_flight_bytes, config.max_cache_bytes);
         let core_config =
             build_core_config(config, CoreConfig::new(id.node, disk.id, environment.random.random()));
-        let core = NodeCore::new(core_config, disk.store.clone(), log.get_reader(), budget.clone());
+        let meter = WorkMeter::default();
+        let core = NodeCore::new(
+            core_config,
+            meter.wrap_store(disk.store.clone()),
+            log.get_reader(),
+            budget.clone(),
+        );
         let mut process = Self {
             id,
             replicas: BTreeMap::new(),
@@ -129,13 +167,15 @@ impl Process {
                 led_shards: Mutex::default(),
             }),
             core,
+            cpu: Cpu::new(config.core_count),
+            meter,
             router_timer_us: u64::MAX,
         };
         let (now, view, mut outputs) =
             (process.read_now(environment), process.load_view(environment), Outputs::default());
         process.core.restore_shards(recovered_shards, view.clone(), &mut outputs);
         process.core.apply_topology(now, view, &mut outputs);
-        process.perform_outputs(now, outputs, environment)?;
+        process.perform_outputs(now, outputs.into_outputs(), environment)?;
         process.spawn_catalog_tasks(environment);
         environment.schedule_input(MAINTENANCE_INTERVAL_US, id, ProcessInput::RunMaintenance);
         Ok(process)
@@ -152,16 +192,98 @@ impl Process {
         self.core.get_router_metrics().pending_count
     }
 
-    /// An error stops the process.
+    /// Queues `input` for its task, and starts the slices that have a thread. An error stops the process.
     pub fn handle_input(
         &mut self,
         input: ProcessInput,
+        cpu_slowdown: u64,
         environment: &mut Environment,
     ) -> Result<(), StopCause> {
-        let (now, core, mut collected_outputs) = (self.read_now(environment), &self.core, Outputs::default());
-        let outputs = &mut collected_outputs;
+        let now = self.read_now(environment);
+        match input.get_task() {
+            Some(task) => self.cpu.push_input(task, input),
+            None => {
+                let mut outputs = Outputs::default();
+                self.apply_input(now, input, &mut outputs, environment)?;
+                self.perform_outputs(now, outputs.into_outputs(), environment)?;
+            }
+        }
+        while let Some(task) = self.cpu.start_slice() {
+            self.run_slice(now, task, cpu_slowdown, environment)?;
+        }
+        Ok(())
+    }
+
+    /// Applies inputs of `task`, and schedules their outputs for the end of their CPU time.
+    fn run_slice(
+        &mut self,
+        now: Now,
+        task: TaskId,
+        cpu_slowdown: u64,
+        environment: &mut Environment,
+    ) -> Result<(), StopCause> {
+        self.core.refresh_links(now, || {
+            let links = environment.list_link_states(self.id.node);
+            if links.iter().any(|link| link.is_congested) {
+                environment.coverage.record_path(RarePath::LinkCongested);
+            }
+            links
+        });
+        let (mut outputs, mut end) = (Outputs::default(), None);
+        while let Some(input) = self.cpu.pop_input(task) {
+            end = self.apply_input(now, input, &mut outputs, environment)?;
+            if matches!(task, TaskId::Shard(_) | TaskId::JobPool) {
+                break;
+            }
+            if self.meter.get_cost_ns() >= MAX_SLICE_COST_NS {
+                environment.coverage.record_path(RarePath::TaskYielded);
+                break;
+            }
+        }
+        let outputs: Vec<_> =
+            outputs.into_outputs().inspect(|output| self.meter.record_output(output)).collect();
+        // A stale timer has no work, and does not exist in the server.
+        if self.meter.get_cost_ns() == 0 {
+            return Ok(self.finish_slice(now, task, outputs, end, environment)?);
+        }
+        self.meter.record_work(Work::SystemCall, 1);
+        let duration_us = self.cpu.convert_cost(self.meter.take_cost_ns() * cpu_slowdown);
+        environment.schedule_input(duration_us, self.id, ProcessInput::FinishSlice(task, outputs, end));
+        Ok(())
+    }
+
+    fn finish_slice(
+        &mut self,
+        now: Now,
+        task: TaskId,
+        outputs: Vec<NodeOutput>,
+        end: Option<SliceEnd>,
+        environment: &mut Environment,
+    ) -> Result<(), StorageError> {
+        self.cpu.finish_slice(task);
+        self.perform_outputs(now, outputs, environment)?;
+        match end {
+            Some(SliceEnd::CloseShard(shard)) => self.close_shard(now, shard, environment)?,
+            Some(SliceEnd::ReturnJobResult(handle, result)) => {
+                let delay_us = environment.random.random_range(0..=environment.config.max_job_delay_us);
+                environment.schedule_input(delay_us, self.id, ProcessInput::FinishJob(handle, result));
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn apply_input(
+        &mut self,
+        now: Now,
+        input: ProcessInput,
+        outputs: &mut Outputs,
+        environment: &mut Environment,
+    ) -> Result<Option<SliceEnd>, StopCause> {
+        let core = &self.core;
         match input {
             ProcessInput::Message(sender, message) => {
+                self.meter.record_item(Work::Message, message.len());
                 core.handle_messages(now, sender, vec![message], outputs)
             }
             ProcessInput::Disconnect(peer) => {
@@ -172,6 +294,9 @@ impl Process {
                 core.send_control_message(peer, &message, outputs)
             }
             ProcessInput::Submit(Submissions { submissions, timeout, sink }) => {
+                for submission in &submissions {
+                    self.meter.record_item(Work::Message, submission.request.operation.len());
+                }
                 core.submit_requests(now, submissions, timeout, &sink, outputs);
             }
             ProcessInput::RouterTimer(timer_us) if timer_us == self.router_timer_us => {
@@ -185,12 +310,15 @@ impl Process {
                     find_host(&mut self.replicas, &handle).filter(|host| host.timer_us == timer_us)
                 {
                     host.timer_us = u64::MAX;
-                    self.run_turn(&handle, now, environment)?;
+                    return self.run_turn(&handle, now, outputs, environment);
                 }
             }
             ProcessInput::Shard(shard, input) => core.send_shard_input(shard, input, outputs),
-            ProcessInput::RunTurn(handle) => self.run_turn(&handle, now, environment)?,
-            ProcessInput::RunJob(handle, job) => self.run_job(handle, job, environment),
+            ProcessInput::RunTurn(handle) if handle.has_inputs() => {
+                return self.run_turn(&handle, now, outputs, environment);
+            }
+            ProcessInput::RunTurn(_) => {}
+            ProcessInput::RunJob(handle, job) => return Ok(self.run_job(handle, job, environment)),
             ProcessInput::FinishJob(handle, result) => {
                 handle.send_input(ShardInput::JobFinished(result), outputs)
             }
@@ -210,8 +338,11 @@ impl Process {
             ProcessInput::ApplyTopology => {
                 drop(core.apply_topology(now, self.load_view(environment), outputs))
             }
+            ProcessInput::FinishSlice(task, outputs, end) => {
+                self.finish_slice(now, task, outputs, end, environment)?
+            }
         }
-        Ok(self.perform_outputs(now, collected_outputs, environment)?)
+        Ok(None)
     }
 
     fn read_now(&self, environment: &Environment) -> Now {
@@ -220,7 +351,10 @@ impl Process {
 
     /// Returns the virtual time until the monotonic clock reaches `deadline_us`.
     fn convert_deadline(&self, now: Now, deadline_us: u64) -> u64 {
-        self.clock.lock().convert_duration(deadline_us.saturating_sub(now.monotonic_us)).max(MIN_TURN_US)
+        self.clock
+            .lock()
+            .convert_duration(deadline_us.saturating_sub(now.monotonic_us))
+            .max(MIN_TIMER_DELAY_US)
     }
 
     fn set_router_timer(&mut self, now: Now, environment: &mut Environment) {
@@ -237,10 +371,10 @@ impl Process {
     fn perform_outputs(
         &mut self,
         now: Now,
-        outputs: Outputs,
+        outputs: impl IntoIterator<Item = NodeOutput>,
         environment: &mut Environment,
     ) -> Result<(), StorageError> {
-        for output in outputs.into_outputs() {
+        for output in outputs {
             match output {
                 NodeOutput::Send(peer, priority, messages) => {
                     for message in messages {
@@ -281,17 +415,18 @@ impl Process {
         &mut self,
         handle: &Arc<ShardHandle>,
         now: Now,
+        outputs: &mut Outputs,
         environment: &mut Environment,
-    ) -> Result<(), StopCause> {
+    ) -> Result<Option<SliceEnd>, StopCause> {
         let (shard, Some(host)) = (handle.shard, find_host(&mut self.replicas, handle)) else {
-            return Ok(());
+            return Ok(None);
         };
         if environment.time_us < host.stalled_until_us {
             host.set_timer(host.stalled_until_us - environment.time_us, environment);
-            return Ok(());
+            return Ok(None);
         }
         let earlier_request_count = host.request_count;
-        let mut replica_outputs = host.run_turn(now, &*self.store, environment)?;
+        let mut replica_outputs = host.run_turn(now, &*self.store, &self.meter, environment)?;
         if shard == ShardId::CATALOG {
             self.catalog_request_count += host.request_count - earlier_request_count;
         }
@@ -308,19 +443,19 @@ impl Process {
         let deadline_us = host.shard_loop.get_next_deadline_us();
         let delay_us = self.convert_deadline(now, deadline_us);
         self.replicas.get_mut(&shard).expect("the replica has just run").set_timer(delay_us, environment);
-        let mut outputs = Outputs::default();
-        let flow = self.core.handle_replica_outputs(now, handle, &mut replica_outputs, &mut outputs);
-        self.perform_outputs(now, outputs, environment)?;
-        if flow.is_break() {
-            self.close_shard(now, shard, environment)?;
-        }
-        Ok(())
+        let flow = self.core.handle_replica_outputs(now, handle, &mut replica_outputs, outputs);
+        Ok(flow.is_break().then_some(SliceEnd::CloseShard(shard)))
     }
 
-    fn run_job(&mut self, handle: Arc<ShardHandle>, job: Job, environment: &mut Environment) {
+    fn run_job(
+        &mut self,
+        handle: Arc<ShardHandle>,
+        job: Job,
+        environment: &mut Environment,
+    ) -> Option<SliceEnd> {
         let kind = job.get_kind();
         let start_us = match self.job_faults.remove(&kind) {
-            Some(JobFault::DropNext) => return,
+            Some(JobFault::DropNext) => return None,
             Some(JobFault::StallNext(end_us)) => end_us,
             Some(fault @ JobFault::StallAll(end_us)) if environment.time_us < end_us => {
                 self.job_faults.insert(kind, fault);
@@ -328,15 +463,17 @@ impl Process {
             }
             _ => 0,
         };
-        let delay_us = environment.random.random_range(0..=environment.config.max_job_delay_us);
         if environment.time_us < start_us {
-            let delay_us = start_us - environment.time_us + delay_us;
-            return environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(handle, job));
+            let delay_us = start_us - environment.time_us
+                + environment.random.random_range(0..=environment.config.max_job_delay_us);
+            environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(handle, job));
+            return None;
         }
         if kind == JobKind::Read {
             environment.coverage.record_path(RarePath::FollowerRead);
         }
-        environment.schedule_input(delay_us, self.id, ProcessInput::FinishJob(handle, job.perform_work()));
+        self.meter.record_work(Work::SystemCall, 1);
+        Some(SliceEnd::ReturnJobResult(handle, job.perform_work()))
     }
 
     fn open_shard(
@@ -375,7 +512,7 @@ impl Process {
         environment.fault_model.record_absence(shard, self.id, environment.auditor.get_shard(shard));
         let mut outputs = Outputs::default();
         self.core.close_shard(now, host.shard_loop, &mut outputs);
-        self.perform_outputs(now, outputs, environment)
+        self.perform_outputs(now, outputs.into_outputs(), environment)
     }
 
     /// Returns the catalog's view, or the founding one in a run without a catalog, with the members that the operator set.
@@ -452,6 +589,7 @@ fn build_core_config(config: &SimulationConfig, defaults: CoreConfig) -> CoreCon
     CoreConfig {
         router: config.router.clone(),
         router_count: config.router_count,
+        replica_memory_bytes: config.replica_memory_bytes,
         max_request_interval_us: config.max_request_interval_us,
         adjust_replica_config: Box::new(move |config| {
             let ReplicaConfig { shard, node, disk, seed, timing, .. } = *config;

@@ -11,6 +11,7 @@ use kuroshio_routing::decode_result;
 use kuroshio_storage::StateStore;
 use rand::Rng;
 
+use super::work::{Work, WorkMeter};
 use super::{ProcessId, ProcessInput, StopCause};
 use crate::RarePath;
 use crate::audit::LogAudit;
@@ -78,12 +79,14 @@ impl ReplicaHost {
         &mut self,
         now: Now,
         store: &dyn StateStore,
+        meter: &WorkMeter,
         environment: &mut Environment,
     ) -> Result<Vec<ReplicaOutput>, StopCause> {
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         self.handle.take_inputs(&mut inputs);
         for input in &inputs {
             if let ShardInput::Requests(requests) = input {
+                meter.record_work(Work::ReplicaRequest, requests.len());
                 self.request_count += requests.len() as u64;
                 self.request_databases
                     .extend(requests.iter().map(|(address, request)| (*address, request.route.database)));
@@ -111,8 +114,23 @@ impl ReplicaHost {
 
         self.audit_outputs(&outputs, environment);
         self.audit_state(&previous, store, environment);
+        let previous_metrics = self.epoch_metrics.filter(|_| previous.term == self.status.term);
         self.record_transition(&previous, environment);
+        self.record_turn_work(&previous_metrics.unwrap_or_default(), meter);
         Ok(outputs)
+    }
+
+    fn record_turn_work(&self, previous: &PipelineMetrics, meter: &WorkMeter) {
+        meter.record_work(Work::Turn, 1);
+        let Some(current) = &self.epoch_metrics else { return };
+        let get_increase = |get_count: fn(&PipelineMetrics) -> u64| {
+            get_count(current).saturating_sub(get_count(previous)) as usize
+        };
+        meter.record_work(
+            Work::Bundle,
+            get_increase(|metrics| metrics.durable_bundle_count + metrics.speculated_bundle_count),
+        );
+        meter.record_work(Work::Row, get_increase(|metrics| metrics.scanned_row_count));
     }
 
     /// Adds the counters of the replica, which is about to be dropped, to the coverage.

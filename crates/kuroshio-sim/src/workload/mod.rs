@@ -2,6 +2,7 @@
 
 mod catalog;
 mod database;
+mod fixed_rate;
 mod lifecycle;
 mod load;
 mod moves;
@@ -9,6 +10,7 @@ mod tokens;
 
 pub(crate) use self::catalog::CatalogWorkload;
 pub use self::database::DatabaseClient;
+pub use self::fixed_rate::{FixedRateLoad, FixedRateOptions, LoadStatistics, OperationKind};
 pub(crate) use self::lifecycle::LifecycleWorkload;
 pub use self::load::{Load, LoadOptions};
 pub(crate) use self::moves::MoveWorkload;

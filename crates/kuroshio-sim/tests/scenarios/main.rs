@@ -7,6 +7,7 @@ mod disks;
 mod feed;
 mod membership;
 mod moves;
+mod overload;
 mod reads;
 mod restarts;
 mod retries;

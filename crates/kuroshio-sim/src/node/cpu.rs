@@ -1,0 +1,92 @@
+//! The threads of a process, and the tasks that wait for them.
+//!
+//! A node has one event loop and one job thread per core. Like the server's runtime, the event loops run the ready tasks
+//! in FIFO order, each on one thread at a time and without preemption. One run of a task is a *slice*: its inputs take
+//! effect at its start, and its outputs at its end. While more threads than cores are busy, new slices take longer.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kuroshio_proto::{NodeId, ShardId};
+
+use super::ProcessInput;
+
+/// A sequence of inputs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TaskId {
+    /// The messages from a peer.
+    Connection(NodeId),
+    /// The requests of local callers.
+    Gateway,
+    /// The turns of a replica.
+    Shard(ShardId),
+    /// The routers' timer, the catalog and maintenance.
+    Node,
+    /// The jobs, which run concurrently on the job threads.
+    JobPool,
+}
+
+pub(crate) struct Cpu {
+    core_count: usize,
+    /// The inputs of each task of the event loops that is ready or running.
+    task_inputs: BTreeMap<TaskId, VecDeque<ProcessInput>>,
+    ready_tasks: VecDeque<TaskId>,
+    jobs: VecDeque<ProcessInput>,
+    running_task_count: usize,
+    running_job_count: usize,
+}
+
+impl Cpu {
+    pub fn new(core_count: usize) -> Self {
+        let (task_inputs, ready_tasks, jobs) = Default::default();
+        Self { core_count, task_inputs, ready_tasks, jobs, running_task_count: 0, running_job_count: 0 }
+    }
+
+    pub fn push_input(&mut self, task: TaskId, input: ProcessInput) {
+        if task == TaskId::JobPool {
+            return self.jobs.push_back(input);
+        }
+        if !self.task_inputs.contains_key(&task) {
+            self.ready_tasks.push_back(task);
+        }
+        self.task_inputs.entry(task).or_default().push_back(input);
+    }
+
+    /// Gives an idle thread to a task that has inputs, until [`Self::finish_slice`].
+    pub fn start_slice(&mut self) -> Option<TaskId> {
+        if self.running_task_count < self.core_count
+            && let Some(task) = self.ready_tasks.pop_front()
+        {
+            self.running_task_count += 1;
+            return Some(task);
+        }
+        (self.running_job_count < self.core_count && !self.jobs.is_empty()).then(|| {
+            self.running_job_count += 1;
+            TaskId::JobPool
+        })
+    }
+
+    pub fn pop_input(&mut self, task: TaskId) -> Option<ProcessInput> {
+        match task {
+            TaskId::JobPool => self.jobs.pop_front(),
+            _ => self.task_inputs.get_mut(&task)?.pop_front(),
+        }
+    }
+
+    /// Returns the duration of a started slice that needs `cost_ns` of one core.
+    pub fn convert_cost(&self, cost_ns: u64) -> u64 {
+        let thread_count = (self.running_task_count + self.running_job_count).max(self.core_count);
+        (cost_ns * thread_count as u64).div_ceil(1_000 * self.core_count as u64)
+    }
+
+    pub fn finish_slice(&mut self, task: TaskId) {
+        if task == TaskId::JobPool {
+            self.running_job_count -= 1;
+            return;
+        }
+        self.running_task_count -= 1;
+        match self.task_inputs[&task].is_empty() {
+            true => drop(self.task_inputs.remove(&task)),
+            false => self.ready_tasks.push_back(task),
+        }
+    }
+}

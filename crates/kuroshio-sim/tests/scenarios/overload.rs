@@ -1,0 +1,97 @@
+//! Nodes whose CPU is saturated. Every node has one core, which is 10 times slower than nominal.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kuroshio_proto::{DatabaseId, DatabaseSettings, Route};
+use kuroshio_sim::{DatabaseClient, FixedRateLoad, FixedRateOptions, LoadStatistics, OperationKind};
+
+use crate::scenario::*;
+
+const CPU_SLOWDOWN: u64 = 10;
+
+fn start_scenario() -> Scenario {
+    Scenario::start(|setup| {
+        let config = &mut setup.config;
+        (config.core_count, config.cpu_slowdown, config.not_cached_probability) = (1, CPU_SLOWDOWN, 0.0);
+        config.log.segment_bytes = 1 << 20;
+    })
+}
+
+fn build_options(kind: OperationKind, operations_per_s: u64, duration_s: u32) -> FixedRateOptions {
+    FixedRateOptions {
+        kind,
+        operations_per_s,
+        duration: duration_s * SECOND,
+        gateways: vec![GATEWAY, SPARE],
+        timeout: 5 * SECOND,
+        max_attempt_count: 1,
+    }
+}
+
+/// Returns the results of the operations that started within `seconds` after `start_us`.
+fn compute_statistics(load: &FixedRateLoad, start_us: u64, seconds: Range<u64>) -> LoadStatistics {
+    load.compute_statistics(start_us + seconds.start * 1_000_000..start_us + seconds.end * 1_000_000)
+}
+
+#[track_caller]
+fn assert_recovery(before: &LoadStatistics, after: &LoadStatistics) {
+    assert_eq!((after.refusal_count, after.error_count, after.retry_count), (0, 0, 0), "{after:?}");
+    assert!(
+        (1..=before.p99_success_us * 3 / 2).contains(&after.p99_success_us),
+        "{before:?} became {after:?}"
+    );
+}
+
+#[test]
+fn overloaded_database_does_not_disturb_its_neighbor() {
+    for (kind, operations_per_s) in [(OperationKind::Commit, 30_000), (OperationKind::Scan, 2_000)] {
+        let mut scenario = start_scenario();
+        let (term, simulation) = (scenario.get_status(A).term, &mut scenario.simulation);
+        let route = Route { shard: scenario.shard, database: DatabaseId(DatabaseId::FIRST_TENANT.0 + 1) };
+        let neighbor = DatabaseClient::new(simulation, route, DatabaseSettings::default());
+        simulation.block_on(neighbor.clone().create_database());
+        let options = build_options(OperationKind::Commit, 500, 1);
+        FixedRateLoad::start(simulation, scenario.client.clone(), Duration::ZERO, options)
+            .wait_until_finished(simulation);
+
+        let start_us = simulation.get_time_us();
+        let options = build_options(OperationKind::Commit, 200, 12);
+        let neighbor_load = FixedRateLoad::start(simulation, neighbor.clone(), Duration::ZERO, options);
+        let options = build_options(kind, operations_per_s, 3);
+        let overload = FixedRateLoad::start(simulation, scenario.client.clone(), 2 * SECOND, options);
+        neighbor_load.wait_until_finished(simulation);
+        overload.wait_until_finished(simulation);
+        neighbor.check_history(simulation);
+
+        let [before, during, after] =
+            [0..2, 2..10, 10..12].map(|seconds| compute_statistics(&neighbor_load, start_us, seconds));
+        let excess = compute_statistics(&overload, start_us, 2..6);
+        tracing::info!(?kind, ?before, ?during, ?after, ?excess);
+        assert!(excess.refusal_count > 0, "{kind:?} caused no overload: {excess:?}");
+        assert!(during.refusal_count + during.error_count == 0, "isolation: beside {kind:?}, {during:?}");
+        assert_recovery(&before, &after);
+        assert_eq!(scenario.get_status(A).term, term, "{kind:?}");
+        scenario.finish();
+    }
+}
+
+#[test]
+fn slow_leader_keeps_committing_and_recovers() {
+    let mut scenario = start_scenario();
+    let (start_us, simulation) = (scenario.simulation.get_time_us(), &mut scenario.simulation);
+    let options = build_options(OperationKind::Commit, 2_000, 9);
+    let load = FixedRateLoad::start(simulation, scenario.client.clone(), Duration::ZERO, options);
+    simulation.run_for(SECOND);
+    simulation.set_cpu_slowdown(A, 20 * CPU_SLOWDOWN);
+    simulation.run_for(4 * SECOND);
+    simulation.set_cpu_slowdown(A, CPU_SLOWDOWN);
+    load.wait_until_finished(simulation);
+
+    let [before, during, after] =
+        [0..1, 1..5, 7..9].map(|seconds| compute_statistics(&load, start_us, seconds));
+    assert!(during.p99_success_us > 5 * before.p99_success_us, "the leader was not slow: {during:?}");
+    assert!(during.success_count > 1_000 && during.error_count == 0, "{during:?}");
+    assert_recovery(&before, &after);
+    scenario.finish();
+}
