@@ -1,0 +1,169 @@
+#!/usr/bin/env python3
+"""Runs a workload on a new cluster whose nodes have one core each, and prints what a transaction costs.
+
+The defaults are Pinned-18: 3 regions of 6 nodes, 1% loss and an 8 ms fsync. The load runs on the remaining cores.
+Everything runs in a new network namespace, so the counters hold the packets of the nodes and the clients, and no others.
+The script needs `unshare`, `ip` and `ss`. Latencies are p50/p99/p99.9 in ms, minus the RTT.
+"""
+
+import argparse
+import collections
+import contextlib
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+CLOCK_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+# `kuroshio dev` takes the first 1,000 ports for clients, and the next 1,000 for peers.
+CLIENT_PORTS = range(29000, 30000)
+PACKET_KINDS = ["WAN", "peer data", "peer ACK", "client data", "client ACK"]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("program", help="a release build of kuroshio, which runs the nodes and the load")
+    parser.add_argument("--workload", type=Path, default=REPOSITORY / "workloads/arcade.toml", help="a workload file")
+    parser.add_argument("--rate", type=int, default=22500, help="transactions per second")
+    parser.add_argument("--warmup-s", type=int, default=10, help="the time before the measurement")
+    parser.add_argument("--duration-s", type=int, default=20, help="the measured time")
+    parser.add_argument("--regions", type=int, default=3, help="the number of regions")
+    parser.add_argument("--nodes-per-region", type=int, default=6, help="the number of nodes in each region")
+    parser.add_argument("--fsync-delay-ms", type=float, default=8, help="the time added to every log fsync")
+    parser.add_argument("--rtt-matrix", type=Path, help="round-trip times in place of 150 ms, such as regions.toml")
+    parser.add_argument("--set", action="append", default=[], metavar="TOML", help="a line for every node.toml")
+    parser.add_argument("--no-pinning", action="store_true", help="let the nodes and the load share all cores")
+    parser.add_argument("--report", type=Path, help="receives the JSON report of the benchmark")
+    parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    node_count, core_count = arguments.regions * arguments.nodes_per_region, len(os.sched_getaffinity(0))
+    if not shutil.which(arguments.program):
+        parser.error(f"program is {arguments.program!r}, expected an executable file")
+    if not arguments.workload.is_file():
+        parser.error(f"--workload is '{arguments.workload}', expected a file")
+    if arguments.duration_s < 2:
+        parser.error(f"--duration-s is {arguments.duration_s}, expected at least 2")
+    if not arguments.no_pinning and core_count <= node_count:
+        parser.error(f"{core_count} cores are available, expected more than the {node_count} nodes")
+    return arguments
+
+
+@contextlib.contextmanager
+def run_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen[bytes]]:
+    with log_path.open("wb") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def wait_until(is_done: Callable[[], bool], process: subprocess.Popen[bytes], log_path: Path) -> None:
+    while not is_done():
+        if process.poll() is not None and not is_done():
+            sys.exit(f"{log_path.stem} ended with exit code {process.returncode}: {log_path.read_text()[-1000:]}")
+        time.sleep(0.05)
+
+
+def pin_process(pid: int, core: int) -> None:
+    """Pins every thread. Later threads inherit the core."""
+    for thread_id in os.listdir(f"/proc/{pid}/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread_id), {core})
+
+
+def read_counters(pids: list[int]) -> dict[str, float]:
+    counters: dict[str, float] = collections.defaultdict(float, time_s=time.monotonic())
+    loopback_fields = Path("/proc/net/dev").read_text().split("lo:")[1].split()
+    counters["bytes"], counters["packets"] = map(float, loopback_fields[:2])
+    udp_names, udp_values = re.findall(r"^Udp: (.*)", Path("/proc/net/snmp").read_text(), re.MULTILINE)
+    counters["WAN"] = float(udp_values.split()[udp_names.split().index("OutDatagrams")])
+    for line in subprocess.check_output(["ss", "-tinOH", "state", "established"], text=True).splitlines():
+        is_client = any(int(address.rpartition(":")[2]) in CLIENT_PORTS for address in line.split()[2:4])
+        segments = collections.Counter({name: int(count) for name, count in re.findall(r"(\w*segs_out):(\d+)", line)})
+        kind = "client" if is_client else "peer"
+        counters[f"{kind} data"] += segments["data_segs_out"]
+        counters[f"{kind} ACK"] += segments["segs_out"] - segments["data_segs_out"]
+    counters["steal_s"] = int(Path("/proc/stat").read_text().split()[8]) / CLOCK_TICKS_PER_S
+    for status_path in (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/status")):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            counters["wake-ups"] += int(status_path.read_text().split("\nvoluntary_ctxt_switches:")[1].split()[0])
+    return counters
+
+
+def format_latency(latency_ms: dict[str, float]) -> str:
+    return "/".join(f"{latency_ms[quantile]:.1f}" for quantile in ["p50", "p99", "p999"])
+
+
+def print_summary(report: dict[str, Any], before: dict[str, float], after: dict[str, float]) -> None:
+    delta = collections.defaultdict(float, {name: value - before[name] for name, value in after.items()})
+    transaction_count = max(1, report["completed_per_s"] * delta["time_s"])
+    cpu_us = report["server_cpu_us_per_transaction"] or float("nan")
+    print(
+        f"{report['completed_per_s']:.0f}/s, {report['violation_count']} violations, {report['unknown_count']} unknown, "
+        f"steal {delta['steal_s']:.1f} s, send delay p99 {report['send_delay_ms']['p99']:.1f} ms"
+    )
+    print(
+        f"commit {format_latency(report['remote_commit_excess_ms'])}, "
+        f"read {format_latency(report['remote_read_excess_ms'])}, local {format_latency(report['local_commit_ms'])}"
+    )
+    print(
+        f"per transaction: {cpu_us:.0f} µs of server CPU, {delta['wake-ups'] / transaction_count:.2f} wake-ups, "
+        f"{delta['bytes'] / transaction_count:.0f} bytes, {delta['packets'] / transaction_count:.2f} packets"
+    )
+    print("packets: " + ", ".join(f"{kind} {delta[kind] / transaction_count:.2f}" for kind in PACKET_KINDS))
+
+
+def measure_cluster(arguments: argparse.Namespace, directory: Path) -> int:
+    """Returns the exit code of the benchmark."""
+    cluster_path, report_path = directory / "data/cluster.json", directory / "report.json"
+    dev_log, bench_log = directory / "dev.log", directory / "bench.log"
+
+    def forward_flags(*names: str) -> list[str]:
+        values = {name: getattr(arguments, name.replace("-", "_")) for name in names}
+        return [f"--{name}={value}" for name, value in values.items() if value is not None]
+
+    dev_command = [arguments.program, "dev", f"--data-dir={cluster_path.parent}", f"--base-port={CLIENT_PORTS.start}"]
+    dev_command += ["--loss-percent=1", *(f"--set={line}" for line in ["memory_mib = 2400", *arguments.set])]
+    dev_command += forward_flags("regions", "nodes-per-region", "fsync-delay-ms", "rtt-matrix")
+    bench_command = [arguments.program, "bench", f"--cluster={cluster_path}", f"--report={report_path}"]
+    bench_command += forward_flags("workload", "rate", "warmup-s", "duration-s")
+    with run_process(dev_command, dev_log) as dev:
+        wait_until(cluster_path.exists, dev, dev_log)
+        pids = [node["pid"] for node in json.loads(cluster_path.read_text())["nodes"]]
+        if not arguments.no_pinning:
+            cores = sorted(os.sched_getaffinity(0))
+            for pid, core in zip(pids, cores):
+                pin_process(pid, core)
+            os.sched_setaffinity(0, cores[len(pids) :])
+        with run_process(bench_command, bench_log) as bench:
+            wait_until(lambda: "measuring" in bench_log.read_text(), bench, bench_log)
+            before = read_counters(pids)
+            time.sleep(arguments.duration_s - 1)
+            after = read_counters(pids)
+            exit_code = bench.wait()
+            wait_until(report_path.exists, bench, bench_log)
+    print_summary(json.loads(report_path.read_text()), before, after)
+    if arguments.report:
+        shutil.copy(report_path, arguments.report)
+    return exit_code
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if not arguments.in_namespace:
+        os.execvp("unshare", ["unshare", "--net", "--map-root-user", sys.executable, *sys.argv, "--in-namespace"])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    with tempfile.TemporaryDirectory(prefix="kuroshio-pinned.", dir=os.environ.get("TMPDIR", "/var/tmp")) as directory:
+        return measure_cluster(arguments, Path(directory))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
