@@ -7,7 +7,7 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
 use kuroshio_proto::NodeId;
@@ -130,8 +130,9 @@ impl Driver {
         let mut packets = std::mem::take(&mut self.received_packets);
         let has_more_packets =
             (0..MAX_RECEIVE_BATCH_COUNT).all(|_| self.socket.receive_packets(&mut packets));
-        let now = Instant::now();
-        for ReceivedPacket { source, destination_ip, payload } in packets.drain(..) {
+        let (wall_time, now) = (SystemTime::now(), Instant::now());
+        self.emulator.delay_received_packets(now, wall_time, &mut packets);
+        for ReceivedPacket { source, destination_ip, payload, .. } in packets.drain(..) {
             let buffer = &mut self.environment.packet_buffer;
             buffer.clear();
             match self.endpoint.handle(now, source, destination_ip, None, payload, buffer) {
@@ -199,6 +200,7 @@ impl Driver {
         connection: Connection,
         request: Option<ConnectRequest>,
     ) -> &mut Link {
+        self.emulator.record_peer(connection.remote_address(), node.get_region());
         let signal = ConnectionSignal::new(self.waker.clone());
         let link = Link::new(Instant::now(), node, connection, signal, request);
         self.links.entry(handle).insert_entry(link).into_mut()
@@ -211,11 +213,9 @@ impl Driver {
         self.links.retain(|&handle, link| {
             if link.signal.take_signal() || link.has_input || link.deadline <= now {
                 link.poll_link(now, &mut self.environment);
-                // The delay starts after the poll, which may have sent messages queued later than `now`.
-                let sent_at = if self.environment.packets.is_empty() { now } else { Instant::now() };
                 for packet in self.environment.packets.drain(..) {
                     self.outgoing_packets.extend(self.emulator.submit_packet(
-                        sent_at,
+                        now,
                         link.node.get_region(),
                         Packet { source_ip: link.source_ip, ..packet },
                     ));

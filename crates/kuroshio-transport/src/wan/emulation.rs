@@ -1,17 +1,21 @@
-//! An emulated wide-area network on the send path. Performs no I/O.
+//! An emulated wide-area network. Performs no I/O.
 //!
-//! Each destination region has one path: a bandwidth limit with a drop-tail queue, then loss, then a
-//! constant delay. A packet is never released before its due time, and a path never reorders packets.
+//! Each remote region has one path. The sender applies a bandwidth limit with a drop-tail queue, and then loss. The
+//! receiver adds a constant delay from the packet's arrival in the kernel, so that a packet waits for one event loop
+//! after its due time, as on a real network. A packet is never released early, and a path never reorders packets.
 //! Outages have a constant length, and the intervals between them are exponentially distributed.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant, SystemTime};
 
+use foldhash::HashMap;
 use kuroshio_proto::RegionId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::socket::Packet;
+use super::endpoint::parse_initiator;
+use super::socket::{Packet, ReceivedPacket};
 use crate::Emulation;
 
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -25,10 +29,12 @@ struct Path {
     /// The end of the current or next outage, in seconds since `Emulator::started_at`.
     outage_end_s: f64,
     packets: VecDeque<(Instant, Packet)>,
+    received_packets: VecDeque<(Instant, ReceivedPacket)>,
 }
 
 pub(super) struct Emulator {
     paths: Vec<Path>,
+    peer_regions: HashMap<SocketAddr, RegionId>,
     loss_fraction: f64,
     outage_s: f64,
     bytes_per_s: Option<f64>,
@@ -43,9 +49,11 @@ impl Emulator {
             busy_until: now,
             outage_end_s: 0.0,
             packets: VecDeque::new(),
+            received_packets: VecDeque::new(),
         };
         Self {
             paths: config.rtt_ms.iter().map(create_path).collect(),
+            peer_regions: HashMap::default(),
             loss_fraction: config.loss_percent / 100.0,
             outage_s: config.loss_burst_ms / 1000.0,
             bytes_per_s: config.bandwidth_mbit_per_s.map(|mbit_per_s| mbit_per_s * 1e6 / 8.0),
@@ -54,7 +62,7 @@ impl Emulator {
         }
     }
 
-    /// Delays or drops `packet`. Returns it if the path to `region` is not emulated.
+    /// Queues or drops `packet`. Returns it if the path to `region` is not emulated.
     pub fn submit_packet(&mut self, now: Instant, region: RegionId, packet: Packet) -> Option<Packet> {
         let Some(path) = self.paths.get_mut(usize::from(region.0)) else { return Some(packet) };
         path.busy_until = path.busy_until.max(now);
@@ -77,7 +85,7 @@ impl Emulator {
             time_s >= path.outage_end_s - self.outage_s
         };
         if !is_lost {
-            path.packets.push_back((path.busy_until + path.delay, packet));
+            path.packets.push_back((path.busy_until, packet));
         }
         None
     }
@@ -91,8 +99,44 @@ impl Emulator {
         }
     }
 
+    /// Records the region of the peer at `address`.
+    pub fn record_peer(&mut self, address: SocketAddr, region: RegionId) {
+        if usize::from(region.0) < self.paths.len() {
+            self.peer_regions.insert(address, region);
+        }
+    }
+
+    /// Replaces the newly received `packets` by those that are due at `now`, when the wall clock shows `wall_time`.
+    pub fn delay_received_packets(
+        &mut self,
+        now: Instant,
+        wall_time: SystemTime,
+        packets: &mut Vec<ReceivedPacket>,
+    ) {
+        if self.paths.is_empty() {
+            return;
+        }
+        for packet in std::mem::take(packets) {
+            let region = self.peer_regions.get(&packet.source).copied();
+            let region = region.or_else(|| Some(parse_initiator(&packet.payload)?.get_region()));
+            let Some(path) = region.and_then(|region| self.paths.get_mut(usize::from(region.0))) else {
+                packets.push(packet);
+                continue;
+            };
+            let age = packet.arrived_at.and_then(|arrived_at| wall_time.duration_since(arrived_at).ok());
+            path.received_packets
+                .push_back((now + path.delay.saturating_sub(age.unwrap_or_default()), packet));
+        }
+        for path in &mut self.paths {
+            while let Some((_, packet)) = path.received_packets.pop_front_if(|(due_at, _)| *due_at <= now) {
+                packets.push(packet);
+            }
+        }
+    }
+
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.paths.iter().filter_map(|path| Some(path.packets.front()?.0)).min()
+        let send_times = self.paths.iter().filter_map(|path| Some(path.packets.front()?.0));
+        send_times.chain(self.paths.iter().filter_map(|path| Some(path.received_packets.front()?.0))).min()
     }
 }
 
@@ -127,13 +171,34 @@ mod tests {
             Emulator::new(start, &Emulation { rtt_ms: vec![0.0, 125.0], ..Default::default() }, 1);
         assert!(emulator.submit_packet(start, RegionId(1), build_packet()).is_none());
         assert!(emulator.submit_packet(start, RegionId(2), build_packet()).is_some());
+        let mut sent_packets = Vec::new();
+        emulator.release_packets(start, &mut sent_packets);
+        assert_eq!(sent_packets.len(), 1);
+
+        // The packets are read 4 ms after their arrival, and only the first is from an emulated region.
+        let (wall_start, read_delay) = (SystemTime::UNIX_EPOCH, Duration::from_millis(4));
+        let receive_packet = |region| {
+            let source = ([127, 0, 0, 1], region).into();
+            emulator.record_peer(source, RegionId(region));
+            ReceivedPacket {
+                source,
+                destination_ip: None,
+                arrived_at: Some(wall_start),
+                payload: [0; 30][..].into(),
+            }
+        };
+        let mut packets = Vec::from([1, 2].map(receive_packet));
+        let mut release_ports = |now| {
+            emulator.delay_received_packets(now, wall_start + (now - start), &mut packets);
+            (
+                packets.drain(..).map(|packet| packet.source.port()).collect::<Vec<_>>(),
+                emulator.get_next_deadline(),
+            )
+        };
         let due_at = start + Duration::from_micros(62_500);
-        assert_eq!(emulator.get_next_deadline(), Some(due_at));
-        let mut output = Vec::new();
-        emulator.release_packets(due_at - Duration::from_nanos(1), &mut output);
-        assert_eq!(output.len(), 0);
-        emulator.release_packets(due_at, &mut output);
-        assert_eq!(output.len(), 1);
+        assert_eq!(release_ports(start + read_delay), (vec![2], Some(due_at)));
+        assert_eq!(release_ports(due_at - Duration::from_nanos(1)), (vec![], Some(due_at)));
+        assert_eq!(release_ports(due_at), (vec![1], None));
     }
 
     #[test]

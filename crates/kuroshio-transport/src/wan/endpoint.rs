@@ -89,6 +89,12 @@ pub(super) fn build_client_config(context: &Context, transport: &Arc<TransportCo
 }
 
 /// Returns the unverified `NodeId` that an initiator stated in `initial_connection_id`.
-pub(super) fn parse_claimed_node(initial_connection_id: &ConnectionId) -> Option<NodeId> {
+pub(super) fn parse_claimed_node(initial_connection_id: &[u8]) -> Option<NodeId> {
     initial_connection_id.first_chunk().map(|bytes| NodeId(u32::from_be_bytes(*bytes)))
+}
+
+/// Returns the unverified `NodeId` in `packet`, if it has the long header of an initiator's first packets (RFC 8999).
+pub(super) fn parse_initiator(packet: &[u8]) -> Option<NodeId> {
+    let [0x80..=0xff, _, _, _, _, 20, connection_id @ ..] = packet else { return None };
+    parse_claimed_node(connection_id)
 }

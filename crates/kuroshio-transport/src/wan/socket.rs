@@ -4,6 +4,7 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
+use std::time::SystemTime;
 
 use bytes::BytesMut;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
@@ -37,6 +38,8 @@ pub(super) struct Packet {
 pub(super) struct ReceivedPacket {
     pub source: SocketAddr,
     pub destination_ip: Option<IpAddr>,
+    /// The time at which the kernel received the packet.
+    pub arrived_at: Option<SystemTime>,
     pub payload: BytesMut,
 }
 
@@ -84,6 +87,7 @@ impl BatchSocket {
                     packets.extend(payloads.map(|payload| ReceivedPacket {
                         source: metadata.addr,
                         destination_ip: metadata.dst_ip,
+                        arrived_at: metadata.timestamp.map(|timestamp| SystemTime::UNIX_EPOCH + timestamp),
                         payload: payload.into(),
                     }));
                 }
