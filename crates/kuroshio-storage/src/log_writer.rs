@@ -78,6 +78,8 @@ struct Queue {
     is_claimed: bool,
     /// Whether a thread sleeps until the next group is due.
     is_timer_set: bool,
+    /// Whether the submitter is still adding to `group`.
+    is_held: bool,
     is_stopping: bool,
     running_sync_count: usize,
     max_concurrent_syncs: usize,
@@ -91,8 +93,11 @@ impl Queue {
         MIN_SYNC_INTERVAL.max(self.mean_sync_time / self.max_concurrent_syncs as u32).min(self.mean_sync_time)
     }
 
-    /// Returns the earliest start of a group, or `None` if a running sync must finish first.
+    /// Returns the earliest start of a group, or `None` if it is held or a running sync must finish first.
     fn get_start_time(&self) -> Option<Instant> {
+        if self.is_held {
+            return None;
+        }
         if self.running_sync_count == 0 {
             return Some(self.last_start_time);
         }
@@ -139,6 +144,7 @@ impl LogWriter {
             is_ready: false,
             is_claimed: false,
             is_timer_set: false,
+            is_held: false,
             is_stopping: false,
             running_sync_count: 0,
             max_concurrent_syncs,
@@ -191,6 +197,19 @@ impl LogWriter {
         }
     }
 
+    /// While `is_held`, no sync starts, so that a burst of submissions shares one.
+    pub fn set_held(&self, is_held: bool) {
+        let mut queue = self.shared.queue.lock();
+        queue.is_held = is_held;
+        self.shared.wake_thread(queue);
+    }
+
+    /// Returns the mean duration of a sync, or `None` if none has started within `max_idle_time`.
+    pub fn get_recent_sync_time(&self, max_idle_time: Duration) -> Option<Duration> {
+        let queue = self.shared.queue.lock();
+        (queue.last_start_time.elapsed() < max_idle_time).then_some(queue.mean_sync_time)
+    }
+
     /// Changes [`LogWriterOptions::fsync_delay`], for the running syncs too.
     pub fn set_fsync_delay(&self, fsync_delay: Duration) {
         *self.shared.fsync_delay.lock() = fsync_delay;
@@ -216,6 +235,7 @@ impl LogWriter {
 impl Drop for LogWriter {
     fn drop(&mut self) {
         self.set_fsync_delay(Duration::ZERO);
+        self.set_held(false);
         self.submit_records(Vec::new(), Some(Box::new(|| ())));
         self.shared.queue.lock().is_stopping = true;
         self.shared.group_ready.notify_all();

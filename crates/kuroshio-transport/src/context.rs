@@ -1,8 +1,10 @@
 //! The state that all tasks of one transport share, and the reporting of connection failures.
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -42,6 +44,16 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// See [`MessageHandler::defer_write`].
+    pub async fn wait_for_write_phase(&self) {
+        let mut is_deferred = false;
+        poll_fn(|context| {
+            is_deferred = !is_deferred && self.handler.defer_write(context.waker());
+            if is_deferred { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await
+    }
+
     /// Runs `task` until it completes or the transport shuts down.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         if let Some(tasks) = self.tasks.lock().as_mut() {

@@ -2,7 +2,7 @@
 //!
 //! After the handshake, the initiator sends its `NodeId` and the channel, and the acceptor confirms
 //! with one byte. Both directions then carry messages. The writer coalesces everything that was queued
-//! since its last write, and adds no delay.
+//! since its last write, in the handler's write phase.
 //!
 //! After a simultaneous open, the node with the higher id sends on the connection on which it receives. TCP
 //! acknowledgments then travel with data, and the other connection closes when it is idle.
@@ -259,7 +259,7 @@ impl Connection {
             if batch.is_empty() {
                 tokio::select! {
                     biased;
-                    () = self.signal.waker.notified() => {}
+                    () = self.signal.waker.notified() => self.context.wait_for_write_phase().await,
                     _ = idle_check.tick() => if self.is_idle_close_due() {
                         return Ok(());
                     },

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -51,6 +52,12 @@ pub trait MessageHandler: Send + Sync {
     /// regions it also reports a peer that acknowledges none of a continuous flow of messages for one
     /// round trip plus about 300 ms.
     fn handle_disconnect(&self, peer: NodeId);
+
+    /// Called before a task writes to its socket. If this returns `true`, the write waits until the handler wakes
+    /// `waker`, and includes the messages that were queued in the meantime.
+    fn defer_write(&self, _waker: &Waker) -> bool {
+        false
+    }
 }
 
 /// A cloneable handle, usable from any thread. Dropping the last clone shuts the transport down.

@@ -1,8 +1,8 @@
 //! The task that drives all QUIC connections of a node.
 //!
-//! One iteration receives the waiting packets, polls the links that have input, new messages or an
-//! expired deadline, and sends their packets in one batch. Every event starts an iteration. The caller's
-//! runtime may batch events, as the node's event window does (`journal/transport-cpu.md`).
+//! One iteration delivers the messages of the waiting packets, and waits for the handler's write phase. It then polls
+//! the links that had input, new messages or an expired deadline, and sends their packets in one batch. So
+//! acknowledgments and due copies share packets with the messages of that tick (`journal/tick.md`).
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -100,6 +100,8 @@ impl Driver {
     pub async fn run_event_loop(mut self, mut connect_requests: mpsc::Receiver<ConnectRequest>) {
         loop {
             let has_more_packets = self.receive_packets();
+            self.deliver_messages();
+            self.environment.context.wait_for_write_phase().await;
             let deadline = self.poll_links();
             self.send_packets();
             if has_more_packets {
@@ -206,12 +208,19 @@ impl Driver {
         self.links.entry(handle).insert_entry(link).into_mut()
     }
 
+    fn deliver_messages(&mut self) {
+        let now = Instant::now();
+        for link in self.links.values_mut().filter(|link| link.has_input) {
+            link.handle_input(now, &self.environment);
+        }
+    }
+
     /// Polls the links that have work, removes the drained ones, and returns the earliest deadline.
     fn poll_links(&mut self) -> Instant {
         let now = Instant::now();
         let mut deadline = now + MAX_POLL_INTERVAL;
         self.links.retain(|&handle, link| {
-            if link.signal.take_signal() || link.has_input || link.deadline <= now {
+            if link.signal.take_signal() || link.deadline <= now {
                 link.poll_link(now, &mut self.environment);
                 for packet in self.environment.packets.drain(..) {
                     self.outgoing_packets.extend(self.emulator.submit_packet(

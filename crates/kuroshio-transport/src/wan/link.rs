@@ -99,16 +99,27 @@ impl Link {
         matches!(self.phase, Phase::Established(_))
     }
 
-    /// Runs timers, delivers received messages, and produces the packets to send.
-    pub fn poll_link(&mut self, now: Instant, environment: &mut LinkEnvironment) {
+    /// Delivers the received messages, and makes [`Self::poll_link`] due.
+    pub fn handle_input(&mut self, now: Instant, environment: &LinkEnvironment) {
         self.has_received_packet |= self.has_input;
+        match self.handle_events(now, environment) {
+            Ok(true) => {}
+            result => self.close_link(now, &environment.context, result.err()),
+        }
+        (self.has_input, self.deadline) = (false, now);
+    }
+
+    /// Runs timers, and produces the packets to send.
+    pub fn poll_link(&mut self, now: Instant, environment: &mut LinkEnvironment) {
         if self.connection.poll_timeout().is_some_and(|timeout| timeout <= now) {
             self.connection.handle_timeout(now);
         }
-        match self.exchange_messages(now, environment) {
-            Ok(true) => {}
-            Ok(false) => self.close_link(now, &environment.context, None),
-            Err(error) => self.close_link(now, &environment.context, Some(error)),
+        self.handle_input(now, environment);
+        if let Phase::Established(session) = &mut self.phase {
+            let result = session.send_messages(now, &mut self.connection, environment);
+            if result.is_err() || !session.update_status(now, &self.connection, &environment.context) {
+                self.close_link(now, &environment.context, result.err());
+            }
         }
         if !self.is_established() {
             environment.collect_packets(now, &mut self.connection);
@@ -119,14 +130,13 @@ impl Link {
             Phase::Closed => now + MAX_POLL_INTERVAL,
         };
         self.deadline = self.connection.poll_timeout().map_or(deadline, |timeout| timeout.min(deadline));
-        self.has_input = false;
     }
 
     /// Returns whether the connection stays open.
-    fn exchange_messages(
+    fn handle_events(
         &mut self,
         now: Instant,
-        environment: &mut LinkEnvironment,
+        environment: &LinkEnvironment,
     ) -> Result<bool, ConnectionError> {
         let mut has_stream_event = false;
         while let Some(event) = self.connection.poll() {
@@ -158,8 +168,7 @@ impl Link {
         if self.has_input {
             session.receive_messages(now, &mut self.connection, &environment.context, has_stream_event)?;
         }
-        session.send_messages(now, &mut self.connection, environment)?;
-        Ok(session.update_status(now, &self.connection, &environment.context))
+        Ok(true)
     }
 
     fn get_handshake_deadline(&self) -> Instant {
