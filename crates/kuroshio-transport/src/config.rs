@@ -24,7 +24,7 @@ pub struct TransportConfig {
     pub redundancy: RedundancyConfig,
     /// The memory of the send queues of all peers together.
     pub max_queued_bytes: usize,
-    /// Delay and loss to apply to packets sent to other regions.
+    /// Delay and loss to apply to packets between regions.
     pub emulation: Option<Emulation>,
 }
 
@@ -78,12 +78,12 @@ impl Default for RedundancyConfig {
     }
 }
 
-/// An emulated wide-area network, applied in-process to the packets that this node sends.
+/// An emulated wide-area network, applied in-process to the packets of this node.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Emulation {
     /// The round-trip time from this node to each region, indexed by `RegionId`. This node adds half.
-    /// Packets to a region without an element are sent unchanged.
+    /// A region without an element is not emulated.
     pub rtt_ms: Vec<f64>,
     /// The percentage of packets that are dropped.
     pub loss_percent: f64,
