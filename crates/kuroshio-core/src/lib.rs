@@ -18,6 +18,7 @@ mod routers;
 mod shard_handle;
 mod shard_loop;
 mod shards;
+mod tick;
 
 pub use config::CoreConfig;
 pub use node_core::NodeCore;
@@ -26,3 +27,4 @@ pub use routers::LinkState;
 pub use shard_handle::{ReplicaCall, ShardHandle, ShardInput, ShardReport};
 pub use shard_loop::{ShardLoop, sample_databases};
 pub use shards::{ShardOpening, TopologyView};
+pub use tick::{Pause, TickPolicy};

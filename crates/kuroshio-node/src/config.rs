@@ -117,14 +117,20 @@ pub struct TuningConfig {
     pub max_database_job_count: Option<NonZeroUsize>,
     /// The time for which committed entries accumulate before they are applied together.
     pub apply_interval_ms: Option<u16>,
-    /// The interval at which a busy event loop runs. 0 handles every event at once.
-    pub event_window_us: Option<u16>,
-    /// The longest interval at which a busy shard takes new requests. 0 takes each at once.
-    pub max_request_interval_us: Option<u16>,
+    /// Gives two removed settings an error that explains them.
+    #[serde(alias = "max_request_interval_us", deserialize_with = "refuse_tick_setting", skip_serializing)]
+    pub event_window_us: (),
     /// The number of log fsyncs that may overlap.
     pub max_concurrent_syncs: Option<NonZeroUsize>,
     /// The total rate at which this node copies the snapshots of moving databases.
     pub move_mib_per_s: Option<std::num::NonZeroU16>,
+}
+
+fn refuse_tick_setting<'de, D: serde::Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(serde::de::Error::custom(
+        "tuning.event_window_us and tuning.max_request_interval_us were removed, because the node chooses its tick \
+         length itself; delete them",
+    ))
 }
 
 /// Emulation of a wide-area network and a slow disk on one machine.

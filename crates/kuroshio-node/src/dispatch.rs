@@ -1,6 +1,7 @@
 //! Passes the events of the gateway and the transport to the core, and performs its outputs.
 
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,7 +51,7 @@ impl Node {
             NodeOutput::Send(peer, priority, messages) => {
                 self.get_transport().send_messages(peer, convert_priority(priority), messages);
             }
-            NodeOutput::DeliverResults(sink, results) => sink.deliver_results(results),
+            NodeOutput::DeliverResults(sink, results) => self.ticker.deliver_results(sink, results),
             NodeOutput::RecordCommits(latencies) => self.activity.record_commits(&latencies),
             NodeOutput::DeliverControlMessage(sender, message) => {
                 self.get_catalog().handle_control_message(sender, message)
@@ -73,8 +74,12 @@ impl Node {
                 let is_awaited = matches!(job.get_kind(), JobKind::Evaluate | JobKind::Read);
                 let pool = if is_awaited { &Handle::current() } else { self.background_pool.handle() };
                 let node = self.share_node();
+                let is_counted = self.ticker.handle_job_start(job.get_kind());
                 pool.spawn_blocking(move || {
-                    node.send_shard_input(&handle, ShardInput::JobFinished(node.activity.run_job(job)))
+                    node.send_shard_input(&handle, ShardInput::JobFinished(node.activity.run_job(job)));
+                    if is_counted {
+                        node.ticker.handle_job_end();
+                    }
                 });
             }
             NodeOutput::DriveMove(assignment) => {
@@ -140,6 +145,10 @@ impl ClusterClient for Node {
 impl MessageHandler for Node {
     fn handle_messages(&self, from: NodeId, messages: Vec<Bytes>) {
         self.update_core(|core, now, outputs| core.handle_messages(now, from, messages, outputs));
+    }
+
+    fn defer_write(&self, waker: &Waker) -> bool {
+        self.ticker.defer_write(waker)
     }
 
     fn handle_disconnect(&self, peer: NodeId) {

@@ -13,7 +13,6 @@
 mod activity;
 mod admin;
 mod clock;
-mod coalescing;
 mod config;
 mod control;
 mod credentials;
@@ -34,6 +33,7 @@ mod shard_task;
 mod shutdown;
 mod status;
 mod status_survey;
+mod tick;
 mod watchdog;
 
 pub use config::*;

@@ -31,6 +31,7 @@ use crate::memory::MemoryShares;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::status::DiskReport;
 use crate::status_survey::StatusSurvey;
+use crate::tick::Ticker;
 
 pub(crate) type RecoveredShards = BTreeMap<ShardId, RecoveredShard>;
 
@@ -41,7 +42,8 @@ pub(crate) struct Node {
     pub clock: Clock,
     pub directory: DataDirectory,
     pub store: Arc<RocksStore>,
-    pub log_writer: LogWriter,
+    pub log_writer: Arc<LogWriter>,
+    pub ticker: Arc<Ticker>,
     /// Runs the jobs for which no request waits. Only its blocking pool is used.
     pub background_pool: tokio::runtime::Runtime,
     pub memory: MemoryShares,
@@ -81,7 +83,7 @@ fn open_storage(
 
 impl Node {
     /// Opens the storage. The caller then opens the replicas of the returned shards and starts the transport.
-    pub fn open(config: NodeConfig) -> Result<(Arc<Self>, RecoveredShards)> {
+    pub fn open(config: NodeConfig, ticker: Arc<Ticker>) -> Result<(Arc<Self>, RecoveredShards)> {
         let spec: Arc<ClusterSpec> = read_versioned_file(&config.spec_file)?;
         spec.validate_spec().with_context(|| format!("{} is invalid", config.spec_file.display()))?;
         let id = Topology::from_spec(&spec)
@@ -122,7 +124,8 @@ impl Node {
             clock: Clock::new(),
             directory,
             store,
-            log_writer,
+            log_writer: Arc::new(log_writer),
+            ticker,
             background_pool,
             budget,
             gateway_memory: GatewayMemory::new(memory.gateway_in_flight_bytes),
@@ -201,9 +204,7 @@ fn build_core_config(id: NodeId, disk: DiskId, config: &NodeConfig, memory: &Mem
         router: RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing },
         router_count: config.worker_thread_count.try_into().unwrap_or(NonZeroU8::MAX),
         replica_memory_bytes: Some(memory.replica_bytes),
-        max_request_interval_us: tuning
-            .max_request_interval_us
-            .map_or(defaults.max_request_interval_us, u64::from),
+        max_request_interval_us: 0,
         adjust_replica_config: Box::new(move |config| {
             config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
             config.snapshot_bytes_per_s = u64::from(snapshot_mib_per_s) << 20;

@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kuroshio_core::TopologyView;
@@ -11,23 +10,20 @@ use kuroshio_gateway::{GatewayContext, GatewayLimits, serve_clients};
 use kuroshio_transport::{Transport, TransportConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
-use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::build_admin_routes;
-use crate::coalescing::wait_for_window;
 use crate::config::NodeConfig;
 use crate::node::{Node, exit_process};
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::shutdown::listen_for_stop_signal;
+use crate::tick::Ticker;
 use crate::watchdog::start_watchdog;
 
 /// The threads for jobs. Cold reads wait for the disk, so there are more threads than cores.
 const MAX_JOB_THREAD_COUNT: usize = 64;
 /// The file descriptors that client connections cannot take.
 const RESERVED_FILE_COUNT: u64 = 3072;
-/// Each of the about eight steps of a remote commit waits half of this on average.
-const DEFAULT_EVENT_WINDOW_US: u16 = 500;
 
 /// Runs the node that the file at `config_path` configures, and ends the process after SIGINT or SIGTERM.
 /// It returns only if the node cannot start. `release_freed_memory` makes the allocator return its free memory to the
@@ -36,31 +32,25 @@ pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infall
     let config = NodeConfig::load_file(config_path)?;
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
-    let window =
-        Duration::from_micros(config.tuning.event_window_us.unwrap_or(DEFAULT_EVENT_WINDOW_US).into());
-    // A worker of the multi-threaded runtime that another thread has woken skips one poll of the sockets.
-    let (mut builder, min_park_count) = match config.worker_thread_count.get() {
-        1 => (Builder::new_current_thread(), 1),
-        _ => (Builder::new_multi_thread(), 2),
-    };
-    let runtime = builder
-        .worker_threads(config.worker_thread_count.get())
+    let ticker = Ticker::new(config.worker_thread_count.get());
+    let runtime = ticker
+        .create_runtime_builder()
         .on_thread_start(|| set_thread_class(ThreadClass::Latency))
-        .on_thread_park(move || wait_for_window(window, min_park_count))
         .max_blocking_threads(MAX_JOB_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve_node(config, release_freed_memory));
+    let result = runtime.block_on(serve_node(config, ticker, release_freed_memory));
     // A task may be waiting for a transport that failed to start.
     runtime.shutdown_background();
     result?;
     exit_process(0)
 }
 
-async fn serve_node(config: NodeConfig, release_freed_memory: fn()) -> Result<()> {
+async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memory: fn()) -> Result<()> {
     let stop_signal = listen_for_stop_signal()?;
     let mut reload_signal = signal(SignalKind::hangup())?;
-    let (node, recovered_shards) = Node::open(config)?;
+    let (node, recovered_shards) = Node::open(config, ticker)?;
+    tokio::spawn(node.ticker.clone().run_phases(node.log_writer.clone()));
     let config = &node.config;
     let listener = TcpListener::bind(config.client_listen_address).await.with_context(|| {
         format!("cannot listen on client_listen_address {}", config.client_listen_address)

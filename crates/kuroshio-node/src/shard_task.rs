@@ -15,8 +15,6 @@ use crate::node::Node;
 
 /// Routing this many replies costs more than waking another thread.
 const MIN_OFFLOADED_REPLY_COUNT: usize = 64;
-/// The age at which the loop's copy of the log's sync interval is renewed.
-const SYNC_POLL_INTERVAL_US: u64 = 20_000;
 
 /// Runs `shard_loop` until its replica is removed.
 pub(crate) async fn run_shard_task(node: Arc<Node>, mut shard_loop: ShardLoop) {
@@ -40,15 +38,11 @@ async fn run_turns(node: &Arc<Node>, shard_loop: &mut ShardLoop, mode: ThreadMod
     let handle = shard_loop.get_handle().clone();
     let mut meter = LoadMeter::new(mode, node.clock.read_now().monotonic_us);
     let (mut inputs, mut replica_outputs) = (Vec::new(), Vec::new());
-    let mut next_sync_poll_us = 0;
     let mut timer = std::pin::pin!(tokio::time::sleep_until(tokio::time::Instant::now()));
     loop {
+        node.ticker.wait_for_turn_phase().await;
         handle.take_inputs(&mut inputs);
         let now = node.clock.read_now();
-        if now.monotonic_us >= next_sync_poll_us {
-            next_sync_poll_us = now.monotonic_us + SYNC_POLL_INTERVAL_US;
-            shard_loop.set_sync_interval(node.log_writer.get_sync_interval().as_micros() as u64);
-        }
         if let Err(error) = shard_loop.run_turn(now, &mut inputs, &mut replica_outputs) {
             node.stop_on_storage_error(&error);
         }

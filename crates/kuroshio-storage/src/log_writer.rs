@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -123,6 +123,7 @@ struct Shared {
     group_ready: Condvar,
     fsync_delay: Mutex<Duration>,
     fsync_delay_changed: Condvar,
+    sync_listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 /// Writes submissions to a [`Log`] in order. Dropping it makes all of them durable and joins its threads.
@@ -159,6 +160,7 @@ impl LogWriter {
             group_ready: Condvar::new(),
             fsync_delay: Mutex::new(options.fsync_delay),
             fsync_delay_changed: Condvar::new(),
+            sync_listener: OnceLock::new(),
         });
         let spawn_thread = |handle_index| {
             let shared = shared.clone();
@@ -197,6 +199,12 @@ impl LogWriter {
         }
     }
 
+    /// Sets the function that runs after the callbacks of each sync, before that thread starts another. Only the first
+    /// call has an effect.
+    pub fn set_sync_listener(&self, listener: impl Fn() + Send + Sync + 'static) {
+        self.shared.sync_listener.get_or_init(|| Box::new(listener));
+    }
+
     /// While `is_held`, no sync starts, so that a burst of submissions shares one.
     pub fn set_held(&self, is_held: bool) {
         let mut queue = self.shared.queue.lock();
@@ -219,11 +227,6 @@ impl LogWriter {
     /// Returns a handle that reads the log and reports its size and its pinning shards.
     pub fn get_reader(&self) -> LogReader {
         self.reader.clone()
-    }
-
-    /// Returns the current interval between the starts of syncs on a busy log.
-    pub fn get_sync_interval(&self) -> Duration {
-        self.shared.queue.lock().get_sync_interval()
     }
 
     /// Returns the current counters.
@@ -319,6 +322,9 @@ impl Shared {
             // The sync ends before the callbacks run, so that their submissions start a group at once.
             self.record_sync(sync_time, size_bytes as u64);
             self.release_callbacks(group_count);
+            if let Some(listener) = self.sync_listener.get() {
+                listener();
+            }
             if let Some(job) = maintenance_job {
                 self.wake_thread(self.queue.lock());
                 let result = job.run_operations();

@@ -66,6 +66,27 @@ fn callbacks_run_in_order_after_durability_while_segments_are_recycled() {
 }
 
 #[test]
+fn held_submissions_share_one_sync_whose_listener_follows_their_callbacks() {
+    let writer = start_writer(&MemoryFileSystem::new(0), 2, Duration::ZERO);
+    let (sender, receiver) = mpsc::channel();
+    writer.set_held(true);
+    for index in 1..=3 {
+        let sender = sender.clone();
+        writer.submit_records(
+            vec![create_entry(index)],
+            Some(Box::new(move || sender.send(Some(index)).unwrap())),
+        );
+        assert!(receiver.recv_timeout(Duration::from_millis(20)).is_err());
+    }
+    writer.set_sync_listener(move || _ = sender.send(None));
+    writer.set_held(false);
+    for expected in [Some(1), Some(2), Some(3), None] {
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(expected));
+    }
+    assert_eq!(writer.get_statistics().sync_count, 1);
+}
+
+#[test]
 fn stalled_sync_withholds_callbacks_until_the_delay_is_lowered() {
     let writer = start_writer(&MemoryFileSystem::new(0), 4, Duration::ZERO);
     writer.set_fsync_delay(Duration::from_secs(3600));
