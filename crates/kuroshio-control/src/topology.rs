@@ -152,7 +152,7 @@ pub struct Topology {
 
 /// In a smaller region, forwarded requests share packets, and spreading each database over all gateways keeps their
 /// load even.
-const MIN_AFFINITY_NODE_COUNT: usize = 9;
+const MIN_AFFINITY_NODE_COUNT: usize = 4;
 
 /// Returns the shard that holds a region's own system databases. Its leader runs the region's controller.
 pub const fn get_control_shard(region: RegionId) -> ShardId {

@@ -107,7 +107,7 @@ fn preferred_gateway_is_the_leader_or_sends_directly_to_it() {
 
 #[test]
 fn small_regions_have_no_preferred_gateway() {
-    let topology = Topology::from_spec(&plan_test_cluster(3, 8, 3));
+    let topology = Topology::from_spec(&plan_test_cluster(3, 3, 3));
     assert_eq!(topology.build_gateway_affinity(NodeId::new(RegionId(0), 0)).get_local_gateway(), None);
 }
 
