@@ -40,4 +40,9 @@ impl CoreConfig {
             adjust_replica_config: Box::new(|_| {}),
         }
     }
+
+    /// Returns whether work that leaves a shard's loop can run at the same time as that loop.
+    pub(crate) fn has_several_cores(&self) -> bool {
+        self.router_count.get() > 1
+    }
 }

@@ -90,6 +90,9 @@ impl NodeCore {
             (topology.get_founders(handle.shard), topology.list_replica_peers(handle.shard, sender));
         let mut config = ReplicaConfig::new(handle.shard, self.config.node, self.config.disk, seed);
         config.timing = Timing::for_round_trip(measure_max_rtt(&topology, &peers));
+        if !self.config.has_several_cores() {
+            config.pipeline.parallel_bundle_count = usize::MAX;
+        }
         (self.config.adjust_replica_config)(&mut config);
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
         let replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;

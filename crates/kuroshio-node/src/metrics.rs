@@ -142,7 +142,7 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_counter "pipeline_id_lookups" "Request ids looked up in the store" = pipeline.id_lookup_count;
         add_counter "pipeline_fetched_keys" "Keys that evaluation read from the store" = pipeline.fetched_key_count;
         add_counter "pipeline_batches" "Evaluated batches" = pipeline.batch_count;
-        add_counter "pipeline_parallel_batches" "Batches evaluated by concurrent jobs" = pipeline.parallel_batch_count;
+        add_counter "pipeline_parallel_batches" "Batches encoded by concurrent jobs" = pipeline.parallel_batch_count;
         add_counter "pipeline_entries" "Raft entries that the writer packed" = pipeline.entry_count;
         add_counter "pipeline_committed_entries" "Raft entries that reached a quorum" = pipeline.committed_entry_count;
         add_counter "pipeline_replication_seconds" "Their total time from proposal to commit" = pipeline.replication_us as f64 / 1e6;

@@ -203,7 +203,8 @@ fn run_workload(workload: &Workload) {
                 let id = RequestId::from_time(id_time_ms, &random.random());
                 let bundle = build_bundle(workload.transaction, key_index, index);
                 // The round trip gives the operation the memory layout that a decoded request has.
-                let operation = codec::decode(&codec::encode(&Operation::new_commit(id, bundle))).unwrap();
+                let operation =
+                    codec::decode_shared(&codec::encode(&Operation::new_commit(id, bundle))).unwrap();
                 (get_database(random.sample(databases) as u64 - 1), operation)
             });
             let requests = requests.collect();
@@ -233,7 +234,7 @@ fn main() {
         database_count: 1,
         key_count: 1,
         cache_bytes: 1 << 30,
-        config: PipelineConfig::default(),
+        config: PipelineConfig { parallel_bundle_count: usize::MAX, ..PipelineConfig::default() },
     };
     let purchase = Workload {
         name: "purchase",
@@ -244,7 +245,7 @@ fn main() {
     };
     let large_batches =
         Workload { name: "purchase 1000 serial", iteration_request_count: 1000, ..purchase.clone() };
-    let parallel = PipelineConfig { parallel_bundle_count: 2, ..PipelineConfig::default() };
+    let parallel = PipelineConfig::default();
     let workloads = [
         hot_key.clone(),
         Workload {

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_proto::{DatabaseId, ShardId};
+use kuroshio_proto::{DatabaseId, ShardId, prefetch_memory};
 use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, TrimmedRange, WriteBatch};
 
 use crate::export::build_log_suffix;
@@ -15,12 +15,14 @@ use crate::format::entry::{
     BatchKind, BatchRecord, DatabasePosition, RecordWrite, decode_entry, iter_writes,
 };
 use crate::format::feed_record::FeedRecordReader;
-use crate::format::layout::{KeySpace, Section, StoreView};
+use crate::format::layout::{KEY_PREFIX_BYTES, KeySpace, Section, StoreView};
 use crate::format::request_record::decode_first_sequence;
 use crate::job::convert_blocking_error;
 use crate::write_set::WriteSet;
 
 const MAX_CACHED_POSITION_COUNT: usize = 100_000;
+/// The number of writes by which loading runs ahead of copying. In key order, writes are scattered over all entries.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Applies the entries of one shard, in log order.
 #[derive(Debug)]
@@ -83,7 +85,16 @@ impl Applier {
             }
         }
 
-        for (database, (section, suffix, value)) in writes.into_sorted_writes() {
+        let writes: Vec<_> = writes.into_sorted_writes().collect();
+        let measure_write = |(_, (_, suffix, value)): &(_, RecordWrite<'_>)| {
+            KEY_PREFIX_BYTES + suffix.len() + value.map_or(0, <[u8]>::len)
+        };
+        write_batch.reserve_capacity(writes.len(), writes.iter().map(measure_write).sum());
+        for (index, &(database, (section, suffix, value))) in writes.iter().enumerate() {
+            if let Some((_, (_, later_suffix, later_value))) = writes.get(index + PREFETCH_DISTANCE) {
+                prefetch_memory(*later_suffix);
+                prefetch_memory(later_value.unwrap_or_default());
+            }
             let key = KeySpace { shard: self.shard, database }.build_key(section, suffix);
             match value {
                 Some(value) => write_batch.put_key(section.get_table(), &key, value),

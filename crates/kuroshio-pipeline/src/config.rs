@@ -24,13 +24,10 @@ pub struct PipelineConfig {
     pub slice_row_count: usize,
     /// The keys in memory up to which a database also caches large values that were written and never read.
     pub max_small_row_count: usize,
-    /// The number of bundles from which a batch's dependency chains are resolved by concurrent jobs.
-    ///
-    /// The jobs take about 1 µs of evaluation per bundle off the event loop, but building the dependency graph
-    /// and copying the rows costs the loop as much or more, so the default is never. Lower it for bundles whose
-    /// evaluation is expensive compared with their number of keys. See `journal/pipeline-evaluation.md`.
+    /// The number of bundles from which a job encodes an entry, or frees applied values, while the event loop resolves
+    /// later batches. A host without a second core sets `usize::MAX`. See `journal/serial-section.md`.
     pub parallel_bundle_count: usize,
-    /// The jobs over which the chains of one batch are spread.
+    /// Unused.
     pub parallel_job_count: usize,
 }
 
@@ -47,7 +44,7 @@ impl Default for PipelineConfig {
             job_read_count: 32,
             slice_row_count: 2048,
             max_small_row_count: 16_384,
-            parallel_bundle_count: usize::MAX,
+            parallel_bundle_count: 64,
             parallel_job_count: 4,
         }
     }

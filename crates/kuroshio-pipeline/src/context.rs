@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kuroshio_proto::{DatabaseId, MoveAssignment, Now, ShardId};
+use kuroshio_proto::{DatabaseId, MoveAssignment, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub budget: BudgetShare,
     pub gate: Gate,
     pub writer: Writer,
+    /// The values of applied writes, which the next call of `advance_stages` frees or passes to a job.
+    pub released_values: Vec<Value>,
     pub schedule: Schedule,
     pub poll_timers: BTreeSet<(PollKey, DatabaseId)>,
     pub ready_jobs: VecDeque<PipelineJob>,

@@ -1,6 +1,7 @@
 //! The key ranges of a database whose live rows are all in memory.
 //!
 //! Inside a covered range, a range operation needs no store access: a key that is not listed has no live row.
+//! Keys are copied, because a slice would retain its whole request.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included};
@@ -44,7 +45,8 @@ impl Coverage {
     /// Covers `range`. The caller then reports each of its live rows with [`Self::update_key`].
     pub fn add_range(&mut self, range: KeyRange, has_expired_rows: bool) {
         self.has_unlisted_rows = has_expired_rows || (self.has_unlisted_rows && self.get_range_count() > 0);
-        self.ranges.add_range(range);
+        let [start, end] = [range.start, range.end].map(|key| Key::copy_from_slice(&key));
+        self.ranges.add_range(KeyRange { start, end });
     }
 
     /// Records whether `key` has a row, if it is covered.
@@ -52,7 +54,7 @@ impl Coverage {
         if !has_row {
             self.keys.remove(key);
         } else if self.ranges.find_range(key).is_some() {
-            self.keys.insert(key.clone());
+            self.keys.insert(Key::copy_from_slice(key));
         }
     }
 

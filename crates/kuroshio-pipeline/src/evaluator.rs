@@ -4,7 +4,7 @@
 //! If it needs a row that is not in memory it names what is [`Missing`], and is repeated after the fetch. A range
 //! operation that lacks rows continues with those that it has, so that one round of fetches serves the whole bundle.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
@@ -13,6 +13,7 @@ use kuroshio_proto::{
     Outcome, Rejection, RejectionReason, Value, Versionstamp,
 };
 
+use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::row::{Row, RowValue};
 use crate::range_set::RangeSet;
 use crate::read::RangeDigest;
@@ -85,18 +86,19 @@ pub(crate) trait RowSource {
 #[derive(Debug)]
 pub(crate) struct Evaluation {
     pub outcome: Outcome,
-    pub writes: BTreeMap<Key, Option<Row>>,
+    /// The number of writes that the evaluation appended to those of its batch.
+    pub write_count: usize,
     pub size_change_bytes: i64,
 }
 
 impl Evaluation {
     /// Replaces the outcome with a rejection, and discards the effects.
-    pub fn reject_bundle(&mut self, reason: RejectionReason) {
+    pub fn reject_bundle(&mut self, reason: RejectionReason, batch_writes: &mut Vec<RowWrite>) {
         let (sequence, time_ms) = (self.outcome.get_sequence(), self.outcome.get_time_ms());
         let rejection =
             Rejection { sequence, time_ms, reason, mutation_index: None, failed_checks: Vec::new() };
         self.outcome = Outcome::NotCommitted(rejection);
-        self.writes.clear();
+        batch_writes.truncate(batch_writes.len() - std::mem::take(&mut self.write_count));
         self.size_change_bytes = 0;
     }
 }
@@ -153,18 +155,20 @@ impl Work {
     }
 
     /// Evaluates this work at `versionstamp` and the commit time `time_ms`. It ignores the size quota.
+    /// If the work commits, its writes are appended to `batch_writes`.
     pub fn evaluate_work(
         &self,
         source: &impl RowSource,
         versionstamp: Versionstamp,
         time_ms: u64,
         scan_work: &mut ScanWork,
+        batch_writes: &mut Vec<RowWrite>,
     ) -> Result<Evaluation, Missing> {
         let mut transaction = Transaction {
             source,
             versionstamp,
             time_ms,
-            writes: BTreeMap::new(),
+            writes: BundleWrites::new(batch_writes),
             size_change_bytes: 0,
             range_key_count: 0,
             scan_work,
@@ -181,11 +185,15 @@ impl Work {
             Self::Expiry(keys) => transaction.remove_overdue_keys(keys).map(|()| Vec::new()),
         };
         let Transaction { writes, size_change_bytes, mutation_index, .. } = transaction;
+        let write_count = writes.get_writes().len();
+        if results.is_err() || !transaction.missing.is_empty() {
+            writes.discard_writes();
+        }
         match results {
             _ if !transaction.missing.is_empty() => Err(transaction.missing),
             Ok(results) => {
                 let outcome = Outcome::Committed(Commit { versionstamp, time_ms, results });
-                Ok(Evaluation { outcome, writes, size_change_bytes })
+                Ok(Evaluation { outcome, write_count, size_change_bytes })
             }
             Err(Abort::Rejected(reason)) => {
                 let sequence = versionstamp.sequence;
@@ -198,7 +206,7 @@ impl Work {
                     mutation_index,
                     failed_checks,
                 });
-                Ok(Evaluation { outcome, writes: BTreeMap::new(), size_change_bytes: 0 })
+                Ok(Evaluation { outcome, write_count: 0, size_change_bytes: 0 })
             }
             Err(Abort::Missing(missing)) => Err(missing),
         }
@@ -227,7 +235,7 @@ struct Transaction<'a, S> {
     source: &'a S,
     versionstamp: Versionstamp,
     time_ms: u64,
-    writes: BTreeMap<Key, Option<Row>>,
+    writes: BundleWrites<'a>,
     size_change_bytes: i64,
     /// The live keys that count toward `MAX_RANGE_KEY_COUNT`.
     range_key_count: usize,
@@ -388,7 +396,7 @@ impl<S: RowSource> Transaction<'_, S> {
         for (key, (_, row)) in keys.iter().zip(rows) {
             if self.get_stored_row(key).is_err() {
                 self.missing.keys.push((key.clone(), false));
-                self.writes.insert(key.clone(), None);
+                self.writes.insert_row(key, None);
             }
             self.require_absent_key(key)?;
             self.write_row(key, Some(Row { versionstamp: self.versionstamp, ..row.clone() }))?;
@@ -403,8 +411,8 @@ impl<S: RowSource> Transaction<'_, S> {
 
     /// Returns the row of `key` even if it is past its deadline.
     fn get_stored_row(&self, key: &Key) -> Result<Option<&Row>, Abort> {
-        match self.writes.get(key) {
-            Some(row) => Ok(row.as_ref()),
+        match self.writes.get_row(key) {
+            Some(row) => Ok(row),
             None => self.source.get_row(key).ok_or_else(|| Abort::for_missing_key(key, false)),
         }
     }
@@ -426,12 +434,13 @@ impl<S: RowSource> Transaction<'_, S> {
         }
         let (limit, time_ms) = (limit.min(MAX_RANGE_KEY_COUNT as usize + 1), self.time_ms);
         let written_keys = self.live_written_keys.get_or_insert_with(|| {
-            let live_writes = self.writes.iter().filter(|(_, row)| is_live(row.as_ref(), time_ms));
+            let live_writes =
+                self.writes.get_writes().iter().filter(|(_, row)| is_live(row.as_ref(), time_ms));
             live_writes.map(|(key, _)| key.clone()).collect()
         });
         let mut written_rows = written_keys
             .range::<Key, _>((Bound::Included(&range.start), Bound::Excluded(&range.end)))
-            .filter_map(|key| Some((key.clone(), self.writes[key].clone()?)))
+            .filter_map(|key| Some((key.clone(), self.writes.get_row(key)??.clone())))
             .peekable();
         // Returns whether `rows` has room for another row.
         let mut add_written_rows = |rows: &mut Vec<_>, end: &Key| {
@@ -468,7 +477,7 @@ impl<S: RowSource> Transaction<'_, S> {
                     if self.scan_work.expired_keys.len() > self.scan_work.slice_row_count {
                         return Err(Abort::Missing(Missing::default()));
                     }
-                } else if !self.writes.contains_key(key) {
+                } else if self.writes.get_row(key).is_none() {
                     rows.push((key.clone(), row.clone()));
                 }
             }
@@ -510,7 +519,7 @@ impl<S: RowSource> Transaction<'_, S> {
                     keys.remove(key);
                 }
             }
-            self.writes.insert(key.clone(), row);
+            self.writes.insert_row(key, row);
         }
         Ok(())
     }

@@ -4,10 +4,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{DatabaseId, MoveStatus, ReadRequest, RequestId, Response};
+use kuroshio_proto::{DatabaseId, MoveStatus, ReadRequest, RequestId, Response, Value};
 use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
 
-use crate::chains::ChainGroup;
 use crate::export::ChunkRead;
 use crate::feed::FeedRead;
 use crate::fetch::Fetch;
@@ -19,6 +18,7 @@ use crate::maintenance::{MaintenanceScan, ScheduleScan};
 use crate::read::{CapturedRead, ReadOutput};
 use crate::recent_ids::SliceLoad;
 use crate::requests::{RequestIndex, hide_deleted_record};
+use crate::writer::{EncodedEntry, EntryDraft};
 
 /// The input of a piece of work, and after [`Task::execute_task`] its result.
 pub(crate) enum Task {
@@ -33,11 +33,12 @@ pub(crate) enum Task {
         batch_number: u64,
         fetch: Fetch,
     },
-    EvaluateChains {
-        batch_number: u64,
-        group: ChainGroup,
+    EncodeEntry {
+        number: u64,
+        draft: EntryDraft,
+        entry: EncodedEntry,
     },
-
+    FreeValues(Vec<Value>),
     Read {
         query: Query,
         request: Arc<ReadRequest>,
@@ -74,7 +75,8 @@ impl Task {
             Self::LoadSlice(load) => load.read_fingerprints(view)?,
             Self::FindRequests { ids, records, .. } => *records = find_records(view, ids)?,
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
-            Self::EvaluateChains { group, .. } => group.evaluate_chains(),
+            Self::EncodeEntry { draft, entry, .. } => *entry = std::mem::take(draft).encode_entry(),
+            Self::FreeValues(values) => *values = Vec::new(),
             Self::Read { request, read, output, .. } => {
                 *output = read.execute_read(request, view)?;
             }

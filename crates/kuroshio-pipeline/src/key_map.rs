@@ -1,52 +1,77 @@
 //! A hash map from keys to values that grows without a long pause, and has a cursor for the CLOCK algorithm.
 //!
-//! Doubling one table of millions of entries stops the event loop for hundreds of milliseconds. This map uses
-//! extendible hashing: a directory maps the low bits of a key's hash to a segment of bounded size, and a full
-//! segment splits in two. The directory's hash is fixed, so the order of the cursor is deterministic. Each segment
-//! hashes with a random seed, so keys that were chosen to collide only make one segment large.
+//! Doubling one table of millions of entries stops the event loop for hundreds of milliseconds. Here the entries are a
+//! dense list, in chunks, that a growing map never moves. Their indexes are found by extendible hashing: a directory maps
+//! some bits of a key's hash to a table of bounded size, and a full table splits in two. The hash has a random seed, but the
+//! cursor follows the list, so its order is deterministic.
 
 use std::hash::BuildHasher;
-use std::hint::black_box;
 use std::ops::Index;
 
-use foldhash::fast::{FixedState, RandomState};
-use indexmap::IndexMap;
-use indexmap::map::raw_entry_v1::{RawEntryApiV1, RawEntryMut};
+use foldhash::quality::RandomState;
+use hashbrown::hash_table::{HashTable, OccupiedEntry};
+use kuroshio_proto::prefetch_memory;
 use smallvec::{SmallVec, smallvec};
 
-/// The capacity of a table with 4,096 buckets.
-const MAX_SEGMENT_ENTRY_COUNT: usize = 3584;
+/// The capacity of a table with 16,384 buckets.
+const MAX_SEGMENT_ENTRY_COUNT: usize = 14_336;
 /// Bounds the directory to 2^16 elements. Segments of this depth grow without splitting.
 const MAX_DEPTH: u32 = 16;
+const CHUNK_ENTRY_COUNT: usize = 4096;
 
 /// A short key is stored in its entry, which saves a cache miss per lookup.
 pub(crate) type InlineKey = SmallVec<[u8; 32]>;
 
-struct Segment<V> {
-    entries: IndexMap<InlineKey, V, RandomState>,
-    /// The number of low bits on which the directory hashes of all its keys agree.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct KeyHash(u32);
+
+impl KeyHash {
+    fn get_directory_bits(self) -> usize {
+        self.0 as usize >> (u32::BITS - MAX_DEPTH)
+    }
+
+    /// A table takes its bucket from the low bits, and its tag from the high bits.
+    fn get_table_hash(self) -> u64 {
+        u64::from(self.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}
+
+#[derive(Default)]
+struct Segment {
+    /// The hash and the index of each entry.
+    table: HashTable<(KeyHash, u32)>,
+    /// The number of low directory bits on which the hashes of all its keys agree.
     depth: u32,
 }
 
+impl Segment {
+    fn insert_index(&mut self, (hash, index): (KeyHash, u32)) {
+        self.table.insert_unique(hash.get_table_hash(), (hash, index), |(hash, _)| hash.get_table_hash());
+    }
+}
+
 pub(crate) struct KeyMap<V> {
-    /// The map of a small database has one segment, and allocates nothing else.
-    segments: SmallVec<[Segment<V>; 1]>,
+    /// All but the last have `CHUNK_ENTRY_COUNT` entries, and none is empty.
+    chunks: SmallVec<[Vec<(InlineKey, V)>; 1]>,
+    segments: SmallVec<[Segment; 1]>,
     /// Indexes of `segments`. The length is a power of two.
     directory: SmallVec<[u16; 8]>,
+    hasher: RandomState,
     entry_count: usize,
-    /// The segment index and the entry index of the cursor.
-    cursor: (usize, usize),
+    cursor: usize,
 }
 
 impl<V> Default for KeyMap<V> {
     fn default() -> Self {
-        let segment = Segment { entries: IndexMap::default(), depth: 0 };
-        Self { segments: smallvec![segment], directory: smallvec![0], entry_count: 0, cursor: (0, 0) }
+        Self {
+            chunks: SmallVec::new(),
+            segments: smallvec![Segment::default()],
+            directory: smallvec![0],
+            hasher: RandomState::default(),
+            entry_count: 0,
+            cursor: 0,
+        }
     }
-}
-
-fn compute_directory_hash(key: &[u8]) -> usize {
-    (FixedState::default().hash_one(key) >> 32) as usize
 }
 
 impl<V> KeyMap<V> {
@@ -55,12 +80,11 @@ impl<V> KeyMap<V> {
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&V> {
-        self.segments[self.find_segment(key)].entries.get(key)
+        Some(&self.get_entry(self.find_index(self.hash_key(key), key)?).1)
     }
 
     pub fn get_value_mut(&mut self, key: &[u8]) -> Option<&mut V> {
-        let segment_index = self.find_segment(key);
-        self.segments[segment_index].entries.get_mut(key)
+        Some(&mut self.get_entry_mut(self.find_index(self.hash_key(key), key)?).1)
     }
 
     /// Returns the value of `key`, and whether this call inserted it.
@@ -68,85 +92,136 @@ impl<V> KeyMap<V> {
     where
         V: Default,
     {
-        let mut segment_index = self.find_segment(key);
-        let segment = &self.segments[segment_index];
-        if segment.entries.len() >= MAX_SEGMENT_ENTRY_COUNT && segment.depth < MAX_DEPTH {
-            self.split_segment(segment_index, compute_directory_hash(key));
-            segment_index = self.find_segment(key);
-        }
-        match self.segments[segment_index].entries.raw_entry_mut_v1().from_key(key) {
-            RawEntryMut::Occupied(entry) => (entry.into_mut(), false),
-            RawEntryMut::Vacant(entry) => {
-                self.entry_count += 1;
-                (entry.insert(InlineKey::from_slice(key), V::default()).1, true)
-            }
-        }
+        let hash = self.hash_key(key);
+        let existing_index = self.find_index(hash, key);
+        let index = existing_index.unwrap_or_else(|| self.insert_entry(hash, key, V::default()));
+        (&mut self.get_entry_mut(index).1, existing_index.is_none())
     }
 
-    /// Loads the entries of `keys` into the CPU cache, if the map is too large to be there. `read_value` reads
-    /// the fields that the caller will need.
+    /// Loads the entries of `keys` into the CPU cache, if the map is too large to be there.
     ///
     /// A lookup waits for three cache misses in a row. These loops compare no key and are short, so the CPU
     /// overlaps the misses of many iterations.
-    pub fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a [u8]>, read_value: impl Fn(&V) -> u64) {
-        if self.segments.len() == 1 {
+    pub fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        if self.entry_count <= CHUNK_ENTRY_COUNT {
             return;
         }
         let locate_key = |key| {
-            let entries = &self.segments[self.find_segment(key)].entries;
-            (entries, entries.hasher().hash_one(key))
+            let hash = self.hash_key(key);
+            (&self.segments[self.find_segment(hash)].table, hash.get_table_hash())
         };
         let locations: Vec<_> = keys.map(locate_key).collect();
-        let find_entry = |(entries, hash): (&'_ IndexMap<InlineKey, V, RandomState>, u64)| {
-            entries.raw_entry_v1().index_from_hash(hash, |_| true)
-        };
-        let indexes: Vec<_> = locations.iter().copied().map(find_entry).collect();
-        let entries =
-            locations.iter().zip(indexes).filter_map(|((entries, _), index)| entries.get_index(index?));
-        black_box(entries.fold(0, |sum, (key, value)| sum ^ key.len() as u64 ^ read_value(value)));
+        let buckets = locations.iter().filter_map(|(table, hash)| table.iter_hash(*hash).next());
+        let buckets: Vec<_> = buckets.inspect(|bucket| prefetch_memory(*bucket)).collect();
+        buckets.into_iter().for_each(|&(_, index)| prefetch_memory(self.get_entry(index as usize)));
     }
 
     /// Passes the entry at the cursor to `is_retained`, removes it if that returns `false`, and advances the
     /// cursor. Returns `false`, and restarts, if the cursor is at the end.
     pub fn visit_next_entry(&mut self, is_retained: impl FnOnce(&[u8], &mut V) -> bool) -> bool {
-        let (segment_index, entry_index) = self.cursor;
-        let entries = &mut self.segments[segment_index].entries;
-        if let Some((key, value)) = entries.get_index_mut(entry_index) {
-            if !is_retained(key, value) {
-                entries.swap_remove_index(entry_index);
-                self.entry_count -= 1;
-            }
-            self.cursor.1 += 1;
-            return true;
+        if self.cursor >= self.entry_count {
+            self.cursor = 0;
+            return false;
         }
-        if entries.len() < entries.capacity() / 4 {
-            entries.shrink_to_fit();
+        let (key, value) = self.get_entry_mut(self.cursor);
+        if !is_retained(key, value) {
+            self.remove_entry(self.cursor);
         }
-        self.cursor = ((segment_index + 1) % self.segments.len(), 0);
-        self.cursor.0 != 0
+        self.cursor += 1;
+        true
     }
 
-    fn find_segment(&self, key: &[u8]) -> usize {
-        match self.directory.len() {
-            1 => 0,
-            length => self.directory[compute_directory_hash(key) & (length - 1)].into(),
+    fn hash_key(&self, key: &[u8]) -> KeyHash {
+        KeyHash(self.hasher.hash_one(key) as u32)
+    }
+
+    fn find_segment(&self, hash: KeyHash) -> usize {
+        self.directory[hash.get_directory_bits() & (self.directory.len() - 1)].into()
+    }
+
+    fn find_index(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
+        let has_key = |&(other_hash, index): &(KeyHash, u32)| {
+            other_hash == hash && *self.get_entry(index as usize).0 == *key
+        };
+        Some(self.segments[self.find_segment(hash)].table.find(hash.get_table_hash(), has_key)?.1 as usize)
+    }
+
+    fn get_entry(&self, index: usize) -> &(InlineKey, V) {
+        &self.chunks[index / CHUNK_ENTRY_COUNT][index % CHUNK_ENTRY_COUNT]
+    }
+
+    fn get_entry_mut(&mut self, index: usize) -> &mut (InlineKey, V) {
+        &mut self.chunks[index / CHUNK_ENTRY_COUNT][index % CHUNK_ENTRY_COUNT]
+    }
+
+    /// Adds `key`, which is not in the map, and returns its index.
+    fn insert_entry(&mut self, hash: KeyHash, key: &[u8], value: V) -> usize {
+        let index = self.entry_count;
+        self.entry_count += 1;
+        if index.is_multiple_of(CHUNK_ENTRY_COUNT) {
+            self.chunks.push(Vec::with_capacity(index.min(CHUNK_ENTRY_COUNT)));
+        }
+        self.chunks[index / CHUNK_ENTRY_COUNT].push((InlineKey::from_slice(key), value));
+        let segment = &self.segments[self.find_segment(hash)];
+        if segment.table.len() >= MAX_SEGMENT_ENTRY_COUNT && segment.depth < MAX_DEPTH {
+            self.split_segment(hash);
+        }
+        let segment_index = self.find_segment(hash);
+        self.segments[segment_index]
+            .insert_index((hash, u32::try_from(index).expect("the cache budget bounds the number of keys")));
+        index
+    }
+
+    /// Replaces the entry at `index` with the last one.
+    fn remove_entry(&mut self, index: usize) {
+        let last_index = self.entry_count - 1;
+        let table = self.find_bucket(index).remove().1.into_table();
+        if table.len() < table.capacity() / 4 {
+            table.shrink_to_fit(|(hash, _)| hash.get_table_hash());
+        }
+        if index < last_index {
+            self.find_bucket(last_index).into_mut().1 = index as u32;
+        }
+        self.entry_count = last_index;
+        let chunk = &mut self.chunks[last_index / CHUNK_ENTRY_COUNT];
+        let last_entry = chunk.pop().expect("no chunk is empty");
+        if chunk.is_empty() {
+            self.chunks.pop();
+        } else if last_index < chunk.capacity() / 4 {
+            chunk.shrink_to_fit();
+        }
+        if index < last_index {
+            *self.get_entry_mut(index) = last_entry;
         }
     }
 
-    /// Splits the segment at `segment_index`, to which the directory maps `hash`.
-    fn split_segment(&mut self, segment_index: usize, hash: usize) {
+    fn find_bucket(&mut self, index: usize) -> OccupiedEntry<'_, (KeyHash, u32)> {
+        let hash = self.hash_key(&self.get_entry(index).0);
+        let segment_index = self.find_segment(hash);
+        let bucket = self.segments[segment_index]
+            .table
+            .find_entry(hash.get_table_hash(), |bucket| bucket.1 as usize == index);
+        bucket.unwrap_or_else(|_| panic!("entry {index} is not in the table of its hash"))
+    }
+
+    /// Splits the segment to which the directory maps `hash`.
+    fn split_segment(&mut self, hash: KeyHash) {
         let new_index = u16::try_from(self.segments.len()).expect("MAX_DEPTH bounds the number of segments");
-        let segment = &mut self.segments[segment_index];
-        let split_bit = 1 << segment.depth;
-        segment.depth += 1;
-        let mut entries = IndexMap::with_capacity_and_hasher(MAX_SEGMENT_ENTRY_COUNT, RandomState::default());
-        entries.extend(segment.entries.extract_if(.., |key, _| compute_directory_hash(key) & split_bit != 0));
-        let depth = segment.depth;
-        self.segments.push(Segment { entries, depth });
+        let segment_index = self.find_segment(hash);
+        let Segment { table, depth } = std::mem::take(&mut self.segments[segment_index]);
+        let mut halves = [(); 2]
+            .map(|()| Segment { table: HashTable::with_capacity(MAX_SEGMENT_ENTRY_COUNT), depth: depth + 1 });
+        table
+            .into_iter()
+            .for_each(|bucket| halves[bucket.0.get_directory_bits() >> depth & 1].insert_index(bucket));
+        let [first_half, second_half] = halves;
+        self.segments[segment_index] = first_half;
+        self.segments.push(second_half);
+        let split_bit = 1 << depth;
         if self.directory.len() == split_bit {
             self.directory = self.directory.repeat(2).into();
         }
-        let first_index = hash % split_bit + split_bit;
+        let first_index = hash.get_directory_bits() % split_bit + split_bit;
         self.directory[first_index..].iter_mut().step_by(2 * split_bit).for_each(|index| *index = new_index);
     }
 }
@@ -168,15 +243,15 @@ mod tests {
     #[test]
     fn map_equals_a_btree_map_across_splits_and_removals() {
         let (mut map, mut expected) = (KeyMap::<u32>::default(), BTreeMap::<Vec<u8>, u32>::new());
-        for step in 0..200_000_u32 {
-            let key = (step.wrapping_mul(2_654_435_761) % 70_001).to_be_bytes();
+        for step in 0..800_000_u32 {
+            let key = (step.wrapping_mul(2_654_435_761) % 280_001).to_be_bytes();
             let (value, is_new) = map.get_or_insert_default(&key);
             assert_eq!((!is_new).then_some(*value), expected.insert(key.to_vec(), step));
             *value = step;
             map.visit_next_entry(|key, value| step % 3 != 0 || expected.remove(key) != Some(*value));
         }
         assert!(map.segments.len() > 8, "segment count is {}", map.segments.len());
-        assert!(map.segments.iter().all(|segment| segment.entries.len() <= MAX_SEGMENT_ENTRY_COUNT));
+        assert!(map.segments.iter().all(|segment| segment.table.len() <= MAX_SEGMENT_ENTRY_COUNT));
         assert!(expected.iter().all(|(key, value)| map.get_value(key) == Some(value)));
         while map.get_entry_count() > 0 {
             map.visit_next_entry(|key, value| expected.remove(key) != Some(*value));

@@ -15,7 +15,7 @@
 
 mod applier;
 mod budget;
-mod chains;
+mod bundle_writes;
 mod config;
 mod context;
 mod coverage;
@@ -41,6 +41,7 @@ mod recent_ids;
 mod record_limit;
 mod request_export;
 mod requests;
+mod resolved_batch;
 mod result_meter;
 mod sequencer;
 #[cfg(test)]

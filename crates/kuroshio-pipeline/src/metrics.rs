@@ -21,7 +21,7 @@ pub struct PipelineMetrics {
     pub scanned_row_count: u64,
     /// Counter: evaluated batches.
     pub batch_count: u64,
-    /// Counter: batches whose dependency chains were resolved by concurrent jobs.
+    /// Counter: batches that a job encoded, concurrently with the resolution of later ones.
     pub parallel_batch_count: u64,
     /// Counter: Raft entries.
     pub entry_count: u64,

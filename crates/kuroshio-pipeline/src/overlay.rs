@@ -7,6 +7,9 @@
 //! In a large database, a large value that nobody has read is held only by the undo record of its write, and
 //! leaves memory with that record. Caching it would fill the cache, and free cold memory on every write.
 //!
+//! The keys and values of a bundle are slices of its request, which is charged until it is applied. Whatever may stay
+//! longer is copied.
+//!
 //! Eviction rule: version `n` leaves the undo log, and may leave the map, only when `n` is applied and every
 //! unfinished fetch uses a snapshot at or after `n`. Point fetches pin their keys; range fetches hold back
 //! `evictable_sequence`. Therefore a key that is not in the map has its current row in every such snapshot.
@@ -15,7 +18,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 
 use itertools::Either;
-use kuroshio_proto::{Entry, Key, KeyRange, RangeRead};
+use kuroshio_proto::{Entry, Key, KeyRange, RangeRead, Value};
 
 use crate::coverage::Coverage;
 use crate::evaluator::{RowIterator, RowSource};
@@ -117,9 +120,7 @@ impl Overlay {
 
     /// Loads the slots of `keys` into the CPU cache.
     pub fn prefetch_slots<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
-        self.slots.prefetch_entries(keys.map(|key| &key[..]), |slot| {
-            slot.pinned_sequence ^ slot.get_row().map_or(0, |row| row.versionstamp.sequence)
-        });
+        self.slots.prefetch_entries(keys.map(|key| &key[..]));
     }
 
     /// Adds the stored `row` of `key`, unless a newer version is in memory, and pins it until `sequence`.
@@ -198,6 +199,7 @@ impl Overlay {
         let is_cached =
             !is_large_database || slot.is_value_read || self.coverage.get_range_end(key).is_some();
         let written_row = row.as_mut().filter(|_| !is_cached).and_then(Row::omit_large_value);
+        row.iter_mut().for_each(Row::detach_value);
         let previous = slot.version.take().unwrap_or_default();
         let previous_deadline_ms = previous.row.as_ref().and_then(|row| row.expires_at_ms);
         self.slot_bytes += get_loaded_bytes(row.as_ref());
@@ -216,7 +218,7 @@ impl Overlay {
                 written_row,
             });
             if let Some(written_keys) = &mut self.written_keys {
-                written_keys.insert(key.clone());
+                written_keys.insert(Key::copy_from_slice(key));
                 self.unused_index_write_count += 1;
             }
         } else {
@@ -285,8 +287,9 @@ impl Overlay {
         self.coverage.evict_empty_ranges(max_step_count);
     }
 
-    /// Declares the versions up to `sequence`, the end of a batch, evictable.
-    pub fn release_versions(&mut self, sequence: u64) {
+    /// Declares the versions up to `sequence`, the end of a batch, evictable, and moves the values that
+    /// leave memory to `released_values`.
+    pub fn release_versions(&mut self, sequence: u64, released_values: &mut Vec<Value>) {
         assert!(
             sequence >= self.evictable_sequence,
             "sequence {sequence} is below evictable_sequence {}",
@@ -307,6 +310,8 @@ impl Overlay {
             {
                 written_keys.remove(&record.key[..]);
             }
+            released_values.extend(record.previous.row.and_then(Row::into_allocated_value));
+            released_values.extend(record.written_row.and_then(Row::into_allocated_value));
         }
         if releases_all {
             self.undo_log.shrink_to(4);
@@ -367,7 +372,7 @@ impl Overlay {
         let end_index = self.indexed_undo_position.saturating_sub(self.first_undo_position) as usize;
         let key_count = end_index.min(max_key_count);
         let records = self.undo_log.range(end_index - key_count..end_index);
-        written_keys.extend(records.map(|record| Key(record.key.to_vec().into())));
+        written_keys.extend(records.map(|record| Key::copy_from_slice(&record.key)));
         self.indexed_undo_position -= key_count as u64;
         key_count
     }

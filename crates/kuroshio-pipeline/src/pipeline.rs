@@ -18,7 +18,7 @@ use crate::database::Database;
 use crate::gate::Gate;
 use crate::job::Task;
 use crate::maintenance::{Schedule, ScheduleScan};
-use crate::writer::Writer;
+use crate::writer::{EncodedEntry, Writer};
 use crate::{DatabaseLoad, NodeBudget, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics};
 
 /// The maintenance runs that one call of `advance_stages` starts, and the unfinished jobs at which it starts none.
@@ -28,6 +28,8 @@ const MIN_MAINTENANCE_WAIT_MS: u64 = 10;
 /// The CLOCK steps of one call of `advance_stages`, besides those that make up for the cache's growth.
 const MIN_CLOCK_STEP_COUNT: usize = 64;
 const GROWTH_BYTES_PER_CLOCK_STEP: usize = 32;
+/// The system database to which the jobs that serve all databases of the shard are attributed.
+const SHARD_JOB_DATABASE: DatabaseId = DatabaseId(0);
 
 /// Sequences, evaluates and answers the requests of all databases of a shard, on its leader.
 ///
@@ -68,6 +70,7 @@ impl Pipeline {
             budget: BudgetShare::new(budget),
             gate: Gate::default(),
             writer: Writer::new(term, config.max_entry_bytes),
+            released_values: Vec::new(),
             schedule: Schedule::default(),
             poll_timers: BTreeSet::new(),
             ready_jobs: VecDeque::new(),
@@ -88,6 +91,12 @@ impl Pipeline {
             clock_index: 0,
             previous_cache_bytes: 0,
         }
+    }
+
+    /// Makes every entry start with `prefix`, so that the host need not copy it to add a header of its own.
+    pub fn with_entry_prefix(mut self, prefix: &[u8]) -> Self {
+        self.context.writer.prepend_header(prefix);
+        self
     }
 
     /// Accepts an operation on `database`. `address` gets exactly one reply, unless the epoch ends first.
@@ -147,6 +156,7 @@ impl Pipeline {
                 self.ready_databases.push_back(id);
             }
         }
+        self.start_parallel_jobs();
         self.context.snapshot = None;
         self.shrink_cache();
         self.context.budget.publish_usage();
@@ -188,6 +198,8 @@ impl Pipeline {
                     self.context.schedule.schedule_database(database, time_ms);
                 }
             }
+            Task::EncodeEntry { number, entry, .. } => self.context.writer.complete_entry(number, entry),
+            Task::FreeValues(_) => {}
             task => {
                 let (database, context) = self.wake_database(result.database);
                 database.handle_job_result(task, context)?;
@@ -198,10 +210,13 @@ impl Pipeline {
 
     /// Returns the next Raft entry. The host proposes every entry, in order, or ends the epoch.
     pub fn poll_entry(&mut self) -> Option<Bytes> {
-        let entry = self.context.writer.poll_entry()?;
+        let EncodedEntry { payload, batches } = self.context.writer.poll_entry()?;
+        for batch in batches {
+            self.databases[&batch.database].handle_batch_encoded(batch);
+        }
         self.context.metrics.entry_count += 1;
         self.proposal_times_us.push_back(self.context.now.monotonic_us);
-        Some(entry)
+        Some(payload)
     }
 
     /// Reports that the oldest uncommitted entry is committed in this term, which releases its outputs.
@@ -297,6 +312,23 @@ impl Pipeline {
         update(database, &mut self.context);
         if database.has_queued_work() {
             self.wake_database(id);
+        }
+    }
+
+    /// Passes the work that needs no order, and outweighs a hand-off, to jobs.
+    fn start_parallel_jobs(&mut self) {
+        let context = &mut self.context;
+        let min_bundle_count = context.config.parallel_bundle_count;
+        while let Some((number, draft)) = context.writer.take_large_draft(min_bundle_count) {
+            context.metrics.parallel_batch_count += draft.count_batches() as u64;
+            let task = Task::EncodeEntry { number, draft, entry: EncodedEntry::default() };
+            let job = context.build_job(SHARD_JOB_DATABASE, task);
+            context.start_job(job);
+        }
+        let values = std::mem::take(&mut context.released_values);
+        if values.len() >= min_bundle_count {
+            let job = context.build_job(SHARD_JOB_DATABASE, Task::FreeValues(values));
+            context.start_job(job);
         }
     }
 

@@ -1,188 +1,202 @@
-//! Encodes evaluated batches, packs those of many databases into Raft entries, and tracks the entries until
-//! they are applied.
+//! Packs the resolved batches of many databases into Raft entries, and tracks the entries until they are applied.
+//!
+//! An entry with many bundles is encoded by a job, while later batches are resolved. Jobs finish in any order, and
+//! entries leave in the order of their batches. Any other entry is encoded when the host polls it.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kuroshio_proto::{DatabaseId, Key, OperationResult, Outcome, RequestId, Response, Versionstamp, codec};
+use kuroshio_proto::DatabaseId;
 
 use crate::format::descriptor::Descriptor;
-use crate::format::entry::{BatchKind, BatchRecord, DatabasePosition, append_entry_header, append_write};
-use crate::format::feed_record::FeedRecordBuilder;
-use crate::format::layout::{Section, join_suffix};
-use crate::format::request_record::{
-    RequestRecord, encode_timed_records, get_bucket_ms, measure_timed_value,
+use crate::format::entry::{
+    BatchKind, DatabasePosition, MAX_BATCH_HEADER_BYTES, append_batch_header, append_entry_header,
 };
-use crate::requests::{RequestIndex, RequestTable};
+use crate::format::request_record::RequestRecord;
+use crate::requests::RequestIndex;
+use crate::resolved_batch::{EncodedWrites, ResolvedBatch};
 
-/// Collects the records of one batch. Its buffers are reused for all batches of a pipeline.
-#[derive(Default)]
-pub(crate) struct BatchBuilder {
-    pub feed: FeedRecordBuilder,
-    first_sequence: u64,
-    time_ms: u64,
-    writes: Vec<u8>,
-    replies: Vec<u8>,
-    /// Each request with the end of its reply in `replies`.
-    reply_ends: Vec<(RequestIndex, usize)>,
-    value_buffer: Vec<u8>,
+/// The bytes whose copying costs as much as the encoding of a small bundle.
+const BYTES_PER_BUNDLE: usize = 4096;
+
+struct DraftBatch {
+    database: DatabaseId,
+    predecessor: DatabasePosition,
+    kind: BatchKind,
+    descriptor_bytes: usize,
+    batch: ResolvedBatch,
 }
 
-impl BatchBuilder {
-    pub fn begin_batch(&mut self, first_versionstamp: Versionstamp, time_ms: u64) {
-        self.feed.begin_record(first_versionstamp, time_ms);
-        self.first_sequence = first_versionstamp.sequence;
-        self.time_ms = time_ms;
-        self.writes.clear();
-        self.replies.clear();
+/// An entry before its encoding.
+#[derive(Default)]
+pub(crate) struct EntryDraft {
+    header: Bytes,
+    batches: Vec<DraftBatch>,
+    /// The encoded descriptors of `batches`.
+    descriptors: Vec<u8>,
+    size_bytes: usize,
+    bundle_count: usize,
+}
+
+pub(crate) struct EncodedBatch {
+    pub database: DatabaseId,
+    /// Slices of the entry. `feed_record` is empty if the batch has no feed event.
+    pub writes: Bytes,
+    pub feed_record: Bytes,
+    pub records: Vec<(RequestIndex, RequestRecord)>,
+}
+
+#[derive(Default)]
+pub(crate) struct EncodedEntry {
+    pub payload: Bytes,
+    pub batches: Vec<EncodedBatch>,
+}
+
+impl EntryDraft {
+    pub fn count_batches(&self) -> usize {
+        self.batches.len()
     }
 
-    pub fn get_size_bytes(&self) -> usize {
-        self.feed.get_record().len() + self.writes.len() + self.replies.len()
-    }
-
-    /// Returns the size of the encoded outcome.
-    pub fn append_outcome(&mut self, request: RequestIndex, outcome: Outcome) -> usize {
-        let start = self.replies.len();
-        codec::encode_into::<OperationResult>(&Ok(Response::Outcome(outcome)), &mut self.replies);
-        self.reply_ends.push((request, self.replies.len()));
-        self.replies.len() - start
-    }
-
-    /// Moves `key` in the deadline index.
-    pub fn replace_deadline(
-        &mut self,
-        key: &Key,
-        old_deadline_ms: Option<u64>,
-        new_deadline_ms: Option<u64>,
-    ) {
-        for (deadline_ms, value) in [(old_deadline_ms, None), (new_deadline_ms, Some(&[][..]))] {
-            if let Some(deadline_ms) = deadline_ms {
-                append_write((Section::Deadlines, &join_suffix(deadline_ms, key), value), &mut self.writes);
-            }
-        }
-    }
-
-    /// Adds writes that are already encoded.
-    pub fn append_writes(&mut self, writes: &[u8]) {
-        self.writes.extend_from_slice(writes);
-    }
-
-    pub fn get_writes(&self) -> &[u8] {
-        &self.writes
-    }
-
-    /// Adds the write of the feed record, and returns the record.
-    pub fn finish_feed_record(&mut self, last_sequence: u64) -> Bytes {
-        let record = self.feed.get_record();
-        append_write((Section::Feed, &last_sequence.to_be_bytes(), Some(record)), &mut self.writes);
-        Bytes::copy_from_slice(record)
-    }
-
-    /// Adds the writes of the request records, and returns the records in sequence order, with the stored size of those
-    /// of UUIDv7s.
-    pub fn finish_request_records(
-        &mut self,
-        requests: &RequestTable,
-    ) -> (Vec<(RequestIndex, RequestRecord)>, u64) {
-        let mut replies = Bytes::copy_from_slice(&self.replies);
-        let build_record = |(index, end): (RequestIndex, usize)| {
-            let reply = replies.split_to(end - (self.replies.len() - replies.len()));
-            (index, RequestRecord { bundle_hash: requests[index].bundle_hash, reply })
+    pub fn encode_entry(self) -> EncodedEntry {
+        let max_bytes = self.header.len() + self.size_bytes + self.batches.len() * MAX_BATCH_HEADER_BYTES;
+        let mut payload = Vec::with_capacity(max_bytes);
+        payload.extend_from_slice(&self.header);
+        let mut descriptors = &self.descriptors[..];
+        let encode_batch = |DraftBatch { database, predecessor, kind, descriptor_bytes, batch }| {
+            let descriptor =
+                descriptors.split_off(..descriptor_bytes).expect("every batch added its descriptor");
+            append_batch_header(
+                (database, predecessor, kind),
+                descriptor,
+                batch.measure_writes(),
+                &mut payload,
+            );
+            let start = payload.len();
+            (database, batch.encode_writes(&mut payload), start..payload.len())
         };
-        let records: Vec<_> = self.reply_ends.drain(..).map(build_record).collect();
-
-        let mut timed_records = smallvec::SmallVec::<[_; 8]>::new();
-        for (index, record) in &records {
-            match &requests[*index].id {
-                id @ RequestId::Timed(uuid) => {
-                    timed_records.push((get_bucket_ms(id).unwrap_or(0), uuid, record))
-                }
-                RequestId::Permanent(text) => {
-                    self.value_buffer.clear();
-                    record.encode_into(&mut self.value_buffer);
-                    let write = (Section::PermanentRequests, text.as_bytes(), Some(&self.value_buffer[..]));
-                    append_write(write, &mut self.writes);
-                }
-            }
-        }
-        timed_records.sort_by_key(|(bucket_ms, ..)| *bucket_ms);
-        let mut timed_bytes = 0;
-        for bucket in timed_records.chunk_by(|first, second| first.0 == second.0) {
-            self.value_buffer.clear();
-            let bucket_records = bucket.iter().map(|&(_, uuid, record)| (uuid, record));
-            encode_timed_records(self.time_ms, bucket_records, &mut self.value_buffer);
-            timed_bytes += measure_timed_value(&self.value_buffer);
-            let suffix = join_suffix(bucket[0].0, &self.first_sequence.to_be_bytes());
-            append_write((Section::TimedRequests, &suffix, Some(&self.value_buffer)), &mut self.writes);
-        }
-        drop(timed_records);
-        (records, timed_bytes)
+        let batches: Vec<_> = self.batches.into_iter().map(encode_batch).collect();
+        let payload = Bytes::from(payload);
+        let slice_batch = |(database, EncodedWrites { feed_range, records }, write_range)| EncodedBatch {
+            database,
+            writes: payload.slice(write_range),
+            feed_record: payload.slice(feed_range),
+            records,
+        };
+        EncodedEntry { batches: batches.into_iter().map(slice_batch).collect(), payload }
     }
+}
+
+enum UnpolledEntry {
+    Draft(EntryDraft),
+    /// A job holds the draft.
+    Encoding,
+    Encoded(EncodedEntry),
 }
 
 /// The entries of one epoch that are not applied yet.
 pub(crate) struct Writer {
-    pub builder: BatchBuilder,
-    term: u64,
+    /// The start of every entry.
+    header: Bytes,
     max_entry_bytes: usize,
-    /// The entries that were not polled yet. The last one still takes batches.
-    payloads: VecDeque<Vec<u8>>,
-    /// For each unapplied entry, the database of each of its batches.
-    entries: VecDeque<Vec<DatabaseId>>,
+    /// The last one still takes batches if it is a draft.
+    unpolled_entries: VecDeque<UnpolledEntry>,
+    /// The number of the first of `unpolled_entries`.
+    first_unpolled_number: u64,
+    /// For each polled and unapplied entry, the database of each of its batches.
+    polled_entries: VecDeque<Vec<DatabaseId>>,
     committed_count: usize,
 }
 
 impl Writer {
     pub fn new(term: u64, max_entry_bytes: usize) -> Self {
-        let (payloads, entries) = (VecDeque::new(), VecDeque::new());
+        let mut header = Vec::new();
+        append_entry_header(term, &mut header);
         Self {
-            builder: BatchBuilder::default(),
-            term,
+            header: header.into(),
             max_entry_bytes,
-            payloads,
-            entries,
+            unpolled_entries: VecDeque::new(),
+            first_unpolled_number: 0,
+            polled_entries: VecDeque::new(),
             committed_count: 0,
         }
     }
 
-    /// Appends the builder's batch, which leads from `predecessor` to `descriptor`, and returns its size.
+    pub fn prepend_header(&mut self, prefix: &[u8]) {
+        self.header = [prefix, &self.header].concat().into();
+    }
+
+    /// Appends `batch`, which leads from `predecessor` to `descriptor`, and returns its size.
     pub fn append_batch(
         &mut self,
         database: DatabaseId,
         predecessor: DatabasePosition,
         descriptor: &Descriptor,
         kind: BatchKind,
+        batch: ResolvedBatch,
     ) -> usize {
-        let BatchBuilder { writes, value_buffer, .. } = &mut self.builder;
-        value_buffer.clear();
-        descriptor.encode_into(value_buffer);
-        let size_bytes = value_buffer.len() + writes.len();
-        if self.payloads.back().is_none_or(|payload| payload.len() + size_bytes > self.max_entry_bytes) {
-            let mut payload = Vec::with_capacity(size_bytes + 64);
-            append_entry_header(self.term, &mut payload);
-            self.payloads.push_back(payload);
-            self.entries.push_back(Vec::new());
+        let write_bytes = batch.measure_writes();
+        let has_capacity = matches!(self.unpolled_entries.back(),
+            Some(UnpolledEntry::Draft(draft)) if draft.size_bytes + write_bytes < self.max_entry_bytes);
+        if !has_capacity {
+            let draft = EntryDraft { header: self.header.clone(), ..EntryDraft::default() };
+            self.unpolled_entries.push_back(UnpolledEntry::Draft(draft));
         }
-        let record = BatchRecord { database, predecessor, kind, descriptor: value_buffer, writes };
-        record.encode_into(self.payloads.back_mut().expect("an entry is open"));
-        self.entries.back_mut().expect("an entry is open").push(database);
-        size_bytes
+        let Some(UnpolledEntry::Draft(draft)) = self.unpolled_entries.back_mut() else {
+            unreachable!("the last entry is a draft");
+        };
+        let start = draft.descriptors.len();
+        draft.descriptors.reserve(size_of::<Descriptor>());
+        descriptor.encode_into(&mut draft.descriptors);
+        let descriptor_bytes = draft.descriptors.len() - start;
+        draft.size_bytes += descriptor_bytes + write_bytes;
+        draft.bundle_count += batch.count_events();
+        draft.batches.push(DraftBatch { database, predecessor, kind, descriptor_bytes, batch });
+        descriptor_bytes + write_bytes
     }
 
-    pub fn poll_entry(&mut self) -> Option<Bytes> {
-        self.payloads.pop_front().map(Bytes::from)
+    /// Removes a draft that is at least as expensive as `min_bundle_count` small bundles, and returns it with its number.
+    pub fn take_large_draft(&mut self, min_bundle_count: usize) -> Option<(u64, EntryDraft)> {
+        (self.first_unpolled_number..).zip(&mut self.unpolled_entries).find_map(|(number, entry)| match entry
+        {
+            UnpolledEntry::Draft(draft)
+                if draft.bundle_count + draft.size_bytes / BYTES_PER_BUNDLE >= min_bundle_count =>
+            {
+                let draft = std::mem::take(draft);
+                *entry = UnpolledEntry::Encoding;
+                Some((number, draft))
+            }
+            _ => None,
+        })
+    }
+
+    /// Accepts the encoding of the draft with `number`.
+    pub fn complete_entry(&mut self, number: u64, entry: EncodedEntry) {
+        let state = &mut self.unpolled_entries[(number - self.first_unpolled_number) as usize];
+        assert!(matches!(state, UnpolledEntry::Encoding), "entry {number} has no job");
+        *state = UnpolledEntry::Encoded(entry);
+    }
+
+    pub fn poll_entry(&mut self) -> Option<EncodedEntry> {
+        let entry = match self.unpolled_entries.front_mut()? {
+            UnpolledEntry::Draft(draft) => std::mem::take(draft).encode_entry(),
+            UnpolledEntry::Encoding => return None,
+            UnpolledEntry::Encoded(entry) => std::mem::take(entry),
+        };
+        self.unpolled_entries.pop_front();
+        self.first_unpolled_number += 1;
+        self.polled_entries.push_back(entry.batches.iter().map(|batch| batch.database).collect());
+        Some(entry)
     }
 
     /// Marks the oldest uncommitted entry as committed, and returns the database of each of its batches.
     pub fn commit_entry(&mut self) -> Vec<DatabaseId> {
-        let polled_count = self.entries.len() - self.payloads.len();
+        let polled_count = self.polled_entries.len();
         assert!(
             self.committed_count < polled_count,
             "all {polled_count} unapplied entries are already committed"
         );
         self.committed_count += 1;
-        self.entries[self.committed_count - 1].clone()
+        self.polled_entries[self.committed_count - 1].clone()
     }
 
     /// Removes the `entry_count` oldest entries, and returns the database of each of their batches.
@@ -193,6 +207,6 @@ impl Writer {
             "entry_count {entry_count} exceeds committed_count {committed_count}"
         );
         self.committed_count -= entry_count;
-        self.entries.drain(..entry_count).flatten().collect()
+        self.polled_entries.drain(..entry_count).flatten().collect()
     }
 }

@@ -1,7 +1,14 @@
 //! The binary encoding of internal messages and stored records.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+
+thread_local! {
+    /// The input of the running [`decode_shared`]. Serde passes no context to the decoder of a field.
+    static SHARED_INPUT: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+}
 
 /// The reason that bytes are not a valid encoding of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -42,4 +49,20 @@ pub fn decode<'a, T: Deserialize<'a>>(input: &'a [u8]) -> Result<T, DecodeError>
         (value, []) => Ok(value),
         (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
     }
+}
+
+/// Like [`decode`], but keys and values are slices of `input`, so each of them retains all of its memory.
+pub fn decode_shared<'a, T: Deserialize<'a>>(input: &'a Bytes) -> Result<T, DecodeError> {
+    SHARED_INPUT.set(Some(input.clone()));
+    let result = decode(input);
+    SHARED_INPUT.set(None);
+    result
+}
+
+/// Decodes a field as a slice of the input of [`decode_shared`], and otherwise as a copy.
+pub fn deserialize_bytes<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Bytes, D::Error> {
+    SHARED_INPUT.with_borrow(|input| match input {
+        Some(input) => <&[u8]>::deserialize(deserializer).map(|bytes| input.slice_ref(bytes)),
+        None => Bytes::deserialize(deserializer),
+    })
 }

@@ -5,9 +5,14 @@ use serde::{Deserialize, Serialize};
 
 /// An encoded key. Keys compare bytewise.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key(pub Bytes);
+pub struct Key(#[serde(deserialize_with = "crate::codec::deserialize_bytes")] pub Bytes);
 
 impl Key {
+    /// Returns a key that shares no memory with `bytes`.
+    pub fn copy_from_slice(bytes: &[u8]) -> Self {
+        Self(Bytes::copy_from_slice(bytes))
+    }
+
     /// Returns this key followed by `suffix`.
     pub fn append_bytes(&self, suffix: &[u8]) -> Self {
         Self([&self.0, suffix].concat().into())

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::deserialize_bytes;
 use crate::{InvalidRequest, Key};
 
 /// A stored value.
@@ -14,13 +15,13 @@ pub enum Value {
     /// A 64-bit counter. KV Connect reads the same bits as unsigned.
     Int(i64),
     /// Opaque bytes.
-    Bytes(Bytes),
+    Bytes(#[serde(deserialize_with = "deserialize_bytes")] Bytes),
     /// UTF-8 text.
-    String(Bytes),
+    String(#[serde(deserialize_with = "deserialize_bytes")] Bytes),
     /// JSON text in canonical form, so that equal documents have equal bytes.
-    Json(Bytes),
+    Json(#[serde(deserialize_with = "deserialize_bytes")] Bytes),
     /// A value in the V8 serialization format, written by a Deno KV client.
-    V8(Bytes),
+    V8(#[serde(deserialize_with = "deserialize_bytes")] Bytes),
 }
 
 impl Value {

@@ -27,7 +27,7 @@ const HEADER_BYTES: usize = 9;
 
 /// An entry in its wire and disk form: one byte for the kind, the little-endian term, and the content.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry(pub Bytes);
+pub(crate) struct Entry(#[serde(deserialize_with = "codec::deserialize_bytes")] pub Bytes);
 
 impl Entry {
     fn new(kind: u8, term: u64, content: &[u8]) -> Self {

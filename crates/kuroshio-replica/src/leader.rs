@@ -182,14 +182,10 @@ impl Replica {
         if leadership.pipeline.is_none() && self.store.applied.index >= leadership.first_index {
             let (store, budget) = (self.store.handle.clone(), self.budget.clone());
             let config = self.config.pipeline.clone();
-            leadership.pipeline = Some(Pipeline::new(
-                self.config.shard,
-                leadership.term,
-                store,
-                budget,
-                config,
-                self.clock.now,
-            ));
+            leadership.pipeline = Some(
+                Pipeline::new(self.config.shard, leadership.term, store, budget, config, self.clock.now)
+                    .with_entry_prefix(&Entry::from_data(leadership.term, &[]).0),
+            );
             leadership.heartbeat_us = self.clock.time_us;
             self.store.catch_up_index = Some(leadership.first_index);
         }
@@ -273,7 +269,7 @@ impl Replica {
         let first_index = self.raft.store().get_last().index + 1;
         leadership.uncommitted_indexes.extend(first_index..first_index + entries.len() as u64);
         for data in entries {
-            self.propose_entry(Entry::from_data(term, &data));
+            self.propose_entry(Entry(data));
         }
         Ok(())
     }

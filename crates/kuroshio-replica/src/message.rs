@@ -212,12 +212,13 @@ pub(crate) fn encode_message(header: Header, body: &Body) -> Bytes {
     codec::encode(&(WIRE_VERSION, u8::from(opens_replica), header, body))
 }
 
-pub(crate) fn decode_message(input: &[u8]) -> Result<(Header, Body), MessageError> {
+/// The entries of an append are slices of `input`.
+pub(crate) fn decode_message(input: &Bytes) -> Result<(Header, Body), MessageError> {
     let ((version, _opens_replica), remainder): ((u8, u8), _) = codec::decode_prefix(input)?;
     if version != WIRE_VERSION {
         return Err(MessageError::UnsupportedVersion(version));
     }
-    let (header, body): (Header, Body) = codec::decode(remainder)?;
+    let (header, body): (Header, Body) = codec::decode_shared(&input.slice_ref(remainder))?;
     let is_valid = header.sender != raft::INVALID_ID
         && header.term.max(header.wall_ms) < MAX_NUMBER
         && is_body_valid(&body, header.term);

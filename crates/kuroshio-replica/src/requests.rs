@@ -134,7 +134,7 @@ impl Replica {
 
     fn serve_request(&mut self, address: ReplyAddress, request: &ShardRequest) {
         self.requests.turn_cost_us += estimate_cost_us(request);
-        match codec::decode(&request.operation) {
+        match codec::decode_shared(&request.operation) {
             Ok(Operation::Shard(operation)) => self.handle_shard_operation(address, operation),
             Ok(operation) => {
                 let pipeline = self.leadership.as_mut().and_then(|leadership| leadership.pipeline.as_mut());

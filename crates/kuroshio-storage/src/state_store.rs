@@ -86,6 +86,12 @@ pub struct WriteBatch {
 }
 
 impl WriteBatch {
+    /// Allocates for `operation_count` more operations with `size_bytes` of keys and values, and for a few small ones.
+    pub fn reserve_capacity(&mut self, operation_count: usize, size_bytes: usize) {
+        self.headers.reserve(operation_count + 4);
+        self.buffer.reserve(size_bytes + 1024);
+    }
+
     /// Sets `key` to `value`.
     pub fn put_key(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.push_operation(table, WriteKind::Put, key, value);

@@ -4,16 +4,11 @@
 //! waiting for earlier ones to be durable. Resolving ends a batch early if its output is large, if a bundle
 //! needs a further fetch or if the database has used its turn; the remainder becomes the next batch.
 
-use std::borrow::Cow;
-use std::sync::Arc;
-
 use bytes::Bytes;
-use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
 use kuroshio_proto::{Outcome, RejectionReason, RequestId, Response, Versionstamp};
 use kuroshio_storage::StorageError;
 
 use super::Database;
-use crate::chains::ChainGroup;
 use crate::context::Context;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
 use crate::export::LoggedBatch;
@@ -21,12 +16,13 @@ use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, sele
 use crate::format::entry::{BatchKind, DatabasePosition};
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
-use crate::job::Task;
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
 use crate::record_limit::RecordUsage;
 use crate::requests::RequestIndex;
+use crate::resolved_batch::{ResolvedBatch, append_deadline_writes};
 use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
+use crate::writer::EncodedBatch;
 
 /// The bundles, writes and range keys that a database evaluates before the other databases get a turn.
 const TURN_OPERATION_COUNT: usize = 8192;
@@ -36,7 +32,7 @@ const RANGE_ROW_OPERATION_COUNT: usize = 4;
 /// A stamped batch that is not completely evaluated.
 pub(super) struct UnresolvedBatch {
     pub header: Header,
-    bundles: Arc<Vec<StampedWork>>,
+    bundles: Vec<StampedWork>,
     final_effect: FinalEffect,
     outputs: Vec<GatedOutput>,
     max_record_bytes: u64,
@@ -51,18 +47,15 @@ pub(super) struct UnresolvedBatch {
     /// The memory of the rows of the first round of fetches, once a bundle has needed another.
     prefetched_bytes: usize,
     pub fetched_range_count: usize,
-    is_parallel_candidate: bool,
-    /// The results of concurrent evaluation, by bundle index. Empty if evaluation is serial.
-    evaluations: Vec<Option<Evaluation>>,
 }
 
 /// A batch in a Raft entry that is not applied yet.
 pub(super) struct EvaluatedBatch {
     pub descriptor: Descriptor,
-    /// Empty if the batch has no feed event.
+    /// Empty if the batch has no feed event, and until it is encoded.
     pub feed_record: Bytes,
     pub floors: Floors,
-    /// Set while the database has a move log.
+    /// Set once the batch is encoded, if the database has a move log.
     pub logged_batch: Option<Box<LoggedBatch>>,
     bundle_count: u64,
     size_bytes: usize,
@@ -149,50 +142,23 @@ impl Database {
             prefetched_bytes: 0,
             fetched_range_count: 0,
             header,
-            is_parallel_candidate: bundles.len() >= context.config.parallel_bundle_count,
-            bundles: Arc::new(bundles),
+            bundles,
             final_effect,
             outputs,
             max_record_bytes,
             next_index: 0,
             unfinished_task_count: 0,
             snapshot_sequence: None,
-            evaluations: Vec::new(),
         });
         *operation_count += keys.len() + ranges.len();
         self.start_fetches(self.unresolved_batches.len() - 1, Missing { keys, ranges }, false, context)?;
         Ok(true)
     }
 
-    pub(super) fn complete_chains(&mut self, batch_number: u64, group: ChainGroup) {
-        let batch = &mut self.unresolved_batches[(batch_number - self.resolved_batch_count) as usize];
-        batch.unfinished_task_count -= 1;
-        for (index, evaluation) in group.into_evaluations() {
-            batch.evaluations[index] = Some(evaluation);
-        }
-    }
-
-    pub(super) fn release_overlay_versions(&mut self) {
+    pub(super) fn release_overlay_versions(&mut self, context: &mut Context) {
         let snapshot_sequences = self.unresolved_batches.iter().filter_map(|batch| batch.snapshot_sequence);
-        self.overlay.release_versions(snapshot_sequences.fold(self.applied.header.sequence, u64::min));
-    }
-
-    /// Starts the concurrent evaluation of the first batch, and returns whether it has several chains.
-    fn start_chains(&mut self, context: &mut Context) -> Result<bool, StorageError> {
-        let batch = &mut self.unresolved_batches[0];
-        let job_count = context.config.parallel_job_count;
-        let groups = ChainGroup::plan_groups(&batch.bundles, batch.header.time_ms, &self.overlay, job_count);
-        if groups.is_empty() {
-            return Ok(false);
-        }
-        context.metrics.parallel_batch_count += 1;
-        batch.unfinished_task_count = groups.len();
-        batch.evaluations.resize_with(batch.bundles.len(), || None);
-        let batch_number = self.resolved_batch_count;
-        for group in groups {
-            self.dispatch_task(Task::EvaluateChains { batch_number, group }, None, context)?;
-        }
-        Ok(true)
+        let sequence = snapshot_sequences.fold(self.applied.header.sequence, u64::min);
+        self.overlay.release_versions(sequence, &mut context.released_values);
     }
 
     fn resolve_first_batch(
@@ -200,28 +166,20 @@ impl Database {
         operation_count: &mut usize,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        if std::mem::take(&mut self.unresolved_batches[0].is_parallel_candidate)
-            && self.start_chains(context)?
-        {
-            return Ok(());
-        }
         let mut batch = self.unresolved_batches.pop_front().expect("the caller found a batch");
         let predecessor = DatabasePosition::from(&self.evaluated);
-        let first_index = batch.next_index;
         let first_versionstamp =
             Versionstamp { sequence: predecessor.sequence + 1, term: context.term as u16 };
-        context.writer.builder.begin_batch(first_versionstamp, batch.header.time_ms);
-
-        let (first_sequence, max_size_bytes) =
-            (first_versionstamp.sequence, batch.header.settings.max_size_bytes);
+        let mut resolved = ResolvedBatch::new(
+            first_versionstamp,
+            batch.header.time_ms,
+            batch.bundles.len() - batch.next_index,
+        );
+        let max_size_bytes = batch.header.settings.max_size_bytes;
         let mut floors = Floors::default();
         let mut missing = None;
         while let Some(bundle) = batch.bundles.get(batch.next_index) {
-            let evaluation = match batch.evaluations.get_mut(batch.next_index).and_then(Option::take) {
-                Some(evaluation) => Ok(evaluation),
-                None => self.evaluate_bundle(bundle, batch.header.time_ms, operation_count, context),
-            };
-            let mut evaluation = match evaluation {
+            let mut evaluation = match self.evaluate_bundle(bundle, &mut resolved, operation_count, context) {
                 Ok(evaluation) => evaluation,
                 Err(data) => {
                     missing = Some(data);
@@ -231,32 +189,32 @@ impl Database {
             let size_bytes =
                 self.evaluated.contents.size_bytes.saturating_add_signed(evaluation.size_change_bytes);
             if evaluation.size_change_bytes > 0 && size_bytes > max_size_bytes {
-                evaluation.reject_bundle(RejectionReason::QuotaExceeded);
-                // Concurrent evaluation assumed that this bundle's writes apply.
-                batch.evaluations.clear();
+                evaluation.reject_bundle(RejectionReason::QuotaExceeded, &mut resolved.row_writes);
             }
-            *operation_count += 1 + count_expiry_operations(bundle) + evaluation.writes.len();
-            self.record_evaluation(bundle, evaluation, first_sequence, max_size_bytes, &mut floors, context);
+            *operation_count += 1 + count_expiry_operations(bundle) + evaluation.write_count;
+            self.record_evaluation(bundle, evaluation, &mut resolved, max_size_bytes, &mut floors, context);
             batch.next_index += 1;
-            let is_full = context.writer.builder.get_size_bytes() >= context.config.max_entry_bytes;
+            let is_full = resolved.estimate_size_bytes() >= context.config.max_entry_bytes;
             if is_full || *operation_count >= TURN_OPERATION_COUNT {
                 break;
             }
         }
 
-        let bundle_count = (batch.next_index - first_index) as u64;
+        let bundle_count = resolved.count_events() as u64;
         if batch.next_index == batch.bundles.len() {
             self.resolved_batch_count += 1;
             self.overlay.limit_coverage(2 * batch.fetched_range_count + 1);
             self.evaluated.header = batch.header;
-            self.write_batch(predecessor, bundle_count, floors, batch.final_effect, batch.outputs, context);
+            resolved.finished_bundles = batch.bundles;
+            self.write_batch(predecessor, resolved, floors, batch.final_effect, batch.outputs, context);
             self.transfer_fetched_bytes(batch.prefetched_bytes + batch.fetched_bytes);
             return Ok(());
         }
         if bundle_count > 0 {
+            resolved.shrink_buffers();
             self.evaluated.header =
                 Header { sequence: predecessor.sequence + bundle_count, ..batch.header.clone() };
-            self.write_batch(predecessor, bundle_count, floors, FinalEffect::None, Vec::new(), context);
+            self.write_batch(predecessor, resolved, floors, FinalEffect::None, Vec::new(), context);
             if batch.pinned_sequence <= self.evaluated.header.sequence {
                 self.transfer_fetched_bytes(std::mem::take(&mut batch.fetched_bytes));
             }
@@ -286,74 +244,69 @@ impl Database {
     fn evaluate_bundle(
         &mut self,
         bundle: &StampedWork,
-        time_ms: u64,
+        resolved: &mut ResolvedBatch,
         operation_count: &mut usize,
         context: &mut Context,
     ) -> Result<Evaluation, Missing> {
         let mut scan_work =
             ScanWork { slice_row_count: context.config.slice_row_count, ..ScanWork::default() };
-        let evaluation =
-            bundle.work.evaluate_work(&self.overlay, bundle.versionstamp, time_ms, &mut scan_work);
+        let evaluation = bundle.work.evaluate_work(
+            &self.overlay,
+            bundle.versionstamp,
+            resolved.time_ms,
+            &mut scan_work,
+            &mut resolved.row_writes,
+        );
         self.overlay.hide_expired_keys(&scan_work.expired_keys);
         *operation_count += RANGE_ROW_OPERATION_COUNT * scan_work.row_count;
         context.metrics.scanned_row_count += scan_work.row_count as u64;
         evaluation
     }
 
-    /// Adds the effects and the outcome of `bundle` to the overlay and to the writer's open batch.
+    /// Adds the effects and the outcome of `bundle` to the overlay and to `resolved`.
     fn record_evaluation(
         &mut self,
         bundle: &StampedWork,
         evaluation: Evaluation,
-        first_sequence: u64,
+        resolved: &mut ResolvedBatch,
         max_size_bytes: u64,
         floors: &mut Floors,
         context: &mut Context,
     ) {
-        let (builder, contents) = (&mut context.writer.builder, &mut self.evaluated.contents);
-        let time_ms = evaluation.outcome.get_time_ms();
+        let (contents, time_ms) = (&mut self.evaluated.contents, resolved.time_ms);
         floors.time_ms = Some(time_ms);
-        let mut size_change_bytes = evaluation.size_change_bytes;
-        let mut exported_request = None;
+        let Evaluation { outcome, write_count, mut size_change_bytes } = evaluation;
         match bundle.request {
             Some(index) => {
-                let is_committed = matches!(evaluation.outcome, Outcome::Committed(_));
-                context.metrics.rejected_bundle_count += u64::from(!is_committed);
-                let outcome_bytes = builder.append_outcome(index, evaluation.outcome);
-                let id = &self.requests[index].id;
+                context.metrics.rejected_bundle_count +=
+                    u64::from(matches!(outcome, Outcome::NotCommitted(_)));
+                let request = &self.requests[index];
+                let outcome_bytes = resolved.add_request_event(write_count, (index, request), outcome);
                 size_change_bytes +=
-                    get_charged_bytes(id, time_ms).map_or(0, |bytes| bytes + outcome_bytes) as i64;
-                match id {
-                    RequestId::Timed(_) => {
-                        if id.get_time_ms() >= Some(time_ms + HORIZON_MARGIN_MS) {
-                            exported_request = Some((Cow::Owned(id.to_string()), is_committed));
-                        }
-                        contents.oldest_request_time_ms =
-                            select_earliest(contents.oldest_request_time_ms, Some(time_ms));
-                    }
-                    RequestId::Permanent(text) => {
-                        exported_request = Some((Cow::Borrowed(&**text), is_committed));
-                    }
+                    get_charged_bytes(&request.id, time_ms).map_or(0, |bytes| bytes + outcome_bytes) as i64;
+                if let RequestId::Timed(_) = request.id {
+                    contents.oldest_request_time_ms =
+                        select_earliest(contents.oldest_request_time_ms, Some(time_ms));
                 }
             }
-            None => context.metrics.expired_key_count += evaluation.writes.len() as u64,
+            None => {
+                resolved.add_system_event(write_count);
+                context.metrics.expired_key_count += write_count as u64;
+            }
         }
         contents.change_size(size_change_bytes, max_size_bytes);
 
-        let exported_request = exported_request.as_ref().map(|(text, is_committed)| (&**text, *is_committed));
-        builder.feed.begin_event(evaluation.writes.len(), exported_request);
-        for (key, row) in evaluation.writes {
-            builder.feed.append_change(&key, row.as_ref());
+        for (key, row) in &resolved.row_writes[resolved.row_writes.len() - write_count..] {
             let deadline_ms = row.as_ref().and_then(|row| row.expires_at_ms);
             let old_deadline_ms = self.overlay.write_row(
-                &key,
-                row,
+                key,
+                row.clone(),
                 bundle.versionstamp.sequence,
-                first_sequence,
+                resolved.first_versionstamp.sequence,
                 context.config.max_small_row_count,
             );
             if deadline_ms != old_deadline_ms {
-                builder.replace_deadline(&key, old_deadline_ms, deadline_ms);
+                append_deadline_writes(key, old_deadline_ms, deadline_ms, &mut resolved.other_writes);
                 if let Some(deadline_ms) = deadline_ms {
                     self.written_deadline_count += usize::from(self.maintenance_floors.is_some());
                     let delay_ms = compute_expiry_delay_ms(deadline_ms.saturating_sub(time_ms));
@@ -368,28 +321,26 @@ impl Database {
         }
     }
 
-    /// Closes the writer's open batch, whose header is `self.evaluated.header`.
+    /// Passes `resolved`, whose header is `self.evaluated.header`, to the writer.
     pub(super) fn write_batch(
         &mut self,
         predecessor: DatabasePosition,
-        bundle_count: u64,
+        mut resolved: ResolvedBatch,
         floors: Floors,
         final_effect: FinalEffect,
         outputs: Vec<GatedOutput>,
         context: &mut Context,
     ) {
-        let builder = &mut context.writer.builder;
+        let bundle_count = resolved.count_events() as u64;
         let Descriptor { batch_count, header, contents } = &mut self.evaluated;
         *batch_count += 1;
-        let mut feed_record = Bytes::new();
         if bundle_count > 0 {
             let last_sequence = predecessor.sequence + bundle_count;
             assert_eq!(last_sequence, header.sequence, "the batch must directly follow {predecessor:?}");
-            feed_record = builder.finish_feed_record(last_sequence);
-            contents.feed_bytes += feed_record.len() as u64;
+            contents.feed_bytes += resolved.measure_feed_record() as u64;
             contents.oldest_feed_time_ms = select_earliest(contents.oldest_feed_time_ms, floors.time_ms);
         }
-        let (records, timed_bytes) = builder.finish_request_records(&self.requests);
+        let timed_bytes = resolved.measure_timed_records();
         if timed_bytes > 0 {
             contents.timed_records.add_bytes(timed_bytes, header.settings.get_max_request_bytes());
         }
@@ -414,7 +365,7 @@ impl Database {
                 };
             }
             FinalEffect::Trim(Some(plan)) => {
-                builder.append_writes(&plan.writes);
+                resolved.other_writes.extend_from_slice(&plan.writes);
                 plan.update_contents(
                     contents,
                     &self.maintenance_floors.expect("a maintenance run is active"),
@@ -428,17 +379,12 @@ impl Database {
             FinalEffect::Move(kind) => kind,
             _ => BatchKind::Ordinary,
         };
-        let logged_batch = header.has_move_log().then(|| {
-            let writes = Bytes::copy_from_slice(builder.get_writes());
-            Box::new(LoggedBatch {
-                batch_number: *batch_count,
-                is_deletion: kind == BatchKind::Deletion,
-                writes,
-            })
-        });
-        contents.move_log_bytes =
-            logged_batch.as_ref().map_or(0, |batch| contents.move_log_bytes + batch.writes.len() as u64);
-        let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, kind);
+        contents.move_log_bytes = if header.has_move_log() {
+            contents.move_log_bytes + resolved.measure_writes() as u64
+        } else {
+            0
+        };
+        let size_bytes = context.writer.append_batch(self.id, predecessor, &self.evaluated, kind, resolved);
         self.unapplied_bytes += size_bytes;
         self.progress.record_evaluation(context.now.monotonic_us, bundle_count, size_bytes);
         self.charge_memory(size_bytes, context);
@@ -446,18 +392,33 @@ impl Database {
         context.metrics.speculated_bundle_count += bundle_count;
         self.evaluated_batches.push_back(EvaluatedBatch {
             descriptor: self.evaluated.clone(),
-            feed_record,
+            feed_record: Bytes::new(),
             floors,
             bundle_count,
             size_bytes,
             fetched_bytes: 0,
-            requests: records.iter().map(|(index, _)| *index).collect(),
-            records,
+            requests: Vec::new(),
+            records: Vec::new(),
             outputs,
-            logged_batch,
+            logged_batch: None,
             kind,
             ends_maintenance: matches!(final_effect, FinalEffect::Trim(_)),
         });
+    }
+
+    /// Accepts the encoding of the oldest batch that had none.
+    pub fn handle_batch_encoded(&mut self, EncodedBatch { writes, feed_record, records, .. }: EncodedBatch) {
+        let batch = &mut self.evaluated_batches[self.encoded_batch_count];
+        self.encoded_batch_count += 1;
+        batch.feed_record = feed_record;
+        batch.requests = records.iter().map(|(index, _)| *index).collect();
+        batch.records = records;
+        let (batch_number, is_deletion) = (batch.descriptor.batch_count, batch.kind == BatchKind::Deletion);
+        batch.logged_batch = batch
+            .descriptor
+            .header
+            .has_move_log()
+            .then(|| Box::new(LoggedBatch { batch_number, is_deletion, writes }));
     }
 
     /// Releases the outputs of the oldest uncommitted batch, which is now durable.
@@ -491,6 +452,7 @@ impl Database {
     /// Forgets the `batch_count` oldest batches, which are now visible in store snapshots.
     pub fn handle_batches_applied(&mut self, batch_count: usize, context: &mut Context) {
         self.committed_batch_count -= batch_count;
+        self.encoded_batch_count -= batch_count;
         for _ in 0..batch_count {
             let batch = self.evaluated_batches.pop_front().expect("an applied batch was evaluated");
             self.unapplied_bytes -= batch.size_bytes;
@@ -517,7 +479,7 @@ impl Database {
             self.unresolved_batches.shrink_to(1);
             self.range_fetches.shrink_to_fit();
         }
-        self.release_overlay_versions();
+        self.release_overlay_versions(context);
         self.schedule_maintenance(context);
         self.account_cache(context);
     }

@@ -96,7 +96,7 @@ impl Database {
         context.metrics.scanned_row_count += written_key_count as u64;
         batch.unfinished_task_count -= 1;
         if batch.unfinished_task_count == 0 && batch.snapshot_sequence.take().is_some() {
-            self.release_overlay_versions();
+            self.release_overlay_versions(context);
         }
         fetched_key_count + written_key_count
     }

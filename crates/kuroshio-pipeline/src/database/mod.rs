@@ -71,6 +71,8 @@ pub(crate) struct Database {
     /// The unapplied batches, of which the first `committed_batch_count` are committed.
     evaluated_batches: VecDeque<EvaluatedBatch>,
     committed_batch_count: usize,
+    /// The number of `evaluated_batches` whose entries were polled.
+    encoded_batch_count: usize,
     unapplied_bytes: usize,
     progress: ProgressMeter,
 
@@ -120,6 +122,7 @@ impl Database {
             overlay: Overlay::default(),
             evaluated_batches: VecDeque::new(),
             committed_batch_count: 0,
+            encoded_batch_count: 0,
             unapplied_bytes: 0,
             progress: ProgressMeter::default(),
             ready_queries: VecDeque::new(),
@@ -275,7 +278,6 @@ impl Database {
                 self.complete_id_lookups(indexes, records, context)?
             }
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
-            Task::EvaluateChains { batch_number, group } => self.complete_chains(batch_number, group),
             Task::Read { query, read, output, .. } => {
                 self.complete_read(query, &read, output, is_inline, context)
             }
@@ -291,7 +293,9 @@ impl Database {
                 }
                 self.sequencer.push_input(Input::Trim(Box::new(scan.plan)));
             }
-            Task::ScanSchedule(_) => unreachable!("the pipeline completes the schedule scan"),
+            Task::ScanSchedule(_) | Task::EncodeEntry { .. } | Task::FreeValues(_) => {
+                unreachable!("the pipeline completes the tasks of the shard")
+            }
         }
         Ok(())
     }

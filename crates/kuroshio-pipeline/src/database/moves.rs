@@ -15,7 +15,7 @@
 use bytes::Bytes;
 use kuroshio_proto::{
     Forwarding, InvalidRequest, MoveAssignment, MoveChunk, MoveCursor, MoveStep, Operation, Residence,
-    Response, Route, ShardId, UnknownReason, Versionstamp, codec,
+    Response, Route, ShardId, UnknownReason, codec,
 };
 use kuroshio_storage::StorageError;
 
@@ -29,6 +29,7 @@ use crate::gate::{Query, QueryKind, Waiter, encode_result, encode_unknown};
 use crate::job::Task;
 use crate::maintenance::Floors;
 use crate::overlay::Overlay;
+use crate::resolved_batch::ResolvedBatch;
 use crate::sequencer::{FinalEffect, Input};
 
 /// The memory of the waiting steps of one database. Beyond it, the chunk that is needed last is refused.
@@ -423,9 +424,8 @@ impl Database {
     ) {
         let predecessor = DatabasePosition::from(&self.evaluated);
         (self.evaluated.header, self.evaluated.contents) = (header, contents);
-        context.writer.builder.begin_batch(Versionstamp { sequence: 0, term: 0 }, 0);
-        context.writer.builder.append_writes(writes);
-        self.write_batch(predecessor, 0, Floors::default(), FinalEffect::Move(kind), Vec::new(), context);
+        let batch = ResolvedBatch::from_writes(writes.to_vec());
+        self.write_batch(predecessor, batch, Floors::default(), FinalEffect::Move(kind), Vec::new(), context);
     }
 }
 

@@ -3,12 +3,17 @@
 //! A batch names its predecessor and holds the new descriptor and the exact store writes, so all replicas
 //! hold identical bytes. Row writes are implied by the batch's feed record.
 
+use std::ops::Range;
+
 use kuroshio_proto::{DatabaseId, codec};
 use kuroshio_storage::StorageError;
 
 use super::descriptor::Descriptor;
 use super::layout::Section;
-use super::{FORMAT_VERSION, Reader, append_slice};
+use super::{FORMAT_VERSION, Reader, append_slice, measure_slice};
+
+/// An upper bound of the output of [`append_batch_header`] without the descriptor.
+pub(crate) const MAX_BATCH_HEADER_BYTES: usize = 56;
 
 /// The position of a database in its history.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -67,12 +72,16 @@ pub(crate) struct BatchRecord<'a> {
 /// The section, the key suffix and the value (`None` removes the record) of a store write.
 pub(crate) type RecordWrite<'a> = (Section, &'a [u8], Option<&'a [u8]>);
 
-impl BatchRecord<'_> {
-    pub fn encode_into(&self, entry: &mut Vec<u8>) {
-        codec::encode_into(&(self.database, self.predecessor, self.kind), entry);
-        append_slice(self.descriptor, entry);
-        append_slice(self.writes, entry);
-    }
+/// Appends the start of a [`BatchRecord`]. The caller then appends `write_bytes` bytes of writes.
+pub(crate) fn append_batch_header(
+    identity: (DatabaseId, DatabasePosition, BatchKind),
+    descriptor: &[u8],
+    write_bytes: usize,
+    entry: &mut Vec<u8>,
+) {
+    codec::encode_into(&identity, entry);
+    append_slice(descriptor, entry);
+    codec::encode_into(&write_bytes, entry);
 }
 
 /// Reverses [`append_write`].
@@ -81,12 +90,30 @@ pub(crate) fn iter_writes(writes: &[u8]) -> impl Iterator<Item = Result<RecordWr
 }
 
 pub(crate) fn append_write((section, suffix, value): RecordWrite<'_>, writes: &mut Vec<u8>) {
+    append_write_header(section, suffix, value.map(<[u8]>::len), writes);
+    writes.extend_from_slice(value.unwrap_or_default());
+}
+
+/// Appends a write without its value, and returns the range of `writes` at which the caller must append that.
+pub(crate) fn append_put_header(
+    section: Section,
+    suffix: &[u8],
+    value_bytes: usize,
+    writes: &mut Vec<u8>,
+) -> Range<usize> {
+    append_write_header(section, suffix, Some(value_bytes), writes);
+    writes.len()..writes.len() + value_bytes
+}
+
+fn append_write_header(section: Section, suffix: &[u8], value_bytes: Option<usize>, writes: &mut Vec<u8>) {
     codec::encode_into(&section, writes);
     append_slice(suffix, writes);
-    writes.push(u8::from(value.is_some()));
-    if let Some(value) = value {
-        append_slice(value, writes);
-    }
+    codec::encode_into(&value_bytes, writes);
+}
+
+/// Returns the size of a write that has a value.
+pub(crate) fn measure_put(suffix_bytes: usize, value_bytes: usize) -> usize {
+    2 + measure_slice(suffix_bytes) + measure_slice(value_bytes)
 }
 
 pub(crate) fn append_entry_header(term: u64, entry: &mut Vec<u8>) {

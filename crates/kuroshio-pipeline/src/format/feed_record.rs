@@ -5,49 +5,50 @@
 //! record, so a Raft entry holds each value once. A bundle with an exported request id begins with one more
 //! change, whose key is empty and whose row is the id and whether it committed.
 
-use kuroshio_proto::{Key, Versionstamp, codec};
+use std::borrow::Cow;
+
+use kuroshio_proto::{Versionstamp, codec};
 use kuroshio_storage::StorageError;
 
 use super::row::Row;
-use super::{Reader, append_slice};
+use super::{Reader, append_slice, measure_length, measure_slice};
+use crate::bundle_writes::RowWrite;
 
-/// Encodes a feed record.
-#[derive(Default)]
-pub(crate) struct FeedRecordBuilder {
-    record: Vec<u8>,
-    row_buffer: Vec<u8>,
+/// An exported request id, with whether its bundle committed.
+type ExportedId<'a> = (Cow<'a, str>, bool);
+
+pub(crate) fn append_feed_header(first_versionstamp: Versionstamp, time_ms: u64, record: &mut Vec<u8>) {
+    codec::encode_into(&(first_versionstamp, time_ms), record);
 }
 
-impl FeedRecordBuilder {
-    /// Discards the previous record.
-    pub fn begin_record(&mut self, first_versionstamp: Versionstamp, time_ms: u64) {
-        self.record.clear();
-        codec::encode_into(&(first_versionstamp, time_ms), &mut self.record);
-    }
+pub(crate) fn measure_feed_header(first_versionstamp: Versionstamp, time_ms: u64) -> usize {
+    codec::measure_encoding(&(first_versionstamp, time_ms))
+}
 
-    /// `request` is an exported request id, with whether its bundle committed.
-    pub fn begin_event(&mut self, change_count: usize, request: Option<(&str, bool)>) {
-        codec::encode_into(&(change_count + usize::from(request.is_some())), &mut self.record);
-        if let Some(request) = request {
-            self.row_buffer.clear();
-            codec::encode_into(&request, &mut self.row_buffer);
-            append_slice(&[], &mut self.record);
-            append_slice(&self.row_buffer, &mut self.record);
-        }
+pub(crate) fn append_event(exported_id: Option<ExportedId<'_>>, writes: &[RowWrite], record: &mut Vec<u8>) {
+    codec::encode_into(&(writes.len() + usize::from(exported_id.is_some())), record);
+    if let Some(exported_id) = exported_id {
+        append_slice(&[], record);
+        codec::encode_into(&(codec::measure_encoding(&exported_id), exported_id), record);
     }
-
-    pub fn append_change(&mut self, key: &Key, row: Option<&Row>) {
-        self.row_buffer.clear();
+    for (key, row) in writes {
+        append_slice(key, record);
+        codec::encode_into(&row.as_ref().map_or(0, Row::measure_record), record);
         if let Some(row) = row {
-            row.encode_into(&mut self.row_buffer);
+            row.encode_into(record);
         }
-        append_slice(key, &mut self.record);
-        append_slice(&self.row_buffer, &mut self.record);
     }
+}
 
-    pub fn get_record(&self) -> &[u8] {
-        &self.record
-    }
+/// Returns the size of the output of [`append_event`]. It reads no key or value.
+pub(crate) fn measure_event(exported_id: Option<ExportedId<'_>>, writes: &[RowWrite]) -> usize {
+    let measure_change = |key_bytes, row_bytes| measure_slice(key_bytes) + measure_slice(row_bytes);
+    let write_sizes = writes
+        .iter()
+        .map(|(key, row)| measure_change(key.len(), row.as_ref().map_or(0, Row::measure_record)));
+    measure_length(writes.len() + usize::from(exported_id.is_some()))
+        + exported_id.map_or(0, |exported_id| measure_change(0, codec::measure_encoding(&exported_id)))
+        + write_sizes.sum::<usize>()
 }
 
 /// Decodes a feed record event by event.

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::row::Row;
 
-const PREFIX_BYTES: usize = 13;
+pub(crate) const KEY_PREFIX_BYTES: usize = 13;
 
 /// A store key, or the suffix of one.
 pub(crate) type StoreKey = SmallVec<[u8; 96]>;
@@ -67,7 +67,7 @@ pub(crate) struct KeySpace {
 
 impl KeySpace {
     pub fn build_key(self, section: Section, suffix: &[u8]) -> StoreKey {
-        let mut key = StoreKey::with_capacity(PREFIX_BYTES + suffix.len());
+        let mut key = StoreKey::with_capacity(KEY_PREFIX_BYTES + suffix.len());
         key.extend_from_slice(&self.shard.0.to_be_bytes());
         key.extend_from_slice(&self.database.0.to_be_bytes());
         key.push(section as u8);
@@ -78,7 +78,7 @@ impl KeySpace {
     /// Returns the exclusive upper bound of the keys of `section`.
     pub fn build_end_key(self, section: Section) -> StoreKey {
         let mut key = self.build_key(section, &[]);
-        key[PREFIX_BYTES - 1] += 1;
+        key[KEY_PREFIX_BYTES - 1] += 1;
         key
     }
 }
@@ -144,7 +144,9 @@ impl StoreView<'_> {
             Some(end) => self.key_space.build_key(section, end),
             None => self.key_space.build_end_key(section),
         };
-        self.scan_keys(section, &start, &end, direction, |key, value| visitor(&key[PREFIX_BYTES..], value))
+        self.scan_keys(section, &start, &end, direction, |key, value| {
+            visitor(&key[KEY_PREFIX_BYTES..], value)
+        })
     }
 
     /// Visits the keys and records of the live rows of `range`. If `allowance` ends first, it returns the bound of
@@ -168,11 +170,11 @@ impl StoreView<'_> {
         };
         let mut result = Ok(());
         let end = self.snapshot.scan_live_rows(scan, &mut |key, record| {
-            break_at_error(visitor(&key[PREFIX_BYTES..], record), &mut result)
+            break_at_error(visitor(&key[KEY_PREFIX_BYTES..], record), &mut result)
         })?;
         result.map(|()| match end {
             ScanEnd::Finished => None,
-            ScanEnd::Interrupted(key) => Some(Key(key[PREFIX_BYTES..].to_vec().into())),
+            ScanEnd::Interrupted(key) => Some(Key(key[KEY_PREFIX_BYTES..].to_vec().into())),
         })
     }
 

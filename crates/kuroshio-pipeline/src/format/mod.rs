@@ -24,6 +24,16 @@ fn append_slice(bytes: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(bytes);
 }
 
+/// Returns the size of the encoding of a length or a count.
+fn measure_length(length: usize) -> usize {
+    (length | 1).ilog2() as usize / 7 + 1
+}
+
+/// Returns the size of the output of [`append_slice`] for `size_bytes` bytes.
+fn measure_slice(size_bytes: usize) -> usize {
+    measure_length(size_bytes) + size_bytes
+}
+
 /// The undecoded remainder of a record.
 struct Reader<'a>(&'a [u8]);
 

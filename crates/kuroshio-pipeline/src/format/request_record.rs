@@ -14,7 +14,7 @@ use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, 
 use kuroshio_storage::{Direction, ReadError, StorageError};
 
 use super::layout::{Section, StoreView, split_suffix};
-use super::{Reader, append_slice};
+use super::{Reader, append_slice, measure_slice};
 
 /// Wider buckets save store keys and lengthen lookups: 8 ms holds 4,000 ids at 500,000 bundles/s.
 pub(crate) const BUCKET_MS: u64 = 8;
@@ -23,7 +23,7 @@ pub(crate) const BUCKET_MS: u64 = 8;
 /// wrong time zone.
 const CHARGED_LEAD_MS: u64 = 24 * 3600 * 1000;
 /// The size that a record adds to its id and outcome in the size quota.
-const RECORD_OVERHEAD_BYTES: usize = 32;
+pub(crate) const RECORD_OVERHEAD_BYTES: usize = 32;
 /// A purge passes through the log, so it rewrites only a value that shrinks by at least this factor.
 const MIN_PURGE_RATIO: usize = 4;
 
@@ -41,6 +41,11 @@ impl RequestRecord {
         codec::encode_into(&self.bundle_hash, output);
         append_slice(&self.reply, output);
     }
+}
+
+/// Returns the size of the output of [`RequestRecord::encode_into`].
+pub(crate) fn measure_record(bundle_hash: Option<BundleHash>, reply_bytes: usize) -> usize {
+    1 + bundle_hash.map_or(0, |hash| hash.0.len()) + measure_slice(reply_bytes)
 }
 
 /// Returns the size that the record of `request_id`, committed at `time_ms`, adds to its database besides its outcome.
@@ -70,6 +75,16 @@ pub(crate) fn encode_timed_records<'a>(
         append_slice(uuid, output);
         record.encode_into(output);
     }
+}
+
+/// Returns the size of the output of [`encode_timed_records`] without any record.
+pub(crate) fn measure_timed_header(time_ms: u64) -> usize {
+    codec::measure_encoding(&time_ms)
+}
+
+/// Returns the size that a record adds to the output of [`encode_timed_records`].
+pub(crate) fn measure_timed_record(bundle_hash: Option<BundleHash>, reply_bytes: usize) -> usize {
+    measure_slice(16) + measure_record(bundle_hash, reply_bytes)
 }
 
 /// Returns the commit time of a value that [`encode_timed_records`] produced.

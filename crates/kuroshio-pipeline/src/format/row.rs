@@ -1,5 +1,6 @@
 //! A row: the value and metadata of one key.
 
+use bytes::Bytes;
 use kuroshio_proto::{Entry, Key, Value, Versionstamp, codec};
 use kuroshio_storage::{ReadError, StorageError};
 
@@ -76,9 +77,34 @@ impl Row {
         })
     }
 
+    /// Copies the value, so that the row does not retain the request of which the value is a slice.
+    pub fn detach_value(&mut self) {
+        if let RowValue::Loaded(
+            Value::Bytes(bytes) | Value::String(bytes) | Value::Json(bytes) | Value::V8(bytes),
+        ) = &mut self.value
+        {
+            *bytes = Bytes::copy_from_slice(bytes);
+        }
+    }
+
+    /// Returns the value if it owns memory.
+    pub fn into_allocated_value(self) -> Option<Value> {
+        match self.value {
+            RowValue::Loaded(Value::Int(_)) | RowValue::Omitted { .. } => None,
+            RowValue::Loaded(value) => Some(value),
+        }
+    }
+
+    fn get_record_fields(&self) -> (Versionstamp, Option<u64>, &Value) {
+        (self.versionstamp, self.expires_at_ms, self.get_value().expect("a written row has its value"))
+    }
+
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        let value = self.get_value().expect("a written row has its value");
-        codec::encode_into(&(self.versionstamp, self.expires_at_ms, value), output);
+        codec::encode_into(&self.get_record_fields(), output);
+    }
+
+    pub fn measure_record(&self) -> usize {
+        codec::measure_encoding(&self.get_record_fields())
     }
 
     pub fn decode_record(record: &[u8]) -> Result<Self, StorageError> {

@@ -10,5 +10,6 @@ mod loads;
 mod model;
 mod oracle;
 mod overwrites;
+mod parallelism;
 mod record_limits;
 pub(crate) mod scenarios;

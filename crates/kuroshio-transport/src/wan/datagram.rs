@@ -104,13 +104,15 @@ pub(super) fn append_message(body: &mut Vec<u8>, message: &[u8]) {
     body.put_slice(message);
 }
 
-/// Appends the messages in the body of a [`Payload::Messages`] to `messages`.
+/// Appends the messages in the body of a [`Payload::Messages`] to `messages`. They are copies, because a slice would
+/// retain the whole receive buffer for as long as its request waits.
 pub(super) fn split_messages(mut body: Bytes, messages: &mut Vec<Bytes>) -> Result<(), ConnectionError> {
     while !body.is_empty() {
         validate_field(body.len() >= LENGTH_PREFIX_BYTES, "length prefix size", body.len(), "2")?;
         let length = usize::from(body.get_u16());
         validate_field(length <= body.len(), "message length", length, "at most the rest of the datagram")?;
-        messages.push(body.split_to(length));
+        messages.push(Bytes::copy_from_slice(&body[..length]));
+        body.advance(length);
     }
     Ok(())
 }
