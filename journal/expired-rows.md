@@ -43,6 +43,13 @@ In the runs with 52 and 67 ms, a database of another shard had a p99 of 33 and 4
 After 2,000,000 pushes and pops with `memory_mib = 4096`, 5,000 unrelated range checks raised the median head read from 3.8 to
 5.4 ms; now it is 3.0 and 2.1 ms.
 
+On a quiet 32-core AMD EPYC VM, `scripts/measure-mass-expiry.py` ran both versions alternately, three times, without LTO:
+
+| 1,000,000 expire, 20 pops/s | Slowest pop | Neighbor's p99 | Campaigns | Peak MiB of 512 |
+|---|---|---|---|---|
+| `26ebd78` | Over 15,000 | 6,475; 10,114; 7,182 | 5, 6, 14 | 798, 877, 801 |
+| `aba6123` | 699, 664, 606 | 13.2, 14.6, 14.1 | 0 | 421, 419, 411 |
+
 ## What failed, and what it costs
 
 - With the gap index alone, the neighbor's p99 was 30 to 128 ms. The removals were the cause: a turn of 2,000 keys took 5.4 ms of CPU,

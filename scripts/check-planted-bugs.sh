@@ -19,10 +19,7 @@ fi
 (($# > 0)) || set -- "$root"/crates/kuroshio-sim/planted-bugs/*.patch
 mapfile -t patches < <(realpath "$@")
 
-# A fixed path lets cargo reuse the compiled dependencies.
 work_directory=$root/target/planted-bugs
-source_directory=$work_directory/source
-simulator=$work_directory/target/simulation/kuroshio-sim
 
 apply_patch() {
   patch --strip=1 --force --silent --ignore-whitespace --no-backup-if-mismatch --reject-file=- "$@"
@@ -32,7 +29,7 @@ apply_patch() {
 find_violation() {
   local first_seed report
   for ((first_seed = 0; first_seed < seed_count; first_seed += round_seed_count)); do
-    report=$("$simulator" --seed "$first_seed" --count "$round_seed_count" --threads "$thread_count" \
+    report=$(./kuroshio-sim --seed "$first_seed" --count "$round_seed_count" --threads "$thread_count" \
       --max-failures "$round_seed_count" 2>&1) || true
     grep --extended-regexp --max-count=1 "^seed [0-9]+ failed at [^:]*: ($1)" <<<"$report" && return
   done
@@ -47,25 +44,46 @@ for patch_file in "${patches[@]}"; do
 done
 if $is_dry_run; then exit; fi
 
-rm -rf "$source_directory"
-mkdir -p "$source_directory"
-trap 'rm -rf "$source_directory" "$simulator"' EXIT
-cp -r "$root"/{Cargo.toml,Cargo.lock,crates} "$source_directory"
-cd "$source_directory"
+# Checks the patches that no other worker has taken, in the copy of the sources with the number $1.
+run_worker() {
+  # A fixed path lets cargo reuse the compiled dependencies.
+  local source_directory=$work_directory/sources/$1 target_directory=$work_directory/target-$1
+  local exit_code=0 patch_file name expected violation
+  mkdir "$source_directory"
+  cp -r "$root"/{Cargo.toml,Cargo.lock,crates} "$source_directory"
+  cd "$source_directory"
+  for patch_file in "${patches[@]}"; do
+    name=$(basename "$patch_file" .patch)
+    mkdir "../$name.lock" 2>/dev/null || continue
+    expected=$(sed -n 's/^Expected violation: //p' "$patch_file")
+    apply_patch --input="$patch_file"
+    RUSTFLAGS=--allow=warnings CARGO_INCREMENTAL=1 cargo build --quiet --profile simulation --package kuroshio-sim \
+      --target-dir "$target_directory"
+    mv "$target_directory/simulation/kuroshio-sim" .
+    if violation=$(find_violation "${expected:?$patch_file names no expected violation}"); then
+      echo "caught $name: ${violation:0:160}"
+    else
+      echo "MISSED $name: none of $seed_count seeds reported /$expected/"
+      exit_code=1
+    fi
+    rm kuroshio-sim
+    apply_patch --reverse --input="$patch_file"
+  done
+  return "$exit_code"
+}
 
+rm -rf "$work_directory/sources"
+mkdir -p "$work_directory/sources"
+trap 'rm -rf "$work_directory/sources"' EXIT
+
+# One build keeps only a few cores busy.
+worker_ids=()
+for ((index = 0; index * 8 < thread_count && index < ${#patches[@]}; index++)); do
+  run_worker "$index" &
+  worker_ids+=($!)
+done
 exit_code=0
-for patch_file in "${patches[@]}"; do
-  name=$(basename "$patch_file" .patch)
-  expected=$(sed -n 's/^Expected violation: //p' "$patch_file")
-  apply_patch --input="$patch_file"
-  RUSTFLAGS=--allow=warnings cargo build --quiet --profile simulation --package kuroshio-sim \
-    --target-dir "$work_directory/target"
-  if violation=$(find_violation "${expected:?$patch_file names no expected violation}"); then
-    echo "caught $name: ${violation:0:160}"
-  else
-    echo "MISSED $name: none of $seed_count seeds reported /$expected/"
-    exit_code=1
-  fi
-  apply_patch --reverse --input="$patch_file"
+for worker_id in "${worker_ids[@]}"; do
+  wait "$worker_id" || exit_code=1
 done
 exit "$exit_code"
