@@ -92,7 +92,7 @@ impl Node {
 
 fn convert_priority(priority: MessagePriority) -> Priority {
     match priority {
-        MessagePriority::Urgent => Priority::Urgent,
+        MessagePriority::Urgent => Priority::Control,
         MessagePriority::Normal => Priority::Normal,
         MessagePriority::Large => Priority::Large,
         MessagePriority::Bulk => Priority::Bulk,

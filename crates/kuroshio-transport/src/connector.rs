@@ -1,7 +1,7 @@
 //! Opens outbound connections.
 //!
-//! A channel has a connector task while it has no connection and has queued messages, was requested or
-//! is kept warm. The task resolves the address for every attempt, and retries with exponential backoff.
+//! A channel has a connector task while it has no connection and has queued messages or is kept warm.
+//! The task resolves the address for every attempt, and retries with exponential backoff.
 
 use std::io;
 use std::sync::Arc;
@@ -9,33 +9,40 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::error::ConnectionError;
-use crate::peer::{Channel, Peer, PeerState};
-use crate::{Priority, tcp, wan};
+use crate::peer::{Channel, Peer, PeerState, QueueKind};
+use crate::{MAX_REDUNDANT_MESSAGE_BYTES, Priority, tcp, wan};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 
-/// Returns the channel for a message of `priority`, and requests the connection that a later one would use.
-pub(crate) fn select_channel(
-    context: &Arc<Context>,
-    peer: &Arc<Peer>,
-    state: &mut PeerState,
+/// Returns the queue for a message of `priority` and `message_bytes`.
+pub(crate) fn select_queue(
+    peer: &Peer,
+    channel: Channel,
     priority: Priority,
-) -> Channel {
-    let channel = match priority {
-        _ if !peer.is_same_region => return Channel::Primary,
-        Priority::Normal => return Channel::Primary,
-        Priority::Bulk => Channel::Bulk,
-        Priority::Urgent => Channel::Urgent,
-        Priority::Large => Channel::Large,
-    };
-    let can_wait = channel != Channel::Urgent && state.address.is_some();
-    if can_wait || !state.get_channel(channel).connections.is_empty() {
-        return channel;
+    message_bytes: usize,
+) -> QueueKind {
+    let needs_stream = !peer.is_same_region && message_bytes > MAX_REDUNDANT_MESSAGE_BYTES;
+    match priority {
+        _ if channel != Channel::Primary => peer.get_queue_kinds(channel)[0],
+        Priority::Control | Priority::Replication if needs_stream => QueueKind::LargeReplication,
+        Priority::Control => QueueKind::Control,
+        Priority::Replication => QueueKind::Replication,
+        Priority::Bulk if !peer.is_same_region => QueueKind::Bulk,
+        _ if needs_stream => QueueKind::Large,
+        _ => QueueKind::Normal,
     }
-    state.get_channel(channel).is_requested = true;
-    resume_channel(context, peer, state, channel);
-    Channel::Primary
+}
+
+/// Returns the channel for a message of `priority`. Without an address, only the peer can open a connection.
+pub(crate) fn select_channel(peer: &Peer, state: &mut PeerState, priority: Priority) -> Channel {
+    let channel = match priority {
+        Priority::Bulk if peer.is_same_region => Channel::Bulk,
+        Priority::Large if peer.is_same_region => Channel::Large,
+        _ => return Channel::Primary,
+    };
+    let is_usable = state.address.is_some() || !state.get_channel(channel).connections.is_empty();
+    if is_usable { channel } else { Channel::Primary }
 }
 
 /// Signals the selected connection of `channel`, or starts a connector if one is required.
@@ -58,9 +65,7 @@ fn get_dial_address(peer: &Peer, state: &mut PeerState, channel: Channel) -> Opt
     peer.drop_expired(state, channel);
     let has_messages =
         peer.get_queue_kinds(channel).iter().any(|&kind| state.get_queue(kind).get_size_bytes() > 0);
-    let is_required = has_messages
-        || state.get_channel(channel).is_requested
-        || (state.is_warm && channel == Channel::Primary);
+    let is_required = has_messages || (state.is_warm && channel == Channel::Primary);
     let can_dial = !state.is_removed && state.get_channel(channel).connections.is_empty();
     if is_required && can_dial { state.address.clone() } else { None }
 }
@@ -84,12 +89,8 @@ async fn run_connector(context: Arc<Context>, peer: Arc<Peer>, channel: Channel)
             continue;
         }
         has_waited = false;
-        {
-            let mut state = peer.state.lock();
-            let channel_state = state.get_channel(channel);
-            channel_state.retry_delay = (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-            channel_state.is_requested = false;
-        }
+        peer.state.lock().get_channel(channel).retry_delay =
+            (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         if let Err(error) = connect_to_host(&context, &peer, channel, &address).await {
             context.report_failure(&peer, channel, &error);
         }

@@ -9,7 +9,7 @@
 //! - A message is delivered at most once, unmodified, with the authenticated id of its sender.
 //! - A message may be lost or reordered; the caller retries.
 //! - Sending never blocks, and every queue is bounded.
-//! - A [`Priority::Normal`] message never queues behind a [`Priority::Bulk`] message.
+//! - A message does not wait for the backlog of a lower [`Priority`].
 
 mod config;
 mod connector;
@@ -17,6 +17,7 @@ mod context;
 mod credentials;
 mod error;
 mod framing;
+mod multiplexer;
 mod name_constraints;
 mod peer;
 mod queue;

@@ -1,6 +1,6 @@
 //! The state that senders and connections share for one remote node.
 //!
-//! A peer has up to four channels. In a region, each priority has its own channel (a TCP connection).
+//! A peer has up to three channels. In a region, large and bulk messages have their own (a TCP connection each).
 //! Between regions, the primary channel (a QUIC connection) carries everything. A channel may have
 //! several connections, after a simultaneous open or a restart. All of them deliver messages, and only
 //! the selected one, the last in the list, takes messages from the queues.
@@ -64,22 +64,31 @@ pub struct LinkStatus {
 pub(crate) enum Channel {
     Primary = 0,
     Bulk = 1,
-    Urgent = 2,
-    Large = 3,
+    Large = 2,
 }
 
 impl Channel {
-    pub const ALL: [Self; 4] = [Self::Primary, Self::Bulk, Self::Urgent, Self::Large];
+    pub const ALL: [Self; 3] = [Self::Primary, Self::Bulk, Self::Large];
 }
 
 /// The class of a queued message.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum QueueKind {
+    Control,
+    Replication,
     Normal,
-    /// Between regions, every message that is too large for datagrams and not bulk.
+    /// Between regions, the control and replication messages that are too large for datagrams.
+    LargeReplication,
+    /// Between regions, every other message that is too large for datagrams and not bulk.
     Large,
     Bulk,
-    Urgent,
+}
+
+impl QueueKind {
+    const ALL: [Self; 6] =
+        [Self::Control, Self::Replication, Self::Normal, Self::LargeReplication, Self::Large, Self::Bulk];
+    /// The queues that share the primary TCP connection, or the datagrams between regions, in descending priority.
+    pub const PRIMARY: [Self; 3] = [Self::Control, Self::Replication, Self::Normal];
 }
 
 /// Tells one connection that the state of its peer has changed.
@@ -112,8 +121,6 @@ pub(crate) struct ChannelState {
     pub connections: Vec<Arc<ConnectionSignal>>,
     /// Whether a connector task is running.
     pub has_connector: bool,
-    /// Whether a message has used the primary channel in place of this one since the last connection attempt.
-    pub is_requested: bool,
     /// The delay before the next connection attempt.
     pub retry_delay: Duration,
 }
@@ -125,7 +132,7 @@ pub(crate) struct PeerState {
     /// Whether the handler has been told of the current outage.
     pub is_disconnect_reported: bool,
     pub status: LinkStatus,
-    queues: [MessageQueue; 4],
+    queues: [MessageQueue; QueueKind::ALL.len()],
     channels: [ChannelState; Channel::ALL.len()],
 }
 
@@ -139,11 +146,10 @@ impl Peer {
     /// Returns the queues that `channel` drains.
     pub fn get_queue_kinds(&self, channel: Channel) -> &'static [QueueKind] {
         match (self.is_same_region, channel) {
-            (true, Channel::Primary) => &[QueueKind::Normal],
+            (true, Channel::Primary) => &QueueKind::PRIMARY,
             (true, Channel::Bulk) => &[QueueKind::Bulk],
-            (true, Channel::Urgent) => &[QueueKind::Urgent],
             (true, Channel::Large) => &[QueueKind::Large],
-            (false, _) => &[QueueKind::Urgent, QueueKind::Normal, QueueKind::Large, QueueKind::Bulk],
+            (false, _) => &QueueKind::ALL,
         }
     }
 
@@ -161,7 +167,6 @@ impl Peer {
         let mut state = self.state.lock();
         self.drop_expired(&mut state, channel);
         state.get_channel(channel).connections.push(signal);
-        state.get_channel(channel).is_requested = false;
         state.status.connection_count += 1;
         if channel == Channel::Primary {
             state.mark_connected();
@@ -188,8 +193,7 @@ impl PeerState {
             is_removed: false,
             is_disconnect_reported: false,
             status: LinkStatus::default(),
-            queues: [QueueKind::Normal, QueueKind::Large, QueueKind::Bulk, QueueKind::Urgent]
-                .map(|kind| MessageQueue::new(kind, queue_usage.clone())),
+            queues: QueueKind::ALL.map(|kind| MessageQueue::new(kind, queue_usage.clone())),
             channels: Default::default(),
         }
     }
@@ -214,10 +218,12 @@ impl PeerState {
         }
     }
 
-    /// Moves about `target_bytes` of messages from the queue `kind` to the empty vector `batch`.
-    pub fn take_batch(&mut self, kind: QueueKind, target_bytes: usize, batch: &mut Vec<Bytes>) {
-        self.get_queue(kind).pop_batch(target_bytes, batch);
-        self.status.sent_message_count += batch.len() as u64;
+    /// Moves about `target_bytes` of messages from the queue `kind` to `batch`.
+    pub fn take_batch(&mut self, kind: QueueKind, target_bytes: usize, batch: &mut impl Extend<Bytes>) {
+        let queue = &mut self.queues[kind as usize];
+        let message_count = queue.get_message_count();
+        queue.pop_batch(target_bytes, batch);
+        self.status.sent_message_count += (message_count - queue.get_message_count()) as u64;
     }
 
     pub fn mark_connected(&mut self) {

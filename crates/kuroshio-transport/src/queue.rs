@@ -18,6 +18,12 @@ const MAX_LOW_LATENCY_QUEUE_BYTES: usize = 32 << 20;
 /// peers, and a peer that keeps up still gets its messages.
 const REDUCED_QUEUE_LIMIT_BYTES: usize = 1 << 20;
 
+/// Returns the bytes that a queue adds to a write of `target_bytes`, of which higher priorities have taken `taken_bytes`.
+/// It always gets a fifth of the total, so that the catch-up of one replica cannot starve the requests for other shards.
+pub(crate) fn compute_share_bytes(target_bytes: usize, taken_bytes: usize) -> usize {
+    target_bytes.saturating_sub(taken_bytes).max(taken_bytes / 4)
+}
+
 /// The memory of all queues of a node.
 pub(crate) struct QueueUsage {
     size_bytes: AtomicUsize,
@@ -51,8 +57,10 @@ impl Drop for MessageQueue {
 impl MessageQueue {
     pub fn new(kind: QueueKind, node_usage: Arc<QueueUsage>) -> Self {
         let limit_bytes = match kind {
-            QueueKind::Normal | QueueKind::Urgent => MAX_LOW_LATENCY_QUEUE_BYTES.min(node_usage.max_bytes),
-            QueueKind::Large | QueueKind::Bulk => node_usage.max_bytes,
+            QueueKind::Control | QueueKind::Replication | QueueKind::Normal => {
+                MAX_LOW_LATENCY_QUEUE_BYTES.min(node_usage.max_bytes)
+            }
+            QueueKind::LargeReplication | QueueKind::Large | QueueKind::Bulk => node_usage.max_bytes,
         };
         Self { messages: VecDeque::new(), size_bytes: 0, node_usage, limit_bytes, dropped_count: 0 }
     }
@@ -87,7 +95,7 @@ impl MessageQueue {
     }
 
     /// Moves the oldest messages to `batch` until `target_bytes` are reached or the queue is empty.
-    pub fn pop_batch(&mut self, target_bytes: usize, batch: &mut Vec<Bytes>) {
+    pub fn pop_batch(&mut self, target_bytes: usize, batch: &mut impl Extend<Bytes>) {
         let remaining_bytes = self.size_bytes.saturating_sub(target_bytes);
         while self.size_bytes > remaining_bytes {
             batch.extend(self.pop_message());
@@ -100,6 +108,10 @@ impl MessageQueue {
             self.pop_message();
             self.dropped_count += 1;
         }
+    }
+
+    pub fn get_message_count(&self) -> usize {
+        self.messages.len()
     }
 
     pub fn get_size_bytes(&self) -> usize {

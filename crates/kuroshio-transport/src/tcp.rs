@@ -1,4 +1,4 @@
-//! Connections within a region: length-prefixed messages over TCP with mutual TLS.
+//! Connections within a region: multiplexed queues over TCP with mutual TLS.
 //!
 //! After the handshake, the initiator sends its `NodeId` and the channel, and the acceptor confirms
 //! with one byte. Both directions then carry messages. The writer coalesces everything that was queued
@@ -30,7 +30,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::context::Context;
 use crate::error::{ConnectionError, validate_field};
-use crate::framing::{FrameDecoder, encode_frame_header};
+use crate::multiplexer::{Demultiplexer, Multiplexer};
 use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, Peer};
 use crate::tls::{build_server_name, verify_node};
 
@@ -47,6 +47,8 @@ const MAX_PENDING_HANDSHAKE_COUNT: usize = 256;
 const LISTEN_BACKLOG: u32 = 1024;
 /// The size of one read or write. A connection for large messages yields after each, so it delays other tasks only briefly.
 const CHUNK_BYTES: usize = 64 << 10;
+/// The unsent bytes above which a socket accepts no write. A backlog then stays in the queues, where it can be overtaken.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const CONFIRMATION_BYTE: u8 = 1;
 
 /// rustls reads 4 KiB at a time; the buffer below it reduces the number of system calls.
@@ -66,6 +68,10 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
         &TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL),
     )?;
     options.set_tcp_user_timeout(Some(DEAD_CONNECTION_TIMEOUT))?;
+    // Some sandboxed kernels lack the option.
+    if let Err(error) = options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
+        tracing::debug!("cannot set TCP_NOTSENT_LOWAT to {MAX_UNSENT_BYTES}: {error}");
+    }
     Ok(BufReader::with_capacity(CHUNK_BYTES, socket))
 }
 
@@ -131,7 +137,7 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     stream.get_ref().1.alpn_protocol().ok_or(ConnectionError::UnsupportedVersion)?;
     let node = NodeId(stream.read_u32().await?);
     let channel_index = usize::from(stream.read_u8().await?);
-    validate_field(channel_index < Channel::ALL.len(), "channel", channel_index, "0..=3")?;
+    validate_field(channel_index < Channel::ALL.len(), "channel", channel_index, "0..=2")?;
     verify_node(stream.get_ref().1.peer_certificates(), node)?;
     context.check_revocation(node)?;
     let region = node.get_region();
@@ -207,7 +213,7 @@ impl Connection {
 
     /// Returns `Ok` after the peer's `close_notify`.
     async fn read_messages(&self, mut reader: ReadHalf<Stream>) -> Result<(), ConnectionError> {
-        let mut decoder = FrameDecoder::default();
+        let mut decoder = Demultiplexer::new(self.peer.get_queue_kinds(self.channel).len());
         let mut buffer = Vec::with_capacity(CHUNK_BYTES);
         let mut bytes_since_yield = 0;
         while reader.read_buf(&mut buffer).await? > 0 {
@@ -243,20 +249,24 @@ impl Connection {
     async fn write_messages(&self, writer: &mut WriteHalf<Stream>) -> Result<(), ConnectionError> {
         let mut idle_check = interval_at((Instant::now() + IDLE_CLOSE_TIMEOUT).into(), IDLE_CLOSE_TIMEOUT);
         idle_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut batch = Vec::new();
-        let mut buffer = Vec::new();
+        let kinds = self.peer.get_queue_kinds(self.channel);
+        let (mut multiplexer, mut buffer) = (Multiplexer::new(kinds.len()), Vec::new());
         loop {
             {
                 let mut state = self.peer.state.lock();
-                if state.is_removed || self.is_peer_closed.load(Ordering::Relaxed) {
+                let is_closing = state.is_removed || self.is_peer_closed.load(Ordering::Relaxed);
+                if is_closing && multiplexer.is_empty() {
                     return Ok(());
                 }
-                if state.is_selected(self.channel, &self.signal) {
-                    state.take_batch(self.peer.get_queue_kinds(self.channel)[0], CHUNK_BYTES, &mut batch);
-                    state.status.sent_bytes += batch.iter().map(|message| message.len() as u64).sum::<u64>();
+                if !is_closing && state.is_selected(self.channel, &self.signal) {
+                    multiplexer.take_messages(|index, batch| {
+                        state.take_batch(kinds[index], CHUNK_BYTES, batch);
+                        state.status.sent_bytes +=
+                            batch.iter().map(|message| message.len() as u64).sum::<u64>();
+                    });
                 }
             }
-            if batch.is_empty() {
+            if multiplexer.is_empty() {
                 tokio::select! {
                     biased;
                     () = self.signal.waker.notified() => self.context.wait_for_write_phase().await,
@@ -267,27 +277,13 @@ impl Connection {
                 continue;
             }
             self.has_traffic.store(true, Ordering::Relaxed);
-            for message in batch.drain(..) {
-                buffer.extend_from_slice(&encode_frame_header(&message));
-                for chunk in message.chunks(CHUNK_BYTES) {
-                    buffer.extend_from_slice(chunk);
-                    if buffer.len() >= CHUNK_BYTES {
-                        self.write_buffer(writer, &mut buffer).await?;
-                    }
-                }
+            multiplexer.fill_buffer(CHUNK_BYTES, &mut buffer);
+            writer.write_all(&buffer).await?;
+            writer.flush().await?;
+            if self.is_preemptible() {
+                tokio::task::yield_now().await;
             }
-            self.write_buffer(writer, &mut buffer).await?;
         }
-    }
-
-    async fn write_buffer(&self, writer: &mut WriteHalf<Stream>, buffer: &mut Vec<u8>) -> io::Result<()> {
-        writer.write_all(buffer).await?;
-        writer.flush().await?;
-        buffer.clear();
-        if self.is_preemptible() {
-            tokio::task::yield_now().await;
-        }
-        Ok(())
     }
 
     fn is_preemptible(&self) -> bool {

@@ -14,27 +14,26 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::connector::{resume_channel, select_channel};
+use crate::connector::{resume_channel, select_channel, select_queue};
 use crate::context::Context;
-use crate::peer::{Channel, QueueKind};
+use crate::peer::Channel;
 use crate::queue::QueueUsage;
 use crate::tls::TlsConfigs;
-use crate::{
-    Emulation, LinkStatus, MAX_REDUNDANT_MESSAGE_BYTES, NodeCredentials, TransportConfig, TransportError,
-    tcp, wan,
-};
+use crate::{Emulation, LinkStatus, NodeCredentials, TransportConfig, TransportError, tcp, wan};
 
 /// With port 0, the number of TCP ports tried until the same UDP port is free.
 const MAX_BIND_ATTEMPT_COUNT: usize = 16;
 const CONNECT_REQUEST_CAPACITY: usize = 64;
 
-/// The scheduling class of a message. In a region each has its own queue and connection. An `Urgent` message
-/// does not wait for its connection to be opened: until then it is `Normal`.
+/// The scheduling class of a message. The first three share one connection and its packets, and take precedence in
+/// this order. In a region, each of the others has its own connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
-    /// Small messages that must not wait behind a backlog, such as late heartbeats. Between regions they are sent first.
-    Urgent,
-    /// Latency-sensitive traffic: requests, replies and replication.
+    /// Small messages whose delay looks like a failure, such as heartbeats and votes.
+    Control,
+    /// Log entries.
+    Replication,
+    /// Requests and replies.
     Normal,
     /// Large requests and replies, which smaller messages may overtake. Between regions they are `Normal`.
     Large,
@@ -180,15 +179,9 @@ impl Transport {
         let peer = self.context.get_or_create_peer(to);
         let now = Instant::now();
         let mut state = peer.state.lock();
-        let channel = select_channel(&self.context, &peer, &mut state, priority);
+        let channel = select_channel(&peer, &mut state, priority);
         for message in messages {
-            let kind = match priority {
-                _ if peer.is_same_region => peer.get_queue_kinds(channel)[0],
-                Priority::Bulk => QueueKind::Bulk,
-                _ if message.len() > MAX_REDUNDANT_MESSAGE_BYTES => QueueKind::Large,
-                Priority::Urgent => QueueKind::Urgent,
-                Priority::Normal | Priority::Large => QueueKind::Normal,
-            };
+            let kind = select_queue(&peer, channel, priority, message.len());
             state.get_queue(kind).push_message(now, message);
         }
         resume_channel(&self.context, &peer, &mut state, channel);

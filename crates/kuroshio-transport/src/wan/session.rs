@@ -24,14 +24,13 @@ use super::streams::MessageStreams;
 use crate::context::Context;
 use crate::error::{ConnectionError, validate_field};
 use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, LinkStatus, Peer, QueueKind};
+use crate::queue::compute_share_bytes;
 use crate::{RedundancyConfig, RedundancyMode};
 
 /// The amount of messages passed to quinn at a time.
 const BATCH_BYTES: usize = 16 << 10;
 /// On a congested link, an older message is dropped, because its sender has retried it.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
-/// The queues whose messages are sent as datagrams, in order of priority.
-const DATAGRAM_QUEUES: [QueueKind; 2] = [QueueKind::Urgent, QueueKind::Normal];
 /// The initiator closes an unselected connection after this long without a message. It exceeds the
 /// keep-alive interval, so the peer has selected the other connection by then.
 const DUPLICATE_CLOSE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -173,13 +172,19 @@ impl Session {
             let mut queued_bytes = 0;
             if is_selected {
                 if self.limiter.is_congested(now) {
-                    DATAGRAM_QUEUES
+                    QueueKind::PRIMARY
                         .into_iter()
                         .for_each(|kind| state.get_queue(kind).drop_expired(now, MAX_BACKLOG_AGE));
                 }
-                for kind in DATAGRAM_QUEUES {
-                    if self.batch.is_empty() && self.get_buffered_bytes(connection) < BATCH_BYTES {
-                        state.take_batch(kind, BATCH_BYTES, &mut self.batch);
+                let has_space = self.get_buffered_bytes(connection) < BATCH_BYTES;
+                for kind in QueueKind::PRIMARY {
+                    if has_space {
+                        let taken_bytes = self.batch.iter().map(Bytes::len).sum();
+                        state.take_batch(
+                            kind,
+                            compute_share_bytes(BATCH_BYTES, taken_bytes),
+                            &mut self.batch,
+                        );
                     }
                     queued_bytes += state.get_queue(kind).get_size_bytes();
                 }

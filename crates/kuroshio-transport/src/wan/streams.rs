@@ -1,4 +1,4 @@
-//! Reliable transfer of large and bulk messages, on one unidirectional QUIC stream each.
+//! Reliable transfer of large and bulk messages, on one unidirectional QUIC stream per queue.
 //!
 //! quinn puts datagrams before stream data in every packet. Unacknowledged stream data is limited to
 //! half of the congestion window, so the window always has space for datagrams.
@@ -13,7 +13,7 @@ use crate::framing::{FrameDecoder, encode_frame_header};
 use crate::peer::{PeerState, QueueKind};
 
 /// The number of streams that each side may open.
-pub(super) const STREAM_COUNT: u32 = 2;
+pub(super) const STREAM_COUNT: u32 = 3;
 /// The limit of unacknowledged stream data in each direction.
 pub(super) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const BATCH_BYTES: usize = 64 << 10;
@@ -34,12 +34,8 @@ pub(super) struct MessageStreams {
 
 impl MessageStreams {
     pub fn new() -> Self {
-        let outgoing = [(QueueKind::Large, 1), (QueueKind::Bulk, 0)].map(|(kind, priority)| OutgoingStream {
-            kind,
-            priority,
-            id: None,
-            chunks: VecDeque::new(),
-        });
+        let outgoing = [(QueueKind::LargeReplication, 2), (QueueKind::Large, 1), (QueueKind::Bulk, 0)]
+            .map(|(kind, priority)| OutgoingStream { kind, priority, id: None, chunks: VecDeque::new() });
         Self { outgoing, incoming: Vec::new() }
     }
 

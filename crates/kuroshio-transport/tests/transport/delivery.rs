@@ -29,7 +29,9 @@ async fn delivers_every_size_once_with_the_sender_id() {
     let mut expected: Vec<_> = lengths.map(|length| (LOCAL, generate_message(length, length))).collect();
     expected.sort();
     for peer in PEERS {
-        for priority in [Priority::Normal, Priority::Bulk, Priority::Urgent, Priority::Large] {
+        for priority in
+            [Priority::Control, Priority::Replication, Priority::Normal, Priority::Bulk, Priority::Large]
+        {
             let (local, remote) = start_pair(peer, |_| {});
             local.transport.send_messages(
                 peer,
@@ -65,19 +67,6 @@ async fn delivers_the_largest_message_and_drops_a_larger_one() {
 }
 
 #[tokio::test]
-async fn urgent_message_overtakes_a_full_queue() {
-    let (local, remote) = start_pair(SAME_REGION, |_| {});
-    local.transport.send_messages(SAME_REGION, Priority::Urgent, vec![Bytes::from("first")]);
-    wait_until("both connections", async || local.get_status(SAME_REGION).connection_count == 2).await;
-    local.transport.send_messages(SAME_REGION, Priority::Normal, vec![generate_message(0, 1 << 20); 40]);
-    local.transport.send_messages(SAME_REGION, Priority::Urgent, vec![Bytes::from("urgent")]);
-    assert_eq!(local.get_status(SAME_REGION).dropped_message_count, 8);
-    wait_until("all accepted messages", async || remote.get_message_count() == 34).await;
-    assert!(remote.has_received("urgent"));
-    assert_eq!(remote.recorder.messages.lock().last().unwrap().1.len(), 1 << 20);
-}
-
-#[tokio::test]
 async fn normal_message_overtakes_large_ones() {
     let (local, remote) = start_pair(SAME_REGION, |_| {});
     local.transport.send_messages(SAME_REGION, Priority::Large, vec![Bytes::from("first")]);
@@ -87,19 +76,6 @@ async fn normal_message_overtakes_large_ones() {
     local.send_text(SAME_REGION, "normal");
     wait_until("all messages", async || remote.get_message_count() == 19).await;
     assert_eq!(remote.recorder.messages.lock().last().unwrap().1.len(), 1 << 20);
-}
-
-#[tokio::test]
-async fn urgent_message_overtakes_queued_datagrams() {
-    let (local, remote) = start_pair(OTHER_REGION, |_| {});
-    local.deliver_text(&remote, "connected").await;
-    // The test and the transport share one thread, so nothing is sent before both calls have returned.
-    local.transport.send_messages(OTHER_REGION, Priority::Normal, vec![generate_message(0, 1000); 1000]);
-    local.transport.send_messages(OTHER_REGION, Priority::Urgent, vec![Bytes::from("urgent")]);
-    wait_until("the urgent message", async || remote.has_received("urgent")).await;
-    let messages = remote.recorder.messages.lock();
-    let earlier_messages = messages.iter().take_while(|(_, message)| message != "urgent");
-    assert!(earlier_messages.filter(|(_, message)| message.len() == 1000).count() < 500);
 }
 
 #[tokio::test]

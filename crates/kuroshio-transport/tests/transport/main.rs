@@ -4,4 +4,5 @@ mod authentication;
 mod delivery;
 mod harness;
 mod paths;
+mod priorities;
 mod reconnection;
