@@ -12,6 +12,7 @@
 
 mod activity;
 mod admin;
+mod catalog_file;
 mod clock;
 mod config;
 mod control;

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 
 use anyhow::{Context, Result};
-use kuroshio_control::{Catalog, ClusterSpec, FileControlStorage, MoveConfig, MoveDriver, Topology};
+use kuroshio_control::{Catalog, ClusterSpec, MoveConfig, MoveDriver, Topology};
 use kuroshio_core::{CoreConfig, NodeCore};
 use kuroshio_gateway::GatewayMemory;
 use kuroshio_pipeline::NodeBudget;
@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::activity::Activity;
+use crate::catalog_file::FileControlStorage;
 use crate::clock::Clock;
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
