@@ -21,6 +21,8 @@ pub struct Timeouts {
     pub attempt: Duration,
     /// The time after which a request's outcome is unknown.
     pub total: Duration,
+    /// Whether a request to an overloaded database waits for all of `total`.
+    pub waits_during_overload: bool,
 }
 
 /// Opens connections to a cluster.

@@ -25,8 +25,11 @@ use crate::workload::Workload;
 use crate::{setup, verify};
 
 /// The timeouts outside the measurement, where requests are large and must succeed.
-const SETUP_TIMEOUTS: Timeouts =
-    Timeouts { attempt: Duration::from_secs(10), total: Duration::from_secs(180) };
+const SETUP_TIMEOUTS: Timeouts = Timeouts {
+    attempt: Duration::from_secs(10),
+    total: Duration::from_secs(180),
+    waits_during_overload: true,
+};
 /// The time from the last worker's arrival at the barrier to the start, in which the others see that arrival.
 const START_DELAY: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -175,8 +178,11 @@ impl Worker {
         cluster: &Cluster,
     ) -> Result<Vec<GeneratorHandle>> {
         let attempt = Duration::from_secs_f64(self.context.plan.workload.client.timeout_ms / 1000.0);
-        let timeouts =
-            Timeouts { attempt, total: attempt.max(Duration::from_secs(arguments.request_timeout_s)) };
+        let timeouts = Timeouts {
+            attempt,
+            total: attempt.max(Duration::from_secs(arguments.request_timeout_s)),
+            waits_during_overload: false,
+        };
         let shares = &self.assignment.generators;
         let max_in_flight_bytes = (u64::from(arguments.max_in_flight_mib) << 20) / shares.len() as u64;
         let limits = GeneratorLimits {

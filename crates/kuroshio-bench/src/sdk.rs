@@ -46,12 +46,18 @@ fn validate_regions(file: &ClusterFile) -> Result<()> {
 #[async_trait]
 impl Connector for ClusterFile {
     async fn connect_region(&self, region: usize, timeouts: Timeouts) -> Result<Arc<dyn Connection>> {
+        let defaults = self.build_client_config(&self.regions[region]);
         let config = ClientConfig {
             attempt_timeout: timeouts.attempt,
             total_timeout: timeouts.total,
+            overload_timeout: if timeouts.waits_during_overload {
+                timeouts.total
+            } else {
+                defaults.overload_timeout
+            },
             // The generators bound the transactions in flight themselves.
             max_pending_call_count: usize::MAX,
-            ..self.build_client_config(&self.regions[region])
+            ..defaults
         };
         Ok(Arc::new(Client::connect(config).await?))
     }

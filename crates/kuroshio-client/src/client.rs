@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use kuroshio_grpc::MAX_REQUEST_MESSAGE_BYTES;
 use kuroshio_grpc::v1::{Consistency, StreamRequest, stream_request};
-use kuroshio_proto::{InvalidRequest, OperationResult, RequestError, Unknown};
+use kuroshio_proto::{InvalidRequest, OperationResult, RequestClass, RequestError, Unknown};
 use prost::Message;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -101,10 +101,15 @@ impl Client {
     ) -> Result<impl Future<Output = OperationResult> + use<>, RequestError> {
         let wait_ms =
             if let stream_request::Operation::Changes(request) = &operation { request.wait_ms } else { 0 };
-        let is_eventual_read = matches!(
-            &operation,
-            stream_request::Operation::Read(request) if request.consistency() == Consistency::Eventual
-        );
+        let class = match &operation {
+            stream_request::Operation::Commit(_) => RequestClass::Commit,
+            stream_request::Operation::Cancel(_) => RequestClass::Cancel,
+            stream_request::Operation::Read(request) if request.consistency() == Consistency::Eventual => {
+                RequestClass::EventualRead
+            }
+            stream_request::Operation::Read(_) | stream_request::Operation::Lookup(_) => RequestClass::Read,
+            stream_request::Operation::Changes(_) => RequestClass::Feed,
+        };
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
         let request = StreamRequest { tag, operation: Some(operation) }.encode_to_vec();
         let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
@@ -118,7 +123,7 @@ impl Client {
         let was_idle = shared.dispatcher.lock().start_call(
             now_ms,
             tag,
-            ThrottleKey { database: database.clone(), is_eventual_read },
+            ThrottleKey { database: database.clone(), class },
             request.into(),
             wait_ms,
             sender,

@@ -17,6 +17,9 @@ pub struct ClientConfig {
     pub attempt_timeout: Duration,
     /// The time after which a call ends with the unknown reason `Timeout`, or with that of its last refusal.
     pub total_timeout: Duration,
+    /// The time for which a call to an overloaded database waits for a credit before it ends with `Overloaded`. A bulk load
+    /// should raise it to `total_timeout`.
+    pub overload_timeout: Duration,
     /// The time to open a stream to one gateway.
     pub connect_timeout: Duration,
     /// The time, beyond one round trip, for which a gateway with pending calls may send nothing before its calls
@@ -43,6 +46,7 @@ impl ClientConfig {
             allow_plaintext: false,
             attempt_timeout: Duration::from_secs(2),
             total_timeout: Duration::from_secs(30),
+            overload_timeout: Duration::from_millis(500),
             connect_timeout: Duration::from_secs(5),
             silence_timeout: Duration::from_millis(300),
             min_retries_per_s: 1000,

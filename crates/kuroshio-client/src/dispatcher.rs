@@ -4,7 +4,7 @@
 //! gateway, completes it. It is sent again:
 //! - at once, if its gateway disconnects or falls silent;
 //! - after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits;
-//! - after an `Overloaded` refusal, when the [`Throttle`] of its database releases it.
+//! - after a refusal that names credits, when the [`Throttle`] of its database releases it.
 //!
 //! Every call ends by its deadline. Timers are entries in per-millisecond buckets, and are never removed: an
 //! entry counts only if its call still exists and still names that bucket.
@@ -19,13 +19,12 @@ use indexmap::IndexMap;
 use kuroshio_grpc::RequestBatch;
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply, stream_reply};
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
-use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 
 use crate::ClientConfig;
 use crate::affinity::Affinity;
 use crate::retry::{RetryBudget, draw_backoff};
-use crate::throttle::{Throttle, ThrottleKey};
+use crate::throttle::{Throttle, ThrottleKey, UNLIMITED_CREDIT_COUNT};
 
 /// A batch holds one request of any size, or several within this size.
 const MAX_BATCH_BYTES: usize = 256 * 1024;
@@ -67,7 +66,7 @@ enum CallState {
     Sent(usize),
     /// This gateway refused the latest attempt.
     Refused(usize),
-    /// The tag is in the throttle of its database. The next attempt prefers this gateway.
+    /// The tag is in the throttle of its database. Without a credit, the next attempt prefers this gateway.
     Throttled(usize),
 }
 
@@ -78,7 +77,10 @@ struct Call {
     state: CallState,
     /// The client's attempt timeout plus the time for which the request asks to be held.
     attempt_timeout_ms: u64,
+    start_ms: u64,
     deadline_ms: u64,
+    /// The time from which the call no longer waits in a throttle. Its first wait sets it.
+    overload_deadline_ms: Option<u64>,
     /// The bucket of the call's one valid timer. It is at most `deadline_ms`.
     timer_ms: u64,
     attempt_count: u32,
@@ -193,7 +195,9 @@ impl Dispatcher {
             sender,
             state: CallState::Unassigned,
             attempt_timeout_ms: convert_to_ms(self.config.attempt_timeout).max(1) + u64::from(wait_ms),
+            start_ms: now_ms,
             deadline_ms: now_ms + convert_to_ms(self.config.total_timeout) + u64::from(wait_ms),
+            overload_deadline_ms: None,
             timer_ms: 0,
             attempt_count: 0,
             backoff_count: 0,
@@ -201,12 +205,20 @@ impl Dispatcher {
             last_refusal: None,
         };
         self.metrics.call_count += 1;
+        let preferred_index = self.affinity.choose_gateway(now_ms, &call.throttle_key.database);
         if let Some(throttle) = self.throttles.get_mut(&call.throttle_key) {
-            throttle_call(throttle, &mut self.timers, now_ms, tag, &mut call, self.next_gateway);
+            throttle.tags.insert(tag);
+            throttle_call(
+                &self.config,
+                &mut self.timers,
+                now_ms,
+                tag,
+                &mut call,
+                preferred_index.unwrap_or(self.next_gateway),
+            );
             self.calls.insert(tag, call);
             return Ok(was_idle);
         }
-        let preferred_index = self.affinity.choose_gateway(now_ms, &call.throttle_key.database);
         self.calls.insert(tag, call);
         if let Some(index) = preferred_index.filter(|&index| self.gateways[index].is_responsive()) {
             self.assign_call(now_ms, tag, index);
@@ -265,7 +277,7 @@ impl Dispatcher {
             return Poll::Ready(None);
         }
         let mut requests = Vec::with_capacity(gateway.queue.len().min(MAX_BATCH_REQUEST_COUNT));
-        let mut batch_bytes = 0;
+        let (mut batch_bytes, mut deadline_ms) = (0, now_ms);
         while let Some(tag) = gateway.queue.front() {
             if let Some(call) = self.calls.get_mut(tag).filter(|call| call.state == CallState::Queued(index))
             {
@@ -277,6 +289,7 @@ impl Dispatcher {
                 }
                 call.state = CallState::Sent(index);
                 call.attempt_count += 1;
+                deadline_ms = deadline_ms.max(call.deadline_ms);
                 requests.push(call.request.clone());
             }
             gateway.queue.pop_front();
@@ -293,7 +306,7 @@ impl Dispatcher {
         if self.next_gateway % gateway_count == index {
             self.next_gateway = index + 1;
         }
-        Poll::Ready(Some(RequestBatch { requests }))
+        Poll::Ready(Some(RequestBatch { requests, timeout_ms: u32::try_from(deadline_ms - now_ms).ok() }))
     }
 
     /// Returns whether the stream of gateway `index` should pause after the batch that it has just taken. Preferences
@@ -345,86 +358,92 @@ impl Dispatcher {
         let mut completions = Vec::with_capacity(replies.len());
         for reply in replies {
             if let Some(refusal) = get_refusal(&reply) {
-                self.handle_refusal(now_ms, index, reply.tag, refusal);
+                self.handle_refusal(now_ms, index, &reply, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
                 self.affinity.record_reply(&call.throttle_key.database, &reply);
-                let release_count = self
-                    .throttles
-                    .get_mut(&call.throttle_key)
-                    .map_or(0, |throttle| throttle.record_answer(now_ms));
                 self.retry_budget.record_answer(call.has_taken_token);
-                for _ in 0..release_count {
-                    self.release_call(now_ms, &call.throttle_key, false);
-                }
+                self.spend_credits(
+                    now_ms,
+                    index,
+                    &call.throttle_key,
+                    reply.credit_count.unwrap_or(UNLIMITED_CREDIT_COUNT),
+                );
                 completions.push((call.sender, reply));
             }
         }
         completions
     }
 
-    fn handle_refusal(&mut self, now_ms: u64, index: usize, tag: u64, refusal: Unknown) {
+    fn handle_refusal(&mut self, now_ms: u64, index: usize, reply: &StreamReply, refusal: Unknown) {
+        let StreamReply { tag, credit_count, .. } = *reply;
         let Some(call) = self.calls.get_mut(&tag) else { return };
         self.metrics.refusal_count += 1;
         // In any other state, a later attempt is already under way.
         let is_latest_attempt = call.state == CallState::Sent(index);
-        if is_latest_attempt && refusal.reason == UnknownReason::Overloaded {
+        if is_latest_attempt && credit_count == Some(0) {
             let throttle = self
                 .throttles
                 .entry(call.throttle_key.clone())
-                .or_insert_with(|| Throttle::new(refusal.clone()));
-            throttle.record_refusal(now_ms, convert_to_ms(draw_backoff(call.backoff_count)));
-            call.backoff_count += 1;
-            throttle_call(throttle, &mut self.timers, now_ms, tag, call, index + 1);
+                .or_insert_with(|| Throttle::new(now_ms, refusal.clone()));
+            throttle.last_refusal_ms = now_ms;
+            throttle.tags.insert(tag);
+            throttle_call(&self.config, &mut self.timers, now_ms, tag, call, index);
         } else if is_latest_attempt {
             call.state = CallState::Refused(index);
             start_backoff(&mut self.timers, now_ms, tag, call);
         }
         call.last_refusal = Some(Box::new(refusal));
+        if let Some(credit_count @ 1..) = credit_count {
+            let key = call.throttle_key.clone();
+            self.spend_credits(now_ms, index, &key, credit_count);
+        }
     }
 
-    /// Sends the next call in the throttle of `key`, or ends the throttle if it has none. Returns whether it
-    /// sent a call.
-    fn release_call(&mut self, now_ms: u64, key: &ThrottleKey, needs_token: bool) -> bool {
-        let Some(throttle) = self.throttles.get_mut(key) else { return false };
-        let total_timeout_ms = convert_to_ms(self.config.total_timeout);
-        let max_wait_ms = convert_to_ms(self.config.attempt_timeout).min(total_timeout_ms / 2);
-        while let Some(oldest_tag) = throttle.tags.front() {
-            let is_head_overdue = self
-                .calls
-                .get(oldest_tag)
-                .is_some_and(|call| call.deadline_ms + max_wait_ms < now_ms + total_timeout_ms);
-            let index = if is_head_overdue { throttle.tags.len() - 1 } else { 0 };
-            let tag = throttle.tags[index];
-            if let Some(call) = self.calls.get_mut(&tag)
-                && let CallState::Throttled(first_index) = call.state
-            {
-                if needs_token && !self.retry_budget.take_token(now_ms) {
-                    return false;
-                }
-                call.has_taken_token |= needs_token;
-                throttle.tags.remove(index);
-                self.assign_call(now_ms, tag, first_index);
-                return true;
+    /// Sends up to `credit_count` calls in the throttle of `key` to gateway `index`, which granted the credits.
+    fn spend_credits(&mut self, now_ms: u64, index: usize, key: &ThrottleKey, credit_count: u32) {
+        for _ in 0..credit_count {
+            let Some((tag, _)) = self.pop_throttled_call(now_ms, key) else { return };
+            self.assign_call(now_ms, tag, index);
+        }
+    }
+
+    /// Returns the next call in the throttle of `key` with its preferred gateway, or ends the throttle if it has none.
+    fn pop_throttled_call(&mut self, now_ms: u64, key: &ThrottleKey) -> Option<(u64, usize)> {
+        let tags = &mut self.throttles.get_mut(key)?.tags;
+        let max_age_ms = convert_to_ms(self.config.overload_timeout.min(self.config.total_timeout)) / 2;
+        while let Some(oldest_tag) = tags.first() {
+            let is_head_overdue =
+                self.calls.get(oldest_tag).is_some_and(|call| call.start_ms + max_age_ms < now_ms);
+            let tag = if is_head_overdue { tags.pop_last()? } else { tags.pop_first()? };
+            if let Some(&Call { state: CallState::Throttled(first_index), .. }) = self.calls.get(&tag) {
+                return Some((tag, first_index));
             }
-            throttle.tags.remove(index);
         }
         self.throttles.swap_remove(key);
-        false
+        None
     }
 
-    /// Lets a random sample of the databases whose refusals have stopped take turns in spending the retry budget.
+    /// Releases the calls that need no credit, in a random sample of the throttles.
     fn resume_throttles(&mut self, now_ms: u64) {
-        let (tail, head) = self.throttles.as_slice().split_at(rand::random_range(0..=self.throttles.len()));
-        let sample = head.iter().chain(tail).take(MAX_RESUMED_THROTTLE_COUNT);
-        let counts = sample.map(|(key, throttle)| (key, throttle.count_timer_releases(now_ms)));
-        let mut releases: Vec<_> =
-            counts.filter(|(_, count)| *count > 0).map(|(key, count)| (key.clone(), count)).collect();
-        releases.shuffle(&mut rand::rng());
-        while !releases.is_empty() {
-            releases.retain_mut(|(key, count)| {
-                *count -= 1;
-                self.release_call(now_ms, key, true) && *count > 0
-            });
+        let split_index = rand::random_range(0..=self.throttles.len());
+        let (tail, head) = self.throttles.as_mut_slice().split_at_mut(split_index);
+        let sample = head.iter_mut().chain(tail).take(MAX_RESUMED_THROTTLE_COUNT);
+        let due_throttles: Vec<_> = sample
+            .filter_map(|(key, throttle)| {
+                throttle.take_probe(now_ms).then(|| (key.clone(), throttle.is_expired(now_ms)))
+            })
+            .collect();
+        for (key, is_expired) in due_throttles {
+            if is_expired {
+                while let Some((tag, first_index)) = self.pop_throttled_call(now_ms, &key) {
+                    self.assign_call(now_ms, tag, first_index);
+                }
+            } else if self.retry_budget.take_token(now_ms)
+                && let Some((tag, first_index)) = self.pop_throttled_call(now_ms, &key)
+            {
+                self.calls.get_mut(&tag).expect("the call is throttled").has_taken_token = true;
+                self.assign_call(now_ms, tag, first_index);
+            }
         }
     }
 
@@ -469,7 +488,9 @@ impl Dispatcher {
 
     fn handle_call_timer(&mut self, now_ms: u64, tag: u64, timer_ms: u64) {
         let Some(call) = self.calls.get_mut(&tag).filter(|call| call.timer_ms == timer_ms) else { return };
-        if now_ms >= call.deadline_ms || call.sender.is_closed() {
+        let is_shed =
+            matches!(call.state, CallState::Throttled(_)) && call.overload_deadline_ms <= Some(now_ms);
+        if now_ms >= call.deadline_ms || is_shed || call.sender.is_closed() {
             let call = self.calls.remove(&tag).expect("found above");
             let cause = match (call.last_refusal, self.throttles.get(&call.throttle_key)) {
                 (Some(refusal), _) => *refusal,
@@ -501,13 +522,15 @@ impl Dispatcher {
 }
 
 fn set_timer(timers: &mut BTreeMap<u64, Vec<u64>>, tag: u64, call: &mut Call, time_ms: u64) {
-    call.timer_ms = time_ms.min(call.deadline_ms);
+    let overload_deadline_ms =
+        call.overload_deadline_ms.filter(|_| matches!(call.state, CallState::Throttled(_)));
+    call.timer_ms = time_ms.min(call.deadline_ms).min(overload_deadline_ms.unwrap_or(u64::MAX));
     timers.entry(call.timer_ms).or_default().push(tag);
 }
 
-/// Makes `call` wait in `throttle`. Its timer then only tests the deadline and whether the caller still waits.
+/// Makes `call` wait for a credit. Its timer then only tests its deadlines and whether the caller still waits.
 fn throttle_call(
-    throttle: &mut Throttle,
+    config: &ClientConfig,
     timers: &mut BTreeMap<u64, Vec<u64>>,
     now_ms: u64,
     tag: u64,
@@ -515,7 +538,7 @@ fn throttle_call(
     first_index: usize,
 ) {
     call.state = CallState::Throttled(first_index);
-    throttle.tags.push_back(tag);
+    call.overload_deadline_ms.get_or_insert(now_ms + convert_to_ms(config.overload_timeout));
     set_timer(timers, tag, call, now_ms + call.attempt_timeout_ms);
 }
 
@@ -540,6 +563,8 @@ fn get_refusal(reply: &StreamReply) -> Option<Unknown> {
 
 #[cfg(test)]
 mod tests {
+    use kuroshio_proto::RequestClass;
+
     use super::*;
 
     /// Returns a dispatcher with one waiting call in each of `database_count` throttles. Their tags count from 0.
@@ -549,9 +574,9 @@ mod tests {
         let mut dispatcher = Dispatcher::new(config);
         dispatcher.handle_connected(0, 0, 0);
         for tag in 0..database_count {
-            let key = ThrottleKey { database: tag.to_string().into(), is_eventual_read: false };
+            let key = ThrottleKey { database: tag.to_string().into(), class: RequestClass::Commit };
             let refusal = Unknown::new(UnknownReason::Overloaded, "refused");
-            dispatcher.throttles.insert(key.clone(), Throttle::new(refusal));
+            dispatcher.throttles.insert(key.clone(), Throttle::new(0, refusal));
             dispatcher.start_call(0, tag, key, Bytes::new(), 0, oneshot::channel().0).unwrap();
         }
         dispatcher
@@ -560,9 +585,9 @@ mod tests {
     #[test]
     fn each_run_of_the_timers_resumes_a_bounded_sample_of_the_throttles() {
         let mut dispatcher = build_throttled_dispatcher(5000);
-        dispatcher.handle_timers(1);
+        dispatcher.handle_timers(10);
         assert_eq!(dispatcher.gateways[0].queue.len(), MAX_RESUMED_THROTTLE_COUNT);
-        (0..19).for_each(|_| dispatcher.resume_throttles(1));
+        (0..2000).for_each(|_| dispatcher.resume_throttles(10));
         assert_eq!(dispatcher.gateways[0].queue.len(), 5000);
     }
 
@@ -570,8 +595,11 @@ mod tests {
     fn only_a_call_that_took_a_token_returns_one() {
         for (needs_token, expected_count) in [(true, 110), (false, 10)] {
             let mut dispatcher = build_throttled_dispatcher(100);
+            if needs_token {
+                dispatcher.resume_throttles(10);
+            }
             for key in dispatcher.throttles.keys().cloned().collect::<Vec<_>>() {
-                assert!(dispatcher.release_call(1, &key, needs_token));
+                dispatcher.spend_credits(10, 0, &key, 1);
             }
             while dispatcher.retry_budget.take_token(1) {}
             let replies = (0..100).map(|tag| StreamReply { tag, ..StreamReply::default() }).collect();
@@ -581,19 +609,84 @@ mod tests {
         }
     }
 
+    type CallReceiver = oneshot::Receiver<Result<StreamReply, Unknown>>;
+
+    fn start_commit(dispatcher: &mut Dispatcher, now_ms: u64, tag: u64) -> CallReceiver {
+        let (sender, receiver) = oneshot::channel();
+        let key = ThrottleKey { database: "game".into(), class: RequestClass::Commit };
+        dispatcher.start_call(now_ms, tag, key, tag.to_string().into(), 0, sender).unwrap();
+        receiver
+    }
+
+    fn take_sent_tags(dispatcher: &mut Dispatcher, now_ms: u64) -> Vec<u64> {
+        let Poll::Ready(Some(batch)) = dispatcher.poll_batch(now_ms, 0, 0, Waker::noop()) else {
+            return Vec::new();
+        };
+        batch.requests.iter().map(|request| str::from_utf8(request).unwrap().parse().unwrap()).collect()
+    }
+
+    fn send_reply(dispatcher: &mut Dispatcher, now_ms: u64, reply: StreamReply, credit_count: Option<u32>) {
+        let replies = vec![StreamReply { credit_count, ..reply }];
+        dispatcher.handle_replies(now_ms, 0, ReplyBatch { replies, gateway_id: None });
+    }
+
+    /// Returns a dispatcher whose call 0 is in flight, and whose call 1 was refused with `credit_count` before 2 and 3 started.
+    fn build_refused_dispatcher(credit_count: Option<u32>) -> (Dispatcher, Vec<CallReceiver>) {
+        let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
+        dispatcher.handle_connected(0, 0, 0);
+        let mut receivers: Vec<_> = (0..2).map(|tag| start_commit(&mut dispatcher, 0, tag)).collect();
+        assert_eq!(take_sent_tags(&mut dispatcher, 0), [0, 1]);
+        let refusal = StreamReply::new(1, Err(Unknown::new(UnknownReason::Overloaded, "refused").into()));
+        send_reply(&mut dispatcher, 0, refusal, credit_count);
+        receivers.extend((2..4).map(|tag| start_commit(&mut dispatcher, 0, tag)));
+        (dispatcher, receivers)
+    }
+
     #[test]
-    fn throttle_releases_the_newest_call_once_the_oldest_is_overdue() {
-        for (now_ms, expected_tag) in [(1000, 1), (3000, 3)] {
-            let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
-            dispatcher.handle_connected(0, 0, 0);
-            let refusal = Unknown::new(UnknownReason::Overloaded, "refused");
-            let key = ThrottleKey { database: "game".into(), is_eventual_read: false };
-            dispatcher.throttles.insert(key.clone(), Throttle::new(refusal));
-            for tag in 1..=3 {
-                dispatcher.start_call(tag, tag, key.clone(), Bytes::new(), 0, oneshot::channel().0).unwrap();
-            }
-            assert!(dispatcher.release_call(now_ms, &key, false));
-            assert_eq!(dispatcher.gateways[0].queue, [expected_tag]);
+    fn credits_release_the_oldest_calls_until_those_are_overdue() {
+        for (now_ms, credit_count, expected_tags) in [
+            (250, Some(1), vec![1]),
+            (250, Some(2), vec![1, 2]),
+            (251, Some(2), vec![3, 2]),
+            (5, None, vec![1, 2, 3]),
+        ] {
+            let (mut dispatcher, _receivers) = build_refused_dispatcher(Some(0));
+            send_reply(&mut dispatcher, now_ms, StreamReply::default(), credit_count);
+            assert_eq!(take_sent_tags(&mut dispatcher, now_ms), expected_tags);
         }
+    }
+
+    #[test]
+    fn overload_timeout_ends_only_the_calls_that_wait_for_a_credit() {
+        for (credit_count, expected_reason) in [(Some(0), Some(UnknownReason::Overloaded)), (None, None)] {
+            let (mut dispatcher, mut receivers) = build_refused_dispatcher(credit_count);
+            let mut list_reasons = |now_ms| -> Vec<_> {
+                dispatcher.handle_timers(now_ms);
+                receivers
+                    .iter_mut()
+                    .map(|receiver| Some(receiver.try_recv().ok()?.unwrap_err().reason))
+                    .collect()
+            };
+            // This run of the timers sends the newest call as a probe.
+            assert_eq!(list_reasons(499), [None; 4]);
+            assert_eq!(list_reasons(500), [None, expected_reason, expected_reason, None]);
+        }
+    }
+
+    #[test]
+    fn throttle_ends_after_a_second_without_a_refusal() {
+        let (mut dispatcher, mut receivers) = build_refused_dispatcher(Some(0));
+        receivers.extend((4..8).map(|tag| start_commit(&mut dispatcher, 900, tag)));
+        dispatcher.handle_timers(1000);
+        assert_eq!(take_sent_tags(&mut dispatcher, 1000), [4, 5, 6, 7]);
+        assert!(dispatcher.throttles.is_empty());
+    }
+
+    #[test]
+    fn batch_names_the_longest_remaining_time_of_its_calls() {
+        let (mut dispatcher, _receivers) = build_refused_dispatcher(None);
+        let _receiver = start_commit(&mut dispatcher, 100, 4);
+        let batch = dispatcher.poll_batch(150, 0, 0, Waker::noop());
+        assert_eq!(batch.map(|batch| batch.unwrap().timeout_ms), Poll::Ready(Some(29_950)));
     }
 }

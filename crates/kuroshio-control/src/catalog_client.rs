@@ -7,7 +7,6 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::{self, Either};
@@ -17,7 +16,7 @@ use kuroshio_proto::{
     ReadRequest, RejectionReason, RequestError, RequestId, Response, Route, ShardId, ShardRequest, Unknown,
     UnknownReason, Versionstamp,
 };
-use kuroshio_routing::{ClusterClient, ResultSink, Submission, decode_result};
+use kuroshio_routing::{ClusterClient, Delivery, ResultSink, Submission, decode_result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -185,8 +184,8 @@ impl CatalogClient {
                 && let Some(batch) = receiver.next().await
             {
                 result_count += batch.len();
-                for (tag, encoded_result) in batch {
-                    results[tag as usize] = decode_result(&encoded_result);
+                for Delivery { tag, result, .. } in batch {
+                    results[tag as usize] = decode_result(&result);
                 }
             }
             open_indexes.retain(
@@ -302,10 +301,10 @@ impl CatalogClient {
     }
 }
 
-struct ChannelSink(mpsc::UnboundedSender<Vec<(u64, Bytes)>>);
+struct ChannelSink(mpsc::UnboundedSender<Vec<Delivery>>);
 
 impl ResultSink for ChannelSink {
-    fn deliver_results(&self, results: Vec<(u64, Bytes)>) {
+    fn deliver_results(&self, results: Vec<Delivery>) {
         // The caller may have been cancelled.
         let _ = self.0.unbounded_send(results);
     }

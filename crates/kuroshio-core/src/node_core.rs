@@ -13,7 +13,7 @@ use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply};
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
-    Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
+    Delivery, Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
     encode_control_message, encode_replica_message, encode_reply, is_bulk_request, is_ok_result,
     is_result_message,
 };
@@ -250,14 +250,14 @@ impl NodeCore {
                         outputs,
                     );
                 }
-                RouterOutput::Result(Caller { sink, tag, commit_start }, result) => {
+                RouterOutput::Result(Caller { sink, tag, commit_start }, result, credit_count) => {
                     // Refusals and timeouts have their own counters.
                     if let Some((home_region, start_us)) = commit_start.filter(|_| is_ok_result(&result)) {
                         outputs
                             .commit_latencies
                             .push((home_region, now.monotonic_us.saturating_sub(start_us)));
                     }
-                    outputs.results.push_item(sink, (tag, result), Arc::ptr_eq);
+                    outputs.results.push_item(sink, Delivery { tag, result, credit_count }, Arc::ptr_eq);
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_proto::{MoveAssignment, NodeId, RegionId};
 use kuroshio_replica::{Job, MessagePriority};
-use kuroshio_routing::ResultSink;
+use kuroshio_routing::{Delivery, ResultSink};
 use kuroshio_storage::LogRecord;
 
 use crate::{ShardHandle, ShardOpening};
@@ -18,7 +18,7 @@ pub enum NodeOutput {
     /// Send the messages to [`NodeCore::handle_messages`](crate::NodeCore::handle_messages) of the peer, at best effort.
     Send(NodeId, MessagePriority, Vec<Bytes>),
     /// Give the tagged results to their caller.
-    DeliverResults(Arc<dyn ResultSink>, Vec<(u64, Bytes)>),
+    DeliverResults(Arc<dyn ResultSink>, Vec<Delivery>),
     /// Record the home region and the latency, in microseconds, of local callers' commits that have an outcome.
     RecordCommits(Vec<(RegionId, u64)>),
     /// Give the peer's message to the catalog.
@@ -73,7 +73,7 @@ impl<K, T> Groups<K, T> {
 #[derive(Default)]
 pub struct Outputs {
     pub(crate) actions: Vec<NodeOutput>,
-    pub(crate) results: Groups<Arc<dyn ResultSink>, (u64, Bytes)>,
+    pub(crate) results: Groups<Arc<dyn ResultSink>, Delivery>,
     pub(crate) commit_latencies: Vec<(RegionId, u64)>,
     messages: Groups<(NodeId, MessagePriority), Bytes>,
 }

@@ -4,17 +4,16 @@ use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kuroshio_core::*;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::*;
-use kuroshio_routing::{ResultSink, Submission, decode_result, encode_reply};
+use kuroshio_routing::{Delivery, ResultSink, Submission, decode_result, encode_reply};
 use kuroshio_storage::{Log, LogOptions, MemoryFileSystem, MemoryStore};
 
 struct UnusedSink;
 
 impl ResultSink for UnusedSink {
-    fn deliver_results(&self, _: Vec<(u64, Bytes)>) {
+    fn deliver_results(&self, _: Vec<Delivery>) {
         panic!("only the host delivers results");
     }
 }
@@ -49,7 +48,7 @@ fn list_failures(outputs: Outputs) -> Vec<(u64, UnknownReason)> {
         NodeOutput::DeliverResults(_, results) => results,
         _ => Vec::new(),
     });
-    let failures = results.map(|(tag, result)| match decode_result(&result) {
+    let failures = results.map(|Delivery { tag, result, .. }| match decode_result(&result) {
         Err(RequestError::Unknown(error)) => (tag, error.reason),
         result => panic!("expected an unknown result, got {result:?}"),
     });
@@ -63,7 +62,7 @@ fn only_outcomes_of_tenant_commits_are_recorded() {
     let (commit, cancel) =
         (Operation::new_commit(request_id.clone(), Bundle::default()), Operation::Cancel(request_id));
     let success = ShardReply::Done(codec::encode(&Ok::<_, RequestError>(())));
-    let refusal = ShardReply::from_result(&Err(Unknown::new(UnknownReason::Overloaded, "").into()));
+    let refusal = ShardReply::from_result(&Err(Unknown::new(UnknownReason::Unavailable, "").into()));
     let tenant = DatabaseId::FIRST_TENANT;
     let cases = [
         (tenant, &commit, &success),
@@ -120,7 +119,10 @@ fn routers_share_one_memory_limit() {
             let database = DatabaseId(DatabaseId::FIRST_TENANT.0 + u64::from(index));
             submit_request(&core, 1 + index % region_count, database, &Operation::Describe, &mut outputs);
         }
-        300 - list_failures(outputs).iter().filter(|(_, reason)| *reason == UnknownReason::Overloaded).count()
+        300 - list_failures(outputs)
+            .iter()
+            .filter(|(_, reason)| *reason == UnknownReason::Unavailable)
+            .count()
     };
     assert!((1..300).contains(&count_admitted(1)));
     assert_eq!(count_admitted(3), count_admitted(1));

@@ -28,8 +28,13 @@ include!(concat!(env!("OUT_DIR"), "/schemas.rs"));
 
 /// Each element is validated when it is decoded, so that it fails alone.
 impl HasSchema for RequestBatch {
-    const SCHEMA: Schema =
-        Schema { name: "RequestBatch", fields: &[Field { number: 1, schema: None, is_in_oneof: false }] };
+    const SCHEMA: Schema = Schema {
+        name: "RequestBatch",
+        fields: &[
+            Field { number: 1, schema: None, is_in_oneof: false },
+            Field { number: 2, schema: None, is_in_oneof: false },
+        ],
+    };
 }
 
 pub(crate) fn convert_decode_error(error: DecodeError) -> InvalidRequest {

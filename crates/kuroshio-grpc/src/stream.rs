@@ -18,6 +18,9 @@ pub struct RequestBatch {
     /// Each element is an encoded [`v1::StreamRequest`].
     #[prost(bytes = "bytes", repeated, tag = "1")]
     pub requests: Vec<Bytes>,
+    /// The time after which the client waits for none of them.
+    #[prost(uint32, optional, tag = "2")]
+    pub timeout_ms: Option<u32>,
 }
 
 /// A validated request from a client.
@@ -110,7 +113,7 @@ impl From<OperationResult> for stream_reply::Result {
 impl v1::StreamReply {
     /// Answers the request with `tag`.
     pub fn new(tag: u64, result: OperationResult) -> Self {
-        Self { tag, result: Some(result.into()), preferred_gateway_id: None }
+        Self { tag, result: Some(result.into()), preferred_gateway_id: None, credit_count: None }
     }
 
     /// Returns the result. A malformed reply says nothing about the request, so it leaves the outcome unknown.

@@ -16,10 +16,9 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use kuroshio_core::{Pause, TickPolicy};
 use kuroshio_replica::JobKind;
-use kuroshio_routing::ResultSink;
+use kuroshio_routing::{Delivery, ResultSink};
 use kuroshio_storage::LogWriter;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Builder;
@@ -56,10 +55,8 @@ thread_local! {
 struct DeferredWork {
     turns: Vec<Waker>,
     writes: Vec<Waker>,
-    results: Vec<(Arc<dyn ResultSink>, TaggedResults)>,
+    results: Vec<(Arc<dyn ResultSink>, Vec<Delivery>)>,
 }
-
-type TaggedResults = Vec<(u64, Bytes)>;
 
 #[derive(Default)]
 struct PauseState {
@@ -233,7 +230,7 @@ impl Ticker {
     }
 
     /// Gives `results` to `sink` in the write phase.
-    pub fn deliver_results(&self, sink: Arc<dyn ResultSink>, results: TaggedResults) {
+    pub fn deliver_results(&self, sink: Arc<dyn ResultSink>, results: Vec<Delivery>) {
         match self.lock_deferred_work() {
             Some(mut work) => work.results.push((sink, results)),
             None => sink.deliver_results(results),

@@ -265,6 +265,18 @@ impl ShardRequest {
         Self { route, max_revision, class, timeout_ms: u32::MAX, allows_follower, wait_ms, operation }
     }
 
+    /// Returns the memory that the request occupies in a router or a queue.
+    pub fn get_memory_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 256;
+        OVERHEAD_BYTES + self.operation.len()
+    }
+
+    /// Returns the time that an event loop needs to accept the request. The work on stored rows is measured separately.
+    pub fn estimate_cost_us(&self) -> u32 {
+        const BYTES_PER_US: usize = 128;
+        (self.get_memory_bytes() / BYTES_PER_US) as u32
+    }
+
     /// Returns the flow in which the request waits.
     pub fn get_flow(&self) -> Flow {
         Flow { database: self.route.database, class: self.class }

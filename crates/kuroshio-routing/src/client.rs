@@ -22,10 +22,28 @@ pub struct Submission {
     pub request: ShardRequest,
 }
 
+/// The result of a [`Submission`].
+#[derive(Debug, Clone)]
+pub struct Delivery {
+    /// The submission's tag.
+    pub tag: u64,
+    /// See [`decode_result`].
+    pub result: Bytes,
+    /// While the request's flow is overloaded, the number of requests that the caller may submit in place of this one.
+    pub credit_count: Option<u8>,
+}
+
+impl Delivery {
+    /// Returns the `result` of a flow that needs no credits.
+    pub fn new(tag: u64, result: Bytes) -> Self {
+        Self { tag, result, credit_count: None }
+    }
+}
+
 /// Receives the results of submissions. The router calls it from its event loop, so it must not block.
 pub trait ResultSink: Send + Sync {
-    /// Takes tags with their encoded results; see [`decode_result`].
-    fn deliver_results(&self, results: Vec<(u64, Bytes)>);
+    /// Takes the results of some submissions.
+    fn deliver_results(&self, results: Vec<Delivery>);
 }
 
 /// A node's access to the whole cluster, its clock and its source of randomness.
@@ -60,12 +78,24 @@ impl dyn ClusterClient {
         operation: &Operation,
         timeout: Duration,
     ) -> OperationResult {
+        self.call_with_credits(route.into(), operation, timeout).await.0
+    }
+
+    /// Like [`Self::call_operation`], and also returns the [`Delivery::credit_count`].
+    pub async fn call_with_credits(
+        &self,
+        route: FencedRoute,
+        operation: &Operation,
+        timeout: Duration,
+    ) -> (OperationResult, Option<u8>) {
         let (sender, receiver) = oneshot::channel();
         let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
         self.submit_requests(vec![submission], timeout, Arc::new(OneshotSink(Mutex::new(Some(sender)))));
         match receiver.await {
-            Ok(result) => decode_result(&result),
-            Err(_) => Err(Unknown::new(UnknownReason::Unavailable, "the node is shutting down").into()),
+            Ok(delivery) => (decode_result(&delivery.result), delivery.credit_count),
+            Err(_) => {
+                (Err(Unknown::new(UnknownReason::Unavailable, "the node is shutting down").into()), None)
+            }
         }
     }
 }
@@ -82,14 +112,14 @@ pub fn is_ok_result(encoded_result: &[u8]) -> bool {
     matches!(codec::decode_prefix::<Result<(), ()>>(encoded_result), Ok((Ok(()), _)))
 }
 
-struct OneshotSink(Mutex<Option<oneshot::Sender<Bytes>>>);
+struct OneshotSink(Mutex<Option<oneshot::Sender<Delivery>>>);
 
 impl ResultSink for OneshotSink {
-    fn deliver_results(&self, mut results: Vec<(u64, Bytes)>) {
+    fn deliver_results(&self, mut results: Vec<Delivery>) {
         let sender = self.0.lock().expect("no panic occurs under this lock").take();
-        if let (Some(sender), Some((_, result))) = (sender, results.pop()) {
+        if let (Some(sender), Some(delivery)) = (sender, results.pop()) {
             // The caller may have been cancelled.
-            let _ = sender.send(result);
+            let _ = sender.send(delivery);
         }
     }
 }

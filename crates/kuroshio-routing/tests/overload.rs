@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use kuroshio_proto::*;
 use kuroshio_routing::*;
+use kuroshio_scheduler::{FairQueue, Terms, Verdict};
 
 const NODE: NodeId = NodeId::new(RegionId(0), 0);
 const CAPACITY_PER_MS: u64 = 10;
@@ -33,10 +34,12 @@ struct Model {
     service_per_ms: u64,
     /// The time from the end of the queue to the reply.
     latency_ms: u64,
-    /// Whether the light database bypasses the queue, as it does at a leader.
-    is_fair: bool,
+    /// Takes the place of `queue` in the model of a leader.
+    fair_queue: Option<FairQueue<Flow, ReplyAddress>>,
+    /// The requests that `fair_queue` refused.
+    leader_refusal_count: u64,
     queue: VecDeque<ReplyAddress>,
-    replies: VecDeque<(u64, ReplyAddress)>,
+    replies: VecDeque<(u64, ReplyAddress, Verdict)>,
     completions: Vec<Completion>,
 }
 
@@ -59,7 +62,8 @@ impl Model {
             request_count: 0,
             service_per_ms: CAPACITY_PER_MS,
             latency_ms,
-            is_fair: false,
+            fair_queue: None,
+            leader_refusal_count: 0,
             queue: VecDeque::new(),
             replies: VecDeque::new(),
             completions: Vec::new(),
@@ -95,25 +99,40 @@ impl Model {
     }
 
     fn advance_server(&mut self) {
-        let served_count = self.queue.len().min(self.service_per_ms as usize);
-        self.replies.extend(
-            self.queue.drain(..served_count).map(|address| (self.time_ms + self.latency_ms, address)),
-        );
-        while let Some((_, address)) = self.replies.pop_front_if(|(due_ms, _)| *due_ms <= self.time_ms) {
-            let reply = ShardReply::Done(codec::encode(&Ok::<_, RequestError>(())));
+        let mut served_count = 0;
+        while served_count < self.service_per_ms
+            && let Some((address, verdict)) = match &mut self.fair_queue {
+                Some(queue) => queue.pop_item(self.time_ms * 1000, |_| true),
+                None => self.queue.pop_front().map(|address| (address, Verdict::Serve)),
+            }
+        {
+            served_count += u64::from(verdict == Verdict::Serve);
+            self.leader_refusal_count += u64::from(verdict != Verdict::Serve);
+            self.replies.push_back((self.time_ms + self.latency_ms, address, verdict));
+        }
+        while let Some((_, address, verdict)) =
+            self.replies.pop_front_if(|(due_ms, ..)| *due_ms <= self.time_ms)
+        {
+            let result = match verdict {
+                Verdict::Serve => Ok(()),
+                _ => Err(RequestError::from(Unknown::new(UnknownReason::Overloaded, "from the model"))),
+            };
+            let reply = ShardReply::Done(codec::encode(&result));
             self.router.handle_local_reply(self.get_now(), address.token, reply);
         }
         self.router.handle_timeout(self.get_now());
         for output in self.router.take_outputs() {
             match output {
-                RouterOutput::Request(address, request)
-                    if self.is_fair && request.route.database == LIGHT_DATABASE =>
-                {
-                    self.queue.push_front(address)
-                }
-                RouterOutput::Request(address, _) => self.queue.push_back(address),
+                RouterOutput::Request(address, request) => match &mut self.fair_queue {
+                    Some(queue) => {
+                        let terms =
+                            Terms { cost_us: 100, size_bytes: 0, deadline_us: u64::MAX, is_refusable: true };
+                        queue.push_item(self.time_ms * 1000, request.get_flow(), address, terms);
+                    }
+                    None => self.queue.push_back(address),
+                },
                 RouterOutput::LeaderQuery(_) => {}
-                RouterOutput::Result(call, result) => {
+                RouterOutput::Result(call, result, credit_count) => {
                     let is_refused = !is_ok_result(&result);
                     assert!(
                         !is_refused
@@ -121,6 +140,7 @@ impl Model {
                         "the result is {:?}, expected an answer or Overloaded",
                         decode_result(&result)
                     );
+                    assert_eq!(credit_count == Some(0), is_refused, "credit_count is {credit_count:?}");
                     self.completions.push(Completion { call, end_ms: self.time_ms, is_refused });
                 }
                 _ => panic!("a single node sends no message"),
@@ -186,15 +206,28 @@ fn light_database_and_other_operations_pass_the_window_of_a_heavy_database() {
 }
 
 #[test]
-fn heavy_database_is_limited_although_a_light_one_bypasses_its_queue() {
-    let mut model = Model::new(1, 10);
-    model.is_fair = true;
-    model.run_load(3000, 2 * CAPACITY_PER_MS);
-    let interval_ms = model.run_load(5000, 2 * CAPACITY_PER_MS);
-    let delay_ms = model.find_max_delay_ms(&interval_ms);
-    assert!(delay_ms < 100, "delay_ms is {delay_ms}");
-    let mut refusals = model.completions.iter().filter(|completion| completion.is_refused);
-    assert!(refusals.all(|completion| completion.call.database == HEAVY_DATABASE));
+fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
+    for latency_ms in [10, 300] {
+        let mut model = Model::new(1, latency_ms);
+        model.advance_server();
+        model.fair_queue = Some(FairQueue::default());
+        let onset_ms = model.run_load(2000, 3 * CAPACITY_PER_MS);
+        model.leader_refusal_count = 0;
+        let overload_ms = model.run_load(5000, 3 * CAPACITY_PER_MS);
+        let (delay_ms, goodput_percent) =
+            (model.find_max_delay_ms(&overload_ms), model.compute_goodput_percent(&overload_ms));
+        let refusal_percent = 100 * model.leader_refusal_count / (5000 * CAPACITY_PER_MS);
+        assert!(
+            delay_ms < 40 && goodput_percent >= 95 && refusal_percent <= 5,
+            "delay_ms {delay_ms}, goodput_percent {goodput_percent}, refusal_percent {refusal_percent} with latency_ms {latency_ms}"
+        );
+        assert!(model.find_max_delay_ms(&onset_ms) < 500);
+        model.run_load(500, CAPACITY_PER_MS / 2);
+        let recovered_ms = model.run_load(2000, CAPACITY_PER_MS * 9 / 10);
+        assert_eq!(model.count_refusals(&recovered_ms), 0);
+        let mut refusals = model.completions.iter().filter(|completion| completion.is_refused);
+        assert!(refusals.all(|completion| completion.call.database == HEAVY_DATABASE));
+    }
 }
 
 #[test]

@@ -135,7 +135,7 @@ impl Network {
                                 .for_each(|message| self.send_message(node, address.node, message));
                         }
                     }
-                    RouterOutput::Result(caller, result) => {
+                    RouterOutput::Result(caller, result, _) => {
                         assert_eq!(self.results.insert(caller, (now.monotonic_us, result)), None);
                     }
                     RouterOutput::LeaderQuery(_) => {
@@ -335,12 +335,12 @@ fn request_for_a_moved_database_is_forwarded() {
 }
 
 #[test]
-fn requests_over_the_memory_bound_or_for_a_congested_link_are_refused() {
+fn requests_over_the_memory_bound_or_whose_reply_has_a_congested_link_are_refused() {
     let mut network = Network::new(RouterConfig { max_pending_bytes: 1, ..build_config() });
     network.submit_request(GATEWAY, 1, false);
     network.submit_request(GATEWAY, 2, false);
     network.run_for_ms(200);
-    network.get_router(GATEWAY).set_link_status(MEMBERS[1], RTT_US, true);
+    network.get_router(MEMBERS[1]).set_link_status(GATEWAY, RTT_US, true);
     network.submit_request(GATEWAY, 3, false);
     network.run_for_ms(200);
     assert_eq!(network.executed, [codec::encode(&1u64)]);
@@ -365,15 +365,20 @@ fn overloaded_database_leaves_memory_for_another() {
 }
 
 #[test]
-fn link_with_a_bottleneck_refuses_only_beyond_its_allowance() {
-    let mut network = Network::new(build_config());
+fn requests_beyond_the_allowance_of_a_link_wait_for_it_until_their_deadline() {
+    let mut network = Network::new(RouterConfig::default());
     network.get_router(GATEWAY).set_link_allowance(MEMBERS[0], Some(2 * codec::encode(&1u64).len()));
     (1..=3).for_each(|caller| network.submit_request(GATEWAY, caller, false));
+    network.run_for_ms(200);
+    assert_eq!(network.executed.len(), 2);
     network.get_router(GATEWAY).set_link_allowance(MEMBERS[0], None);
     network.submit_request(GATEWAY, 4, false);
     network.run_for_ms(200);
-    assert_eq!(network.executed, [1u64, 2, 4].map(|caller| codec::encode(&caller)));
-    assert_eq!(network.get_unknown_reason(3), UnknownReason::Overloaded);
+    assert_eq!(network.executed, [1u64, 2, 3, 4].map(|caller| codec::encode(&caller)));
+    network.get_router(GATEWAY).set_link_status(MEMBERS[0], RTT_US, true);
+    network.submit_request(GATEWAY, 5, false);
+    network.run_for_ms(TIMEOUT_US / 1000 + 100);
+    assert_eq!((network.executed.len(), network.get_unknown_reason(5)), (4, UnknownReason::Timeout));
 }
 
 #[test]

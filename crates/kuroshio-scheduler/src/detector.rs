@@ -12,6 +12,7 @@ const GROWTH_INTERVAL_COUNT: u32 = 3;
 const GROWTH_INTERVAL_US: u64 = 150_000;
 
 /// A period in which requests are served late.
+#[derive(Default)]
 struct Episode {
     last_sample_us: u64,
     interval_start_us: u64,
@@ -40,9 +41,7 @@ impl OverloadDetector {
             last_sample_us: now_us,
             interval_start_us: now_us,
             reference_count: backlog_count,
-            peak_count: 0,
-            has_overflowed: false,
-            growth_count: 0,
+            ..Episode::default()
         });
         episode.last_sample_us = now_us;
         episode.peak_count = episode.peak_count.max(backlog_count);
@@ -56,7 +55,16 @@ impl OverloadDetector {
         }
     }
 
-    /// Records that only a memory bound kept the backlog from growing.
+    /// Starts an overload at once.
+    pub(crate) fn record_overload(&mut self, now_us: u64) {
+        self.episode = Some(Episode {
+            last_sample_us: now_us,
+            growth_count: GROWTH_INTERVAL_COUNT,
+            ..Episode::default()
+        });
+    }
+
+    /// Records that only a memory bound or a deadline kept the backlog from growing.
     pub(crate) fn record_overflow(&mut self) {
         if let Some(episode) = &mut self.episode {
             episode.has_overflowed = true;

@@ -10,7 +10,7 @@ use std::hash::Hash;
 use crate::{DeterministicMap, OverloadDetector, TARGET_DELAY_US};
 
 /// The cost that a flow spends in one turn.
-const QUANTUM_US: i64 = 100;
+const QUANTUM_US: i64 = 20;
 /// The interval between two searches of all flows for items that will not be served.
 const SWEEP_INTERVAL_US: u64 = 10_000;
 
@@ -181,6 +181,11 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         (self.resume_us, self.detector) = (now_us, OverloadDetector::default());
     }
 
+    /// Records that another detector has found the resource overloaded, so that the backlog need not grow a second time.
+    pub fn record_overload(&mut self, now_us: u64) {
+        self.detector.record_overload(now_us);
+    }
+
     /// Removes all items, flow by flow.
     pub fn drain_items(&mut self) -> impl Iterator<Item = T> + use<K, T> {
         let Self { mut flows, turns, .. } = std::mem::take(self);
@@ -206,8 +211,11 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         } else if flow.balance_us <= 0 && verdict == Verdict::Serve {
             self.turns.rotate_left(1);
         }
-        if entry.terms.is_refusable && verdict != Verdict::Expire {
-            self.detector.record_delay(now_us, entry.get_delay_us(now_us, self.resume_us), self.item_count);
+        let delay_us = entry.get_delay_us(now_us, self.resume_us);
+        match verdict {
+            _ if !entry.terms.is_refusable || delay_us <= TARGET_DELAY_US => {}
+            Verdict::Expire => self.detector.record_overflow(),
+            Verdict::Serve | Verdict::Refuse => self.detector.record_delay(now_us, delay_us, self.item_count),
         }
         if self.is_empty() {
             self.detector.record_empty_queue();

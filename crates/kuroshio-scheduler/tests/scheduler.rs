@@ -195,3 +195,17 @@ fn refused_flow_is_admitted_as_fast_as_it_is_answered() {
     assert_eq!(count_admissions(&mut accounts, 1_000_000, HEAVY), 1000);
     assert_eq!(accounts.record_answer(1_000_000, &HEAVY), None);
 }
+
+#[test]
+fn backlog_that_only_deadlines_bound_counts_as_growing() {
+    let mut server = Server::default();
+    for time_ms in 0..1000 {
+        server.submit_requests(
+            HEAVY,
+            3 * CAPACITY_PER_MS,
+            Terms { deadline_us: (time_ms + 100) * 1000, ..TERMS },
+        );
+        server.run_load(1, 0);
+    }
+    assert!(server.find_max_delay_ms(&(600..1000), HEAVY) <= TARGET_DELAY_US / 1000 + 1);
+}

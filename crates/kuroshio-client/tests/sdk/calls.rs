@@ -11,7 +11,7 @@ use kuroshio_proto::{Operation, Response};
 use tokio::task::JoinHandle;
 use tonic::Status;
 
-use crate::mock_gateway::{MockCluster, build_commit, wait_until};
+use crate::mock_gateway::{MockCluster, NEVER, WAIT_TIMEOUT, build_commit, wait_until};
 
 pub fn spawn_commit(client: &Client) -> JoinHandle<CommitOutcome> {
     let database = client.get_database("game");
@@ -230,41 +230,36 @@ async fn retry_budget_bounds_the_attempts_under_overload() {
 }
 
 #[tokio::test]
-async fn overloaded_database_queues_its_calls_and_delays_no_other() {
+async fn overloaded_database_refuses_its_calls_before_their_deadline_and_delays_no_other() {
+    const CALL_COUNT: u64 = 10_000;
     let mut cluster = MockCluster::start(1, None);
-    let client = cluster.connect_client(|config| config.min_retries_per_s = 0).await;
+    let client = cluster.connect_client(|config| config.total_timeout = NEVER).await;
     let first_call = spawn_commit(&client);
     let first_attempt = cluster.receive_attempt().await;
-    // Refusals spend the whole retry budget, so that afterwards only an answer releases a call.
-    let mut calls: Vec<_> = (0..10_000).map(|_| spawn_commit(&client)).collect();
-    wait_until("the calls have started", async || client.get_metrics().call_count == 10_001).await;
-    for _ in 0..20_000 {
-        cluster.receive_attempt().await.send_unknown(UnknownReason::Overloaded);
-    }
-    wait_until("the calls are refused", async || client.get_metrics().refusal_count == 20_000).await;
-    calls.push(spawn_commit(&client));
-    wait_until("the calls have started", async || client.get_metrics().call_count == 10_002).await;
-
-    let other = client.get_database("other");
-    let other_call = tokio::spawn(async move { other.commit(BundleBuilder::new()).await });
-    cluster.receive_attempt().await.send_commit(1);
-    assert_eq!(other_call.await.unwrap(), CommitOutcome::Committed(build_commit(1)));
-    assert_eq!(client.get_metrics().attempt_count, 20_002);
-
-    // An eventual read of the same database does not wait for the commits either.
-    let request = ReadRequest {
-        keys: vec![key!["gold"]],
-        consistency: Consistency::Eventual,
-        ..ReadRequest::default()
+    let Operation::Commit { bundle: refused_bundle, .. } = first_attempt.operation.clone() else {
+        panic!("expected a commit")
     };
-    let (database, expected_operation) = (client.get_database("game"), Operation::Read(request.clone()));
-    let _read_call = tokio::spawn(async move { database.read(request).await });
-    assert_eq!(cluster.receive_attempt().await.operation, expected_operation);
+    first_attempt.send_credit_refusal();
+    cluster.answer_attempts(move |attempt| match &attempt.operation {
+        Operation::Commit { bundle, .. } if *bundle == refused_bundle => attempt.send_credit_refusal(),
+        Operation::Commit { .. } => attempt.send_commit(1),
+        _ => attempt.send_unknown(UnknownReason::DatabaseNotFound),
+    });
+    wait_until("the call is refused", async || client.get_metrics().refusal_count > 0).await;
+    let calls: Vec<_> = (0..CALL_COUNT).map(|_| spawn_commit(&client)).collect();
+    wait_until("the calls have started", async || client.get_metrics().call_count == CALL_COUNT + 1).await;
 
-    cluster.answer_attempts(|attempt| attempt.send_commit(2));
-    first_attempt.send_commit(2);
-    for outcome in join_all(calls.into_iter().chain([first_call])).await {
-        assert_eq!(outcome.unwrap(), CommitOutcome::Committed(build_commit(2)));
+    let outcome = client.get_database("other").commit(BundleBuilder::new()).await;
+    assert_eq!(outcome, CommitOutcome::Committed(build_commit(1)));
+    // The reads of the same database do not wait for the commits either.
+    for consistency in [Consistency::Eventual, Consistency::Strong] {
+        let request = ReadRequest { keys: vec![key!["gold"]], consistency, ..ReadRequest::default() };
+        let result = client.get_database("game").read(request).await;
+        assert_eq!(result, Err(Unknown::new(UnknownReason::DatabaseNotFound, "from the mock").into()));
+    }
+    let outcomes = join_all(calls.into_iter().chain([first_call]));
+    for outcome in tokio::time::timeout(WAIT_TIMEOUT, outcomes).await.unwrap() {
+        assert_eq!(get_unknown_reason(outcome.unwrap()), UnknownReason::Overloaded);
     }
 }
 

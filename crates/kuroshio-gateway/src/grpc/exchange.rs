@@ -1,6 +1,7 @@
 //! The messages of the batching stream, around an [`Exchange`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -8,7 +9,7 @@ use kuroshio_grpc::{RequestBatch, convert_to_status, decode_stream_request, v1};
 use kuroshio_proto::Unknown;
 use tonic::{Status, Streaming};
 
-use crate::service::exchange::{Call, EncodedCall, Exchange, Reply, ReplyBatch};
+use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
 use crate::service::{Reservation, Service, Session};
 
 /// An encoded [`v1::StreamRequest`].
@@ -31,12 +32,20 @@ pub fn open_exchange(
     session: Session,
     batches: Streaming<RequestBatch>,
 ) -> impl Stream<Item = Result<(v1::ReplyBatch, Reservation), Status>> {
-    Exchange::new(service, session, batches.map_ok(|batch| batch.requests).boxed()).map_ok(convert_replies)
+    Exchange::new(service, session, batches.map_ok(convert_requests).boxed()).map_ok(convert_replies)
+}
+
+fn convert_requests(RequestBatch { requests, timeout_ms }: RequestBatch) -> CallBatch<Bytes> {
+    CallBatch {
+        calls: requests,
+        timeout: timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into())),
+    }
 }
 
 fn convert_replies(batch: ReplyBatch) -> (v1::ReplyBatch, Reservation) {
     let convert_reply = |reply: Reply| v1::StreamReply {
         preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
+        credit_count: reply.credit_count.map(u32::from),
         ..v1::StreamReply::new(reply.client_tag, reply.result)
     };
     let replies = batch.replies.into_iter().map(convert_reply).collect();

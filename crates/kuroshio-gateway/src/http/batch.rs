@@ -23,7 +23,7 @@ use super::data::{OutcomeRequest, require_request_id};
 use super::extract::parse_body;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::UNBUFFERED_HEADER;
-use crate::service::exchange::{Call, EncodedCall, Exchange, Reply};
+use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply};
 use crate::service::{Reservation, Service, Session};
 
 const MAX_CALL_COUNT: usize = 1024;
@@ -40,7 +40,11 @@ pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, bo
         parse_body(&service, &session, body, parse_batch).await.map_err(HttpError::into_unknown)?;
     // The exchange reserves each call until it is answered, so a slow call holds no memory of the others.
     reservation.resize_to(writer.get_size_bytes())?;
-    let mut exchange = Exchange::<Call>::new(service, session, stream::iter([Ok(calls)]).boxed());
+    let mut exchange = Exchange::<Call>::new(
+        service,
+        session,
+        stream::iter([Ok(CallBatch { calls, timeout: None })]).boxed(),
+    );
     // The head waits for the first replies or the first heartbeat, so that they share a packet.
     let first_batch = exchange.next().await.expect("the exchange answers each call, and there is one")?;
     let first_chunk = match first_batch.replies.is_empty() {
@@ -188,6 +192,7 @@ fn write_reply(reply: &Reply, ranges: &[RangeRead], output: &mut Vec<u8>) {
             object.add_field("index", &reply.client_tag);
             object.add_field("status_code", &u32::from(status_code));
             object.add_optional_field("preferred_gateway", &reply.preferred_gateway.map(|node| node.0));
+            object.add_optional_field("credit_count", &reply.credit_count.map(u32::from));
             object.add_field("body", body);
         });
         output.push(b'\n');

@@ -22,12 +22,12 @@ use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
     RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
 };
-use kuroshio_routing::{ResultSink, Submission};
+use kuroshio_routing::{Delivery, ResultSink, Submission};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, Sleep, interval, sleep};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
-use super::query::{bind_read, can_be_large, is_probably_large};
+use super::query::{QueryAttempts, bind_read, build_read_operation, can_be_large, is_probably_large};
 use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
 use super::{FeedPage, Reservation, Service, Session, get_required_access};
 
@@ -66,11 +66,13 @@ pub struct Reply {
     pub client_tag: u64,
     pub result: OperationResult,
     pub preferred_gateway: Option<NodeId>,
+    /// See [`Delivery::credit_count`].
+    pub credit_count: Option<u8>,
 }
 
 impl Reply {
     pub fn new_refusal(client_tag: u64, error: impl Into<RequestError>) -> Self {
-        Self { client_tag, result: Err(error.into()), preferred_gateway: None }
+        Self { client_tag, result: Err(error.into()), preferred_gateway: None, credit_count: None }
     }
 }
 
@@ -93,7 +95,14 @@ enum Dispatch {
     Feed(Box<(String, ChangesRequest)>),
 }
 
-type CallBatches<C> = BoxStream<'static, Result<Vec<C>, <C as EncodedCall>::Error>>;
+/// The calls that a client sent together.
+pub struct CallBatch<C> {
+    pub calls: Vec<C>,
+    /// The time after which the client waits for none of them.
+    pub timeout: Option<Duration>,
+}
+
+type CallBatches<C> = BoxStream<'static, Result<CallBatch<C>, <C as EncodedCall>::Error>>;
 
 pub struct Exchange<C: EncodedCall> {
     service: Arc<Service>,
@@ -146,16 +155,16 @@ impl<C: EncodedCall> Exchange<C> {
         Ok(false)
     }
 
-    fn handle_batch(&mut self, batch: Vec<C>) -> Result<(), C::Error> {
-        self.work_count += batch.len() + 1;
+    fn handle_batch(&mut self, CallBatch { calls, timeout }: CallBatch<C>) -> Result<(), C::Error> {
+        self.work_count += calls.len() + 1;
         if self.queue.count_unanswered() == 0 {
             self.restart_heartbeat_timer();
         }
         let affinity = self.service.cluster.get_gateway_affinity();
         self.local_gateway = affinity.as_ref().and_then(|affinity| affinity.get_local_gateway());
-        let mut pending_requests = Vec::with_capacity(batch.len());
-        let mut dispatches = Vec::with_capacity(batch.len());
-        for encoded_call in batch {
+        let mut pending_requests = Vec::with_capacity(calls.len());
+        let mut dispatches = Vec::with_capacity(calls.len());
+        for encoded_call in calls {
             let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
             match request.map_err(RequestError::from).and_then(|request| self.plan_dispatch(request)) {
                 Ok(dispatch) => {
@@ -178,6 +187,7 @@ impl<C: EncodedCall> Exchange<C> {
                         client_tag,
                         size_bytes,
                         preferred_gateway,
+                        credit_count: None,
                         small_read,
                     });
                     dispatches.push(dispatch);
@@ -185,8 +195,9 @@ impl<C: EncodedCall> Exchange<C> {
                 Err(error) => self.refusals.push(Reply::new_refusal(client_tag, error)),
             }
         }
+        let timeout = timeout.unwrap_or(Duration::MAX).min(self.service.request_timeout);
         match self.queue.admit_requests(&mut pending_requests) {
-            Ok(tags) => self.dispatch_requests(tags, dispatches),
+            Ok(tags) => self.dispatch_requests(tags, dispatches, timeout),
             Err(refusal) => self.refusals.extend(
                 pending_requests
                     .iter()
@@ -219,13 +230,13 @@ impl<C: EncodedCall> Exchange<C> {
         })
     }
 
-    fn dispatch_requests(&mut self, tags: Vec<u64>, dispatches: Vec<Dispatch>) {
+    fn dispatch_requests(&mut self, tags: Vec<u64>, dispatches: Vec<Dispatch>, timeout: Duration) {
         while self.tasks.try_join_next().is_some() {}
         let mut submissions = Vec::with_capacity(tags.len());
         let mut unresolved_operations = BTreeMap::<_, Vec<_>>::new();
         for (tag, dispatch) in tags.into_iter().zip(dispatches) {
             match dispatch {
-                Dispatch::Read(request) => self.spawn_read(tag, request.0, request.1),
+                Dispatch::Read(request) => self.spawn_read(tag, request.0, request.1, timeout),
                 Dispatch::Routed(request) | Dispatch::SmallRead(request) => {
                     submissions.push(Submission { tag, request })
                 }
@@ -237,14 +248,10 @@ impl<C: EncodedCall> Exchange<C> {
             }
         }
         if !submissions.is_empty() {
-            self.service.cluster.submit_requests(
-                submissions,
-                self.service.request_timeout,
-                self.queue.clone(),
-            );
+            self.service.cluster.submit_requests(submissions, timeout, self.queue.clone());
         }
         for (name, operations) in unresolved_operations {
-            self.spawn_resolution(name, operations);
+            self.spawn_resolution(name, operations, timeout);
         }
     }
 
@@ -255,22 +262,26 @@ impl<C: EncodedCall> Exchange<C> {
             let result = service.poll_changes(session, &name, request).await;
             match result.map(FeedPage::into_response) {
                 Ok((page, reservation)) => {
-                    queue.deliver_result(tag, Ok(Response::Changes(page)), reservation)
+                    queue.deliver_result(tag, Ok(Response::Changes(page)), None, reservation)
                 }
-                Err(error) => queue.deliver_result(tag, Err(error), reservation),
+                Err(error) => queue.deliver_result(tag, Err(error), None, reservation),
             }
         });
     }
 
-    fn spawn_read(&mut self, tag: u64, name: String, request: ReadRequest) {
+    fn spawn_read(&mut self, tag: u64, name: String, request: ReadRequest, timeout: Duration) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         let mut reservation = service.create_reservation(&self.session);
         self.tasks.spawn(async move {
-            let read = async {
-                let database = service.resolve_database(&session, &name, Access::Read).await?;
-                service.read_entries(&database, request, &mut reservation).await.map(Response::Read)
+            let database = match service.resolve_database(&session, &name, Access::Read).await {
+                Ok(database) => database,
+                Err(error) => return queue.deliver_result(tag, Err(error), None, reservation),
             };
-            queue.deliver_result(tag, read.await, reservation);
+            let mut attempts = QueryAttempts::new(database.route, timeout);
+            let result = service
+                .run_query(&mut attempts, build_read_operation(&database, request), &mut reservation)
+                .await;
+            queue.deliver_result(tag, result, attempts.credit_count, reservation);
         });
     }
 
@@ -281,12 +292,13 @@ impl<C: EncodedCall> Exchange<C> {
         let operation = codec::decode(&request.operation).expect("this gateway encoded the operation");
         let mut reservation = service.create_reservation(&self.session);
         self.tasks.spawn(async move {
-            let result = service.fetch_large_result(route, operation, &mut reservation).await;
-            queue.deliver_result(tag, result, reservation);
+            let mut attempts = QueryAttempts::new(route, service.request_timeout);
+            let result = service.fetch_large_result(&mut attempts, operation, &mut reservation).await;
+            queue.deliver_result(tag, result, attempts.credit_count, reservation);
         });
     }
 
-    fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation)>) {
+    fn spawn_resolution(&mut self, name: String, operations: Vec<(u64, Operation)>, timeout: Duration) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         self.tasks.spawn(async move {
             match service.resolve_database(&session, &name, Access::Read).await {
@@ -296,11 +308,13 @@ impl<C: EncodedCall> Exchange<C> {
                         request: ShardRequest::new(record.route, &operation),
                     };
                     let submissions = operations.into_iter().map(build_submission).collect();
-                    service.cluster.submit_requests(submissions, service.request_timeout, queue);
+                    service.cluster.submit_requests(submissions, timeout, queue);
                 }
                 Err(error) => {
                     let result = codec::encode::<OperationResult>(&Err(error));
-                    queue.deliver_results(operations.iter().map(|(tag, _)| (*tag, result.clone())).collect());
+                    queue.deliver_results(
+                        operations.iter().map(|(tag, _)| Delivery::new(*tag, result.clone())).collect(),
+                    );
                 }
             }
         });
@@ -316,6 +330,7 @@ impl<C: EncodedCall> Exchange<C> {
             client_tag: request.client_tag,
             result: result.into_result(),
             preferred_gateway: request.preferred_gateway,
+            credit_count: request.credit_count,
         }));
         (replies, reservation)
     }

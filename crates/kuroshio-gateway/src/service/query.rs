@@ -52,6 +52,21 @@ impl WaitQueues {
     }
 }
 
+/// What the one or two attempts of a query have in common.
+pub struct QueryAttempts {
+    route: FencedRoute,
+    timeout: Duration,
+    /// The credits that the latest attempt returned.
+    pub credit_count: Option<u8>,
+}
+
+impl QueryAttempts {
+    /// Each attempt goes to `route`, and may take `timeout`.
+    pub fn new(route: FencedRoute, timeout: Duration) -> Self {
+        Self { route, timeout, credit_count: None }
+    }
+}
+
 /// Returns whether `request` should reserve memory before its first attempt.
 pub fn is_probably_large(request: &ReadRequest) -> bool {
     request.count_max_entries() >= LARGE_READ_ENTRY_COUNT
@@ -67,6 +82,12 @@ pub fn bind_read(database: &AuthorizedDatabase, request: ReadRequest) -> ReadReq
     ReadRequest { min_revision: database.min_revision, ..request }
 }
 
+/// Returns the first attempt of `request`.
+pub fn build_read_operation(database: &AuthorizedDatabase, request: ReadRequest) -> Operation {
+    let request = bind_read(database, request);
+    if can_be_large(&request) { Operation::SmallRead(request) } else { Operation::Read(request) }
+}
+
 impl Service {
     /// Validates and performs a read. Afterwards `reservation` has the size of the result.
     pub async fn read_entries(
@@ -76,10 +97,8 @@ impl Service {
         reservation: &mut Reservation,
     ) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
-        let request = bind_read(database, request);
-        let operation =
-            if can_be_large(&request) { Operation::SmallRead(request) } else { Operation::Read(request) };
-        match self.run_query(database.route, operation, reservation).await? {
+        let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
+        match self.run_query(&mut attempts, build_read_operation(database, request), reservation).await? {
             Response::Read(response) => Ok(response),
             _ => Err(describe_unexpected_response("a read result")),
         }
@@ -93,15 +112,24 @@ impl Service {
         reservation: &mut Reservation,
     ) -> Result<ChangesResponse, RequestError> {
         let request = ChangesRequest { min_revision: database.min_revision, ..request };
-        match self.run_query(database.route, Operation::SmallChanges(request), reservation).await? {
+        let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
+        match self.run_query(&mut attempts, Operation::SmallChanges(request), reservation).await? {
             Response::Changes(response) => Ok(response),
             _ => Err(describe_unexpected_response("a page of changes")),
         }
     }
 
-    async fn run_query(
+    async fn send_attempt(&self, attempts: &mut QueryAttempts, operation: &Operation) -> OperationResult {
+        let (result, credit_count) =
+            self.cluster.call_with_credits(attempts.route, operation, attempts.timeout).await;
+        attempts.credit_count = credit_count;
+        result
+    }
+
+    /// Performs a validated query. Afterwards `reservation` has the size of the result.
+    pub async fn run_query(
         &self,
-        route: FencedRoute,
+        attempts: &mut QueryAttempts,
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
@@ -117,10 +145,10 @@ impl Service {
             && budget.get_reserved_bytes() + max_result_bytes <= budget.get_max_bytes() / SPECULATIVE_DIVISOR
             && reservation.resize_to_bulk(max_result_bytes).is_ok()
         {
-            return self.fetch_reserved_result(route, operation, reservation).await;
+            return self.fetch_reserved_result(attempts, operation, reservation).await;
         }
-        match self.cluster.call_operation(route, &operation, self.request_timeout).await? {
-            Response::ResultTooLarge => self.fetch_large_result(route, operation, reservation).await,
+        match self.send_attempt(attempts, &operation).await? {
+            Response::ResultTooLarge => self.fetch_large_result(attempts, operation, reservation).await,
             response => fit_reservation(reservation, response),
         }
     }
@@ -128,12 +156,12 @@ impl Service {
     /// Repeats an `operation` that was answered with `ResultTooLarge`, once `reservation` covers its result.
     pub async fn fetch_large_result(
         &self,
-        route: FencedRoute,
+        attempts: &mut QueryAttempts,
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
         self.reserve_result(reservation, get_max_result_bytes(&operation)).await?;
-        self.fetch_reserved_result(route, operation, reservation).await
+        self.fetch_reserved_result(attempts, operation, reservation).await
     }
 
     /// Resizes `reservation` for a result of `size_bytes`. A large one waits for the memory.
@@ -152,7 +180,7 @@ impl Service {
 
     pub(super) async fn fetch_reserved_result(
         &self,
-        route: FencedRoute,
+        attempts: &mut QueryAttempts,
         operation: Operation,
         reservation: &mut Reservation,
     ) -> OperationResult {
@@ -161,10 +189,7 @@ impl Service {
             Operation::SmallChanges(request) => Operation::Changes(ChangesRequest { wait_ms: 0, ..request }),
             operation => operation,
         };
-        fit_reservation(
-            reservation,
-            self.cluster.call_operation(route, &operation, self.request_timeout).await?,
-        )
+        fit_reservation(reservation, self.send_attempt(attempts, &operation).await?)
     }
 }
 

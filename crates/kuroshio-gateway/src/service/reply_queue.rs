@@ -9,7 +9,7 @@ use std::task::Waker;
 use bytes::Bytes;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
-use kuroshio_routing::{ResultSink, decode_result};
+use kuroshio_routing::{Delivery, ResultSink, decode_result};
 use parking_lot::Mutex;
 use slab::Slab;
 
@@ -35,6 +35,8 @@ pub struct PendingRequest {
     pub size_bytes: usize,
     /// The hint that its reply carries.
     pub preferred_gateway: Option<NodeId>,
+    /// The credits that its result returns.
+    pub credit_count: Option<u8>,
     /// A `SmallRead`, which is repeated if its result is too large.
     pub small_read: Option<Box<ShardRequest>>,
 }
@@ -141,7 +143,13 @@ impl ReplyQueue {
     }
 
     /// Delivers the `result` of a task, whose memory `reservation` covers.
-    pub fn deliver_result(&self, tag: u64, result: OperationResult, mut reservation: Reservation) {
+    pub fn deliver_result(
+        &self,
+        tag: u64,
+        result: OperationResult,
+        credit_count: Option<u8>,
+        mut reservation: Reservation,
+    ) {
         if result.is_err() {
             reservation.release_bytes(reservation.get_size_bytes());
         }
@@ -151,7 +159,11 @@ impl ReplyQueue {
                 (state.pending_requests.remove(tag as usize), reservation.get_size_bytes());
             state.reservation.merge_from(reservation);
             state.reservation.release_bytes(request.size_bytes);
-            state.push_result(request, QueuedResult::Decoded(Box::new(result)), size_bytes);
+            state.push_result(
+                PendingRequest { credit_count, ..request },
+                QueuedResult::Decoded(Box::new(result)),
+                size_bytes,
+            );
         });
     }
 
@@ -188,11 +200,11 @@ fn is_result_too_large(result: &[u8]) -> bool {
 }
 
 impl ResultSink for ReplyQueue {
-    fn deliver_results(&self, results: Vec<(u64, Bytes)>) {
+    fn deliver_results(&self, results: Vec<Delivery>) {
         self.update_state(|state| {
             // Small results take over the memory of their requests, with one update of the shared budget.
             let (mut released_bytes, mut forced_bytes) = (0, 0);
-            for (tag, mut result) in results {
+            for Delivery { tag, mut result, credit_count } in results {
                 if is_result_too_large(&result)
                     && let Some(read) = state.pending_requests[tag as usize].small_read.take()
                 {
@@ -212,7 +224,11 @@ impl ResultSink for ReplyQueue {
                 released_bytes += request.size_bytes;
                 forced_bytes += RESULT_OVERHEAD_BYTES;
                 let size_bytes = result.len() + RESULT_OVERHEAD_BYTES;
-                state.push_result(request, QueuedResult::Encoded(result), size_bytes);
+                state.push_result(
+                    PendingRequest { credit_count, ..request },
+                    QueuedResult::Encoded(result),
+                    size_bytes,
+                );
             }
             match released_bytes.checked_sub(forced_bytes) {
                 Some(size_bytes) => state.reservation.release_bytes(size_bytes),

@@ -12,7 +12,7 @@ use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, Operation, RequestError, Response};
 
 use super::feed_tail::SharedEvent;
-use super::query::{WaitQueues, fit_reservation, get_max_result_bytes};
+use super::query::{QueryAttempts, WaitQueues, fit_reservation, get_max_result_bytes};
 use super::{FeedPage, Service, Session, describe_unexpected_response};
 
 /// A page of several events takes at most one part in this many of the memory that its token may still reserve.
@@ -89,7 +89,8 @@ impl StreamPager {
             && get_max_result_bytes(&large_operation) <= reservation.get_free_bulk_bytes() / 2
             && reservation.resize_to_bulk(get_max_result_bytes(&large_operation)).is_ok();
         let response = if is_reserved {
-            service.fetch_reserved_result(database.route, large_operation, &mut reservation).await?
+            let mut attempts = QueryAttempts::new(database.route, service.request_timeout);
+            service.fetch_reserved_result(&mut attempts, large_operation, &mut reservation).await?
         } else {
             limit = compute_limit(max_page_bytes.min(SMALL_RESULT_BYTES / 4 * 3));
             let operation = Operation::SmallChanges(build_request(limit));

@@ -37,6 +37,7 @@ impl Fixture {
     pub async fn open_stream(&mut self, token: &str) -> RawStream {
         let (batches, receiver) = unbounded();
         RawStream {
+            timeout_ms: None,
             batches,
             replies: self.stub.exchange(authorize_request(token, receiver)).await.unwrap().into_inner(),
         }
@@ -44,6 +45,7 @@ impl Fixture {
 }
 
 pub struct RawStream {
+    timeout_ms: Option<u32>,
     batches: UnboundedSender<RequestBatch>,
     replies: Streaming<v1::ReplyBatch>,
 }
@@ -57,7 +59,10 @@ impl RawStream {
         let encode_request =
             |(tag, operation)| v1::StreamRequest { tag, operation: Some(operation) }.encode_to_vec().into();
         self.batches
-            .unbounded_send(RequestBatch { requests: (0..).zip(operations).map(encode_request).collect() })
+            .unbounded_send(RequestBatch {
+                requests: (0..).zip(operations).map(encode_request).collect(),
+                timeout_ms: self.timeout_ms,
+            })
             .is_ok()
     }
 
@@ -372,4 +377,32 @@ async fn queries_of_every_protocol_carry_the_revision_of_the_database() {
     let min_revisions: Vec<_> =
         gateway.cluster.state.lock().operations.iter().filter_map(get_min_revision).collect();
     assert_eq!(min_revisions, [1_000_000_001; 7]);
+}
+
+#[tokio::test]
+async fn stream_passes_the_timeout_to_the_router_and_returns_its_credits() {
+    let mut fixture = Fixture::start(GatewayLimits::default()).await;
+    let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
+    let max_timeout = GatewayLimits::default().request_timeout;
+    for (timeout_ms, credit_count, expected_timeout) in [
+        (Some(700), Some(2), Duration::from_millis(700)),
+        (Some(u32::MAX), Some(0), max_timeout),
+        (None, None, max_timeout),
+    ] {
+        fixture.gateway.cluster.state.lock().timeouts.clear();
+        (stream.timeout_ms, fixture.gateway.cluster.state.lock().credit_count) = (timeout_ms, credit_count);
+        // The number of keys selects how a read reserves memory.
+        let reads = [1, 10, 200_u32].map(|key_count| {
+            Operation::Read(build_read("game", (0..key_count).map(|index| key![index]).collect()))
+        });
+        stream
+            .send_batch(reads.into_iter().chain([Operation::Commit(build_commit("game", build_addition()))]));
+        let mut credit_counts = Vec::new();
+        while credit_counts.len() < 4 {
+            let batch = stream.replies.message().await.unwrap().unwrap();
+            credit_counts.extend(batch.replies.iter().map(|reply| reply.credit_count));
+        }
+        assert_eq!(credit_counts, [credit_count.map(u32::from); 4]);
+        assert_eq!(fixture.gateway.cluster.state.lock().timeouts, [expected_timeout; 4]);
+    }
 }

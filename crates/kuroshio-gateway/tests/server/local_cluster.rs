@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use kuroshio_pipeline::{Applier, NodeBudget, Pipeline, PipelineConfig};
 use kuroshio_proto::*;
-use kuroshio_routing::{ClusterClient, ResultSink, Submission};
+use kuroshio_routing::{ClusterClient, Delivery, ResultSink, Submission};
 use kuroshio_storage::{MemoryStore, StateStore, WriteBatch};
 use parking_lot::Mutex;
 
@@ -18,6 +18,10 @@ const TERM: u64 = 1;
 
 #[derive(Default)]
 pub struct ClusterState {
+    /// The credits that each result returns.
+    pub credit_count: Option<u8>,
+    /// The timeout of each element of `operations`.
+    pub timeouts: Vec<Duration>,
     /// Every operation that the gateway has sent to a tenant database.
     pub operations: Vec<Operation>,
     /// Each element replaces the reply to one commit to a tenant database, which takes effect all the same.
@@ -32,6 +36,7 @@ pub struct ClusterState {
 }
 
 struct Waiter {
+    credit_count: Option<u8>,
     tag: u64,
     sink: Arc<dyn ResultSink>,
     failure: Option<UnknownReason>,
@@ -58,7 +63,11 @@ impl LocalCluster {
     pub fn set_paused(&self, is_paused: bool) {
         let held_results = std::mem::replace(&mut self.state.lock().held_results, is_paused.then(Vec::new));
         for (waiter, result) in held_results.into_iter().flatten() {
-            waiter.sink.deliver_results(vec![(waiter.tag, result)]);
+            waiter.sink.deliver_results(vec![Delivery {
+                tag: waiter.tag,
+                result,
+                credit_count: waiter.credit_count,
+            }]);
         }
     }
 
@@ -82,7 +91,11 @@ impl LocalCluster {
                 let result = waiter.failure.map_or(result, encode_failure);
                 match held_results {
                     Some(held_results) if waiter.is_tenant => held_results.push((waiter, result)),
-                    _ => waiter.sink.deliver_results(vec![(waiter.tag, result)]),
+                    _ => waiter.sink.deliver_results(vec![Delivery {
+                        tag: waiter.tag,
+                        result,
+                        credit_count: waiter.credit_count,
+                    }]),
                 }
             }
         }
@@ -114,7 +127,7 @@ fn advance_pipeline(
 }
 
 impl ClusterClient for LocalCluster {
-    fn submit_requests(&self, submissions: Vec<Submission>, _: Duration, sink: Arc<dyn ResultSink>) {
+    fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>) {
         let (state, now) = (&mut *self.state.lock(), self.read_clock());
         for Submission { tag, request } in submissions {
             let Route { shard, database } = request.route;
@@ -122,12 +135,19 @@ impl ClusterClient for LocalCluster {
             let mut failure = None;
             if !database.is_system() {
                 state.operations.push(operation.clone());
+                state.timeouts.push(timeout);
                 failure = state.commit_failures.pop_if(|_| matches!(operation, Operation::Commit { .. }));
             }
             state.next_token += 1;
             state.waiters.insert(
                 state.next_token,
-                Waiter { tag, sink: sink.clone(), failure, is_tenant: !database.is_system() },
+                Waiter {
+                    credit_count: state.credit_count,
+                    tag,
+                    sink: sink.clone(),
+                    failure,
+                    is_tenant: !database.is_system(),
+                },
             );
             if state.drops_long_polls && !database.is_system() && request.wait_ms > 0 {
                 continue;

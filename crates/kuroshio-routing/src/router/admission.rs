@@ -1,18 +1,12 @@
 //! Accepts or refuses new requests, and accounts for the memory of the pending ones.
 
+use bytes::Bytes;
 use kuroshio_budget::compute_share_index;
-use kuroshio_proto::{Now, ReplyAddress, ShardRequest, UnknownReason};
+use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardRequest, UnknownReason};
 
-use super::window::Completion;
+use super::scheduling::{CREDIT_REFUSAL, is_scheduled};
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, encode_unknown};
 use crate::message::{Header, Relay};
-
-/// The memory of a pending request beyond its operation.
-const PENDING_OVERHEAD_BYTES: usize = 256;
-
-pub(super) fn get_memory_bytes(request: &ShardRequest) -> usize {
-    request.operation.len() + PENDING_OVERHEAD_BYTES
-}
 
 pub(super) fn get_share_index(request: &ShardRequest) -> usize {
     compute_share_index(request.route.database.0)
@@ -57,46 +51,40 @@ impl<C> Router<C> {
         hop_count: u8,
     ) {
         let target = self.choose_target(request.route.shard, request.allows_follower, 0);
-        let gateway = if let Origin::Gateway(address) = origin { Some(address.node) } else { None };
-        let ingress = if let Target::Ingress(peer) = target { Some(peer) } else { None };
-        let congested_peer = gateway.into_iter().chain(ingress).find(|&peer| {
-            let state = self.ingresses.get_peer(peer);
-            state.is_congested || (ingress == Some(peer) && state.allowance_bytes == Some(0))
-        });
         let share_bytes = self.share_bytes[get_share_index(&request)];
-        let refusal = match congested_peer {
-            _ if self.pending_bytes + share_bytes / 2 >= self.config.max_pending_bytes => Some(format!(
+        if self.pending_bytes + share_bytes / 2 >= self.config.max_pending_bytes {
+            let message = format!(
                 "node {} holds {} bytes of pending requests, and the database's {share_bytes} are its whole \
                  share of max_pending_bytes {}",
                 self.node, self.pending_bytes, self.config.max_pending_bytes
-            )),
-            Some(peer) => Some(format!("the link from node {} to node {peer} is congested", self.node)),
-            None => None,
-        };
-        if let Some(message) = refusal {
-            return self.refuse_request(origin, message);
+            );
+            // A gateway must not take the backlog of a failover for an overload of the database.
+            let reason =
+                if target == Target::Parked { UnknownReason::Unavailable } else { UnknownReason::Overloaded };
+            return self.refuse_request(origin, reason, message);
         }
-        let permit = match origin {
-            Origin::Gateway(_) => None,
-            Origin::Caller(_) => match self.windows.acquire_permit(now_us, &request) {
-                Ok(permit) => permit,
-                Err(refusal) => {
-                    self.metrics.shed_count += 1;
-                    return self.deliver_result(origin, None, refusal);
-                }
-            },
-        };
+        if let Origin::Gateway(ReplyAddress { node, .. }) = origin
+            && self.ingresses.get_peer(node).is_congested
+        {
+            let message = format!("the link from node {} to node {node} is congested", self.node);
+            return self.refuse_request(origin, UnknownReason::Overloaded, message);
+        }
+        let is_scheduled = is_scheduled(&origin, &request);
+        if is_scheduled && !self.credits.try_spend_credit(now_us, &request.get_flow()) {
+            self.metrics.shed_count += 1;
+            return self.deliver_result(origin, None, CREDIT_REFUSAL.clone(), Some(0));
+        }
         let token = self.next_token;
         self.next_token += 1;
-        self.pending_bytes += get_memory_bytes(&request);
-        self.share_bytes[get_share_index(&request)] += get_memory_bytes(&request);
+        self.pending_bytes += request.get_memory_bytes();
+        self.share_bytes[get_share_index(&request)] += request.get_memory_bytes();
         self.retry_budget.record_request(request.operation.len());
         let deadline_us = now_us + timeout_us;
         let (send_count, resend_at_us, check_at_us) = (0, 0, u64::MAX);
         let pending = Pending {
             origin,
             request,
-            permit,
+            permit: None,
             hop_count,
             deadline_us,
             target,
@@ -104,27 +92,24 @@ impl<C> Router<C> {
             resend_at_us,
             check_at_us,
         };
+        if is_scheduled {
+            return self.schedule_request(now_us, token, pending);
+        }
         self.pending.insert(token, pending);
         self.transmit_request(now_us, token, target);
     }
 
-    pub(super) fn refuse_request(&mut self, origin: Origin<C>, message: String) {
+    fn refuse_request(&mut self, origin: Origin<C>, reason: UnknownReason, message: String) {
         self.metrics.refused_count += 1;
-        self.deliver_result(origin, None, encode_unknown(UnknownReason::Overloaded, message));
+        self.deliver_result(origin, None, encode_unknown(reason, message), None);
     }
 
-    pub(super) fn remove_request(
-        &mut self,
-        now_us: u64,
-        token: u64,
-        completion: Completion,
-    ) -> Option<Pending<C>> {
-        let mut pending = self.pending.remove(&token)?;
-        if let Some(permit) = pending.permit.take() {
-            self.windows.release_permit(now_us, permit, completion);
-        }
-        self.pending_bytes -= get_memory_bytes(&pending.request);
-        self.share_bytes[get_share_index(&pending.request)] -= get_memory_bytes(&pending.request);
-        Some(pending)
+    /// Removes the pending request `token`, and returns `result` to its origin.
+    pub(super) fn finish_request(&mut self, now_us: u64, token: u64, leader: Option<NodeId>, result: Bytes) {
+        let pending = self.pending.remove(&token).expect("the request is pending");
+        self.pending_bytes -= pending.request.get_memory_bytes();
+        self.share_bytes[get_share_index(&pending.request)] -= pending.request.get_memory_bytes();
+        let credit_count = self.record_result(now_us, &pending, &result);
+        self.deliver_result(pending.origin, leader, result, credit_count);
     }
 }

@@ -84,7 +84,7 @@ impl<C> Router<C> {
         let state = self.shards.entry(shard).or_default();
         let new_target = state.leader.map_or(Target::Parked, Target::Replica);
         let tokens = self.find_tokens(|pending| {
-            let is_direct = !matches!(pending.target, Target::Ingress(_));
+            let is_direct = !matches!(pending.target, Target::Queued | Target::Ingress(_));
             pending.request.route.shard == shard && is_direct && pending.target != new_target
         });
         for token in tokens {

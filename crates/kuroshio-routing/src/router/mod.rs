@@ -4,10 +4,10 @@ mod admission;
 mod feed_offload;
 mod leaders;
 mod replies;
+mod scheduling;
 mod timeouts;
 mod transmission;
 mod window;
-mod windows;
 
 use std::collections::HashSet;
 
@@ -15,13 +15,15 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use kuroshio_budget::SHARE_COUNT;
 use kuroshio_proto::{
-    NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardRequest, Unknown, UnknownReason,
-    codec,
+    Flow, NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardRequest, Unknown,
+    UnknownReason, codec,
 };
+use kuroshio_scheduler::CreditAccounts;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::feed_offload::FeedOffload;
-use self::windows::{Permit, Windows};
+use self::scheduling::{Path, Permit};
+use crate::DeterministicMap;
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
 use crate::message::{Header, RouterMessage};
@@ -84,8 +86,8 @@ pub enum RouterOutput<C> {
     Request(ReplyAddress, ShardRequest),
     /// Tell this node's replica of the shard that a router has requests which the leader has not answered.
     LeaderQuery(ShardId),
-    /// Give the encoded `OperationResult` to the caller.
-    Result(C, Bytes),
+    /// Give the encoded `OperationResult` to the caller, with its [`credit_count`](crate::Delivery::credit_count).
+    Result(C, Bytes, Option<u8>),
 }
 
 /// Counters since the start, and the current number of pending requests.
@@ -99,7 +101,7 @@ pub struct RouterMetrics {
     pub retransmitted_count: u64,
     /// Requests refused because of memory or link congestion.
     pub refused_count: u64,
-    /// Requests refused because their window was full.
+    /// Requests refused for lack of a credit, or after waiting for a full window or link.
     pub shed_count: u64,
     /// Requests that reached their deadline.
     pub timeout_count: u64,
@@ -129,6 +131,8 @@ enum Origin<C> {
 /// The latest transmission of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Target {
+    /// The request waits for capacity on the path to its region.
+    Queued,
     /// The request waits for a leader or an ingress to be known.
     Parked,
     Replica(NodeId),
@@ -165,7 +169,8 @@ pub struct Router<C> {
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
     timers: TimerQueue,
     retry_budget: RetryBudget,
-    windows: Windows,
+    paths: DeterministicMap<RegionId, Path>,
+    credits: CreditAccounts<Flow>,
     shards: LeaderTable,
     ingresses: IngressTable,
     outputs: Vec<RouterOutput<C>>,
@@ -201,7 +206,8 @@ impl<C> Router<C> {
             relayed_addresses: HashSet::default(),
             timers: TimerQueue::default(),
             retry_budget: RetryBudget::default(),
-            windows: Windows::default(),
+            paths: DeterministicMap::default(),
+            credits: CreditAccounts::default(),
             shards: LeaderTable::default(),
             ingresses: IngressTable::default(),
             outputs: Vec::new(),
@@ -217,14 +223,14 @@ impl<C> Router<C> {
     }
 
     /// Records the measured round-trip time to `peer` (0 if unknown) and whether the link is congested. New
-    /// requests for a congested link are refused.
+    /// requests for a congested link wait.
     pub fn set_link_status(&mut self, peer: NodeId, rtt_us: u64, is_congested: bool) {
         let state = self.ingresses.get_peer(peer);
         (state.measured_rtt_us, state.is_congested) = (rtt_us, is_congested);
     }
 
-    /// Sets the bytes of requests that the link to `peer` takes until the next call. Further new requests are
-    /// refused. `None` is no limit.
+    /// Sets the bytes of requests that the link to `peer` takes until the next call. Further new requests wait.
+    /// `None` is no limit.
     pub fn set_link_allowance(&mut self, peer: NodeId, allowance_bytes: Option<usize>) {
         self.ingresses.get_peer(peer).allowance_bytes = allowance_bytes;
     }

@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use kuroshio_proto::{Forwarding, NodeId, Now, ReplyAddress, RequestClass, ShardReply};
 
-use super::admission::{get_memory_bytes, get_share_index};
-use super::window::Completion;
+use super::admission::get_share_index;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::message::encode_result;
 
@@ -27,11 +26,7 @@ impl<C> Router<C> {
         leader: Option<NodeId>,
         result: Bytes,
     ) {
-        let Some(Pending { origin, request, target, .. }) =
-            self.remove_request(now_us, token, Completion::from_result(&result))
-        else {
-            return;
-        };
+        let Some(&Pending { ref request, target, .. }) = self.pending.get(&token) else { return };
         let state = self.shards.entry(request.route.shard).or_default();
         match target {
             Target::Ingress(_) if state.local_view.is_none() => state.leader = leader.or(state.leader),
@@ -41,8 +36,9 @@ impl<C> Router<C> {
         if result.len() >= self.config.large_feed_page_bytes && request.class == RequestClass::Feed {
             state.feed_offload.record_large_page(now_us);
         }
-        let known_leader = state.leader;
-        self.deliver_result(origin, known_leader, result);
+        let (known_leader, region) = (state.leader, request.route.shard.get_region());
+        self.finish_request(now_us, token, known_leader, result);
+        self.serve_queue(now_us, region);
     }
 
     pub(super) fn handle_not_leader(
@@ -82,11 +78,11 @@ impl<C> Router<C> {
         else {
             return;
         };
-        self.pending_bytes -= get_memory_bytes(&pending.request);
-        self.share_bytes[get_share_index(&pending.request)] -= get_memory_bytes(&pending.request);
+        self.pending_bytes -= pending.request.get_memory_bytes();
+        self.share_bytes[get_share_index(&pending.request)] -= pending.request.get_memory_bytes();
         pending.request.follow_forwarding(forwarding);
-        self.pending_bytes += get_memory_bytes(&pending.request);
-        self.share_bytes[get_share_index(&pending.request)] += get_memory_bytes(&pending.request);
+        self.pending_bytes += pending.request.get_memory_bytes();
+        self.share_bytes[get_share_index(&pending.request)] += pending.request.get_memory_bytes();
         pending.send_count = 0;
         pending.hop_count = pending.hop_count.saturating_add(1).min(MAX_HOP_COUNT);
         if pending.hop_count < MAX_HOP_COUNT {
@@ -96,9 +92,15 @@ impl<C> Router<C> {
         }
     }
 
-    pub(super) fn deliver_result(&mut self, origin: Origin<C>, leader: Option<NodeId>, result: Bytes) {
+    pub(super) fn deliver_result(
+        &mut self,
+        origin: Origin<C>,
+        leader: Option<NodeId>,
+        result: Bytes,
+        credit_count: Option<u8>,
+    ) {
         match origin {
-            Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result)),
+            Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result, credit_count)),
             Origin::Gateway(address @ ReplyAddress { node, token }) => {
                 self.relayed_addresses.remove(&address);
                 let messages = encode_result(token, leader, &result);

@@ -2,7 +2,6 @@
 
 use kuroshio_proto::{NodeId, Now, ShardId, UnknownReason};
 
-use super::window::Completion;
 use super::{
     LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Origin, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
     Target, encode_unknown, get_poll_check_us,
@@ -26,6 +25,7 @@ impl<C> Router<C> {
                 self.check_request(now.monotonic_us, token);
             }
         }
+        self.sweep_queues(now.monotonic_us);
         for peer in self.ingresses.take_ping_targets(now.monotonic_us, PING_INTERVAL_US) {
             self.send_header(peer, &Header::Ping);
         }
@@ -33,7 +33,8 @@ impl<C> Router<C> {
 
     /// Returns the time at which [`Self::handle_timeout`] has work.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        self.timers.get_next_deadline_us()
+        let sweep_deadlines = self.paths.values().filter_map(|path| path.queue.get_sweep_deadline_us());
+        sweep_deadlines.chain(self.timers.get_next_deadline_us()).min()
     }
 
     /// Ensures that a timer fires when the request next needs attention.
@@ -41,7 +42,7 @@ impl<C> Router<C> {
         let min_check_us = now_us + self.pending.len() as u64 * CHECK_SPACING_US;
         let pending = self.pending.get_mut(&token).expect("only a pending request has a timer");
         let next_query_us = match pending.target {
-            Target::Ingress(_) => u64::MAX,
+            Target::Queued | Target::Ingress(_) => u64::MAX,
             Target::Replica(_) if pending.request.wait_ms > 0 => {
                 now_us + LONG_POLL_CHECK_US.max(get_poll_check_us(&pending.request))
             }
@@ -70,9 +71,10 @@ impl<C> Router<C> {
         // While answers are late, a request that is as late is probably queued, and its ingress alive.
         let queue_margin_us = match target {
             Target::Ingress(_) => {
-                (2 * self.windows.get_mean_delay_us(now_us, shard)).saturating_sub(RELAY_MARGIN_US)
+                let window = &self.paths.entry(shard.get_region()).or_default().window;
+                (2 * window.get_mean_delay_us(now_us)).saturating_sub(RELAY_MARGIN_US)
             }
-            Target::Parked | Target::Replica(_) => 0,
+            Target::Queued | Target::Parked | Target::Replica(_) => 0,
         };
         let queue_margin_us = queue_margin_us.min(2 * OVERLOAD_MARGIN_US);
         if pending.resend_at_us > now_us {
@@ -125,6 +127,7 @@ impl<C> Router<C> {
                 peer.get_region() != self.node.get_region() && self.ingresses.get_peer(peer).is_suspect
             }
             Target::Parked | Target::Replica(_) => true,
+            Target::Queued => false,
         };
         let is_eligible =
             is_unanswered && matches!(origin, Origin::Caller(_)) && request.route.database.is_system();
@@ -132,11 +135,14 @@ impl<C> Router<C> {
     }
 
     pub(super) fn expire_request(&mut self, now_us: u64, token: u64) {
-        let Pending { origin, request, target, .. } =
-            self.remove_request(now_us, token, Completion::Failed).expect("the request is pending");
+        let Pending { ref request, target, .. } = self.pending[&token];
         self.metrics.timeout_count += 1;
         let shard = request.route.shard;
         let result = match target {
+            Target::Queued => encode_unknown(
+                UnknownReason::Timeout,
+                format!("the path to shard {shard} had no capacity before the deadline"),
+            ),
             Target::Parked => {
                 encode_unknown(UnknownReason::Unavailable, format!("shard {shard} has no reachable leader"))
             }
@@ -145,19 +151,19 @@ impl<C> Router<C> {
                 format!("shard {shard} did not answer through node {peer} before the deadline"),
             ),
         };
-        self.deliver_result(origin, None, result);
+        self.finish_request(now_us, token, None, result);
     }
 
     fn is_path_overloaded(&mut self, shard: ShardId, ingress: NodeId) -> bool {
-        self.ingresses.get_peer(ingress).allowance_bytes.is_some() || self.windows.is_limited(shard)
+        self.ingresses.get_peer(ingress).allowance_bytes.is_some()
+            || self.get_path(shard.get_region()).window.is_limited()
     }
 
     /// Leaves the retry to the client, which knows whether it still waits. A copy from here would displace a new request.
     fn abandon_request(&mut self, now_us: u64, token: u64, peer: NodeId) {
-        let Pending { origin, .. } =
-            self.remove_request(now_us, token, Completion::Refused).expect("the request is pending");
+        self.metrics.refused_count += 1;
         let message = format!("the path through node {peer} is overloaded, and the request got no reply");
-        self.refuse_request(origin, message);
+        self.finish_request(now_us, token, None, encode_unknown(UnknownReason::Overloaded, message));
     }
 
     /// Avoids `peer` until it sends a message, and sends its requests through another ingress.

@@ -56,6 +56,7 @@ impl<C> Router<C> {
         let request = follower_request.as_ref().unwrap_or(&pending.request);
         let wait_us = u64::from(request.wait_ms) * 1000;
         let (peer, relay, base_timeout_us, hold_us) = match target {
+            Target::Queued => unreachable!("a request is queued only before its first transmission"),
             Target::Parked => return self.park_request(now_us, token),
             Target::Replica(peer) if feed_follower.is_some() => (peer, None, DIRECT_RESEND_US / 2, 0),
             Target::Replica(peer) if request.allows_follower => (peer, None, RELAY_MARGIN_US, 0),
@@ -68,7 +69,12 @@ impl<C> Router<C> {
                 let mut hold_us = get_poll_check_us(request);
                 let allowance_bytes = &mut self.ingresses.get_peer(peer).allowance_bytes;
                 *allowance_bytes = allowance_bytes.map(|bytes| bytes.saturating_sub(request.operation.len()));
-                if allowance_bytes.is_some() || self.windows.is_limited(request.route.shard) {
+                if allowance_bytes.is_some()
+                    || self
+                        .paths
+                        .get(&request.route.shard.get_region())
+                        .is_some_and(|path| path.window.is_limited())
+                {
                     hold_us += OVERLOAD_MARGIN_US;
                 }
                 (peer, Some(relay), RELAY_MARGIN_US, hold_us)

@@ -70,7 +70,7 @@ impl WorkMeter {
                 messages.iter().for_each(|message| self.record_item(Work::Message, message.len()))
             }
             NodeOutput::DeliverResults(_, results) => {
-                results.iter().for_each(|(_, result)| self.record_item(Work::Message, result.len()))
+                results.iter().for_each(|delivery| self.record_item(Work::Message, delivery.result.len()))
             }
             NodeOutput::AppendLog { .. } => {}
             _ => return,

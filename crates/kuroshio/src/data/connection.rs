@@ -57,6 +57,7 @@ impl CommonArguments {
     pub async fn connect_bulk_client(&self, home_region: Option<&str>) -> Result<Client> {
         let adapt_config = |config| ClientConfig {
             total_timeout: BULK_TOTAL_TIMEOUT,
+            overload_timeout: Duration::MAX,
             attempt_timeout: BULK_ATTEMPT_TIMEOUT,
             silence_timeout: BULK_ATTEMPT_TIMEOUT,
             ..config
