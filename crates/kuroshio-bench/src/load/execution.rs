@@ -197,7 +197,9 @@ impl<'a> Execution<'a> {
     }
 
     fn record_unknown(&self, lacks_read: bool, lacks_commit: bool) {
-        self.generator.observations.lock().statistics.record_unknown(&self.sample, lacks_read, lacks_commit);
+        let statistics = &mut self.generator.observations.lock().statistics;
+        statistics.unknown_delay.record_latency(self.ready_time.elapsed().as_micros() as u64, 1);
+        statistics.record_unknown(&self.sample, lacks_read, lacks_commit);
     }
 
     /// Counts the reason of `error`. Every request is valid and has its own id, so some errors are violations.

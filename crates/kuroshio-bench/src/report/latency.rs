@@ -53,7 +53,16 @@ impl<const PRECISION: u8> Latencies<PRECISION> {
 
     /// Returns the least latency that at least `quantile` of the samples do not exceed, or 0 without samples.
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
-        let mut remaining_count = (quantile * self.count_samples() as f64).ceil() as u64;
+        self.find_quantile_ms(quantile, self.count_samples())
+    }
+
+    /// Like [`Self::get_quantile_ms`], among the answered requests.
+    pub fn get_answered_quantile_ms(&self, quantile: f64) -> f64 {
+        self.find_quantile_ms(quantile, self.count_samples() - self.unanswered_count)
+    }
+
+    fn find_quantile_ms(&self, quantile: f64, sample_count: u64) -> f64 {
+        let mut remaining_count = (quantile * sample_count as f64).ceil() as u64;
         for (latency_us, count) in self.list_buckets() {
             if remaining_count <= count {
                 return latency_us as f64 / 1000.0;

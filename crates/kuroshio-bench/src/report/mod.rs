@@ -27,13 +27,21 @@ pub struct Percentiles {
     pub p99: f64,
     pub p999: f64,
     pub max: f64,
+    pub answered_p99: f64,
 }
 
 impl Percentiles {
     fn new(latencies: &Latencies) -> Self {
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|quantile| latencies.get_quantile_ms(quantile));
-        Self { count: latencies.count_samples(), p50, p99, p999, max }
+        Self {
+            count: latencies.count_samples(),
+            p50,
+            p99,
+            p999,
+            max,
+            answered_p99: latencies.get_answered_quantile_ms(0.99),
+        }
     }
 }
 
@@ -116,6 +124,7 @@ pub struct Report {
     pub client_cpu_us_per_transaction: Option<f64>,
     pub node_cpu_cores: BTreeMap<String, f64>,
     pub send_delay_ms: Percentiles,
+    pub unknown_delay_ms: Percentiles,
     pub shed_count: u64,
     pub warmup_unknown_count: u64,
     pub error_counts: BTreeMap<String, u64>,
@@ -161,6 +170,7 @@ impl Report {
             client_cpu_us_per_transaction: get_us_per_transaction(results.client_cpu_s),
             node_cpu_cores: node_cpu_cores.collect(),
             send_delay_ms: Percentiles::new(&statistics.send_delay),
+            unknown_delay_ms: Percentiles::new(&statistics.unknown_delay),
             shed_count: statistics.shed_count,
             warmup_unknown_count: statistics.warmup_unknown_count,
             error_counts: statistics.error_counts.clone(),

@@ -64,6 +64,8 @@ pub struct Statistics {
     pub send_delay: Latencies,
     /// Includes the warm-up, like all following fields.
     pub total_completed_count: u64,
+    /// The time after which each request without an answer ended.
+    pub unknown_delay: Latencies,
     pub warmup_unknown_count: u64,
     pub shed_count: u64,
     pub lagging_subscriber_count: u64,
@@ -176,6 +178,7 @@ impl Statistics {
     pub fn merge_from(&mut self, other: Self) {
         self.tenants.iter_mut().zip(&other.tenants).for_each(|(tenant, other)| tenant.merge_from(other));
         self.send_delay.merge_from(&other.send_delay);
+        self.unknown_delay.merge_from(&other.unknown_delay);
         self.total_completed_count += other.total_completed_count;
         self.warmup_unknown_count += other.warmup_unknown_count;
         self.shed_count += other.shed_count;

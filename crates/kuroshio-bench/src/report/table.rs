@@ -62,7 +62,7 @@ impl Report {
         let mut table = create_table(&["latency (ms)", "tenant", "count", "p50", "p99", "p99.9", "max"], 2);
         for (mut name, select_percentiles) in distributions {
             for (label, summary) in self.list_rows() {
-                let &Percentiles { count, p50, p99, p999, max } = select_percentiles(summary);
+                let &Percentiles { count, p50, p99, p999, max, .. } = select_percentiles(summary);
                 if count > 0 {
                     let cells = [std::mem::take(&mut name).to_owned(), label, count.to_string()];
                     table.add_row(cells.into_iter().chain([p50, p99, p999, max].map(format_latency)));
