@@ -16,6 +16,8 @@
 //! below them, as that of [`Generator`] does. Time is O(n log n) and memory O(n) in the number of calls, so a
 //! long run uses many short-lived databases. Each event of an unresolved request also costs a pass over those
 //! requests. This crate performs no I/O and is deterministic.
+//!
+//! The tests of other crates use the same [`Model`], by itself or in a [`SerialDatabase`].
 
 mod application;
 mod feed;
@@ -29,6 +31,7 @@ mod replay;
 mod report;
 mod requests;
 mod restore;
+mod serial_database;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -36,6 +39,8 @@ mod timeline;
 pub use application::{ApplicationCall, Exchange, WriteResult};
 pub use generator::{Generator, GeneratorOptions};
 pub use history::{Call, ClockBounds, History, HistoryOptions, build_full_read};
+pub use model::Model;
 pub use replay::check_history;
 pub use report::{Summary, Violation, ViolationKind};
 pub use restore::check_restored_state;
+pub use serial_database::SerialDatabase;

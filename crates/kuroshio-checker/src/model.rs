@@ -14,13 +14,15 @@ use kuroshio_proto::{
 /// The final state of each key that a bundle wrote or removed.
 pub(crate) type Writes = BTreeMap<Key, Option<Entry>>;
 
-#[derive(Default)]
-pub(crate) struct Model {
-    entries: BTreeMap<Key, Entry>,
+/// The state of one database at one sequence number.
+#[derive(Debug, Clone, Default)]
+pub struct Model {
+    /// The stored entries, including those that have expired and are not removed yet.
+    pub entries: BTreeMap<Key, Entry>,
     /// The content that each range token described when it was read. The server's digest is opaque.
     token_contents: BTreeMap<(Key, Key, [u8; 16]), u64>,
     /// The commit time of the current sequence number.
-    pub(crate) time_ms: u64,
+    pub time_ms: u64,
 }
 
 impl Model {
@@ -28,11 +30,13 @@ impl Model {
         entry.expires_at_ms.is_none_or(|deadline_ms| deadline_ms > self.time_ms)
     }
 
-    pub(crate) fn get_entry(&self, key: &Key) -> Option<&Entry> {
+    /// Returns the entry of `key` if it is live.
+    pub fn get_entry(&self, key: &Key) -> Option<&Entry> {
         self.entries.get(key).filter(|entry| self.is_live(entry))
     }
 
-    pub(crate) fn list_entries(&self, range: &KeyRange) -> Vec<&Entry> {
+    /// Returns the live entries of `range` in key order.
+    pub fn list_entries(&self, range: &KeyRange) -> Vec<&Entry> {
         if range.is_empty() {
             return Vec::new();
         }
@@ -40,7 +44,8 @@ impl Model {
         entries.filter(|entry| self.is_live(entry)).collect()
     }
 
-    pub(crate) fn compute_content_hash(&self, range: &KeyRange) -> u64 {
+    /// Hashes the keys and versionstamps of the live entries of `range`.
+    pub fn compute_content_hash(&self, range: &KeyRange) -> u64 {
         let mut hasher = DefaultHasher::new();
         for entry in self.list_entries(range) {
             (&entry.key, entry.versionstamp).hash(&mut hasher);
@@ -48,17 +53,39 @@ impl Model {
         hasher.finish()
     }
 
-    /// Binds `token` to the current content of its range. Returns false if it is bound to other content.
-    pub(crate) fn register_token(&mut self, token: &RangeToken) -> bool {
-        let content_hash = self.compute_content_hash(&token.range);
+    /// Binds `token` to the `content_hash` that its range had when it was read. Returns false if it is bound to other
+    /// content.
+    pub fn register_token(&mut self, token: &RangeToken, content_hash: u64) -> bool {
         *self.token_contents.entry(build_token_key(token)).or_insert(content_hash) == content_hash
+    }
+
+    /// Evaluates and applies `bundle`, or a cancellation if it is `None`. Returns the outcome and the feed's changes.
+    pub fn execute_request(
+        &mut self,
+        bundle: Option<&Bundle>,
+        versionstamp: Versionstamp,
+    ) -> (Outcome, Vec<Change>) {
+        let Some(bundle) = bundle else {
+            let rejection = self.build_rejection(versionstamp.sequence, RejectionReason::Cancelled);
+            return (Outcome::NotCommitted(rejection), Vec::new());
+        };
+        let (outcome, writes) = self.evaluate_bundle(bundle, versionstamp);
+        let changes = convert_to_changes(writes);
+        self.apply_changes(&changes, versionstamp);
+        (outcome, changes)
+    }
+
+    /// Returns a rejection at the current commit time that names no check or mutation.
+    pub fn build_rejection(&self, sequence: u64, reason: RejectionReason) -> Rejection {
+        Rejection { sequence, time_ms: self.time_ms, reason, mutation_index: None, failed_checks: Vec::new() }
     }
 
     /// Returns the outcome and the writes of `bundle`, without applying them.
     pub(crate) fn evaluate_bundle(&self, bundle: &Bundle, versionstamp: Versionstamp) -> (Outcome, Writes) {
         let (sequence, time_ms) = (versionstamp.sequence, self.time_ms);
         let reject_bundle = |reason, mutation_index, failed_checks| {
-            let rejection = Rejection { sequence, time_ms, reason, mutation_index, failed_checks };
+            let rejection =
+                Rejection { mutation_index, failed_checks, ..self.build_rejection(sequence, reason) };
             (Outcome::NotCommitted(rejection), Writes::new())
         };
         let failed_checks: Vec<_> = (0..)
@@ -195,7 +222,11 @@ impl Transaction<'_> {
             Mutation::Set { key, value, expiry } => {
                 self.write_entry(key, value, self.compute_deadline_ms(expiry))
             }
-            Mutation::Delete { key } => drop(self.writes.insert(key.clone(), None)),
+            Mutation::Delete { key } => {
+                if self.writes.contains_key(key) || self.model.entries.contains_key(key) {
+                    self.writes.insert(key.clone(), None);
+                }
+            }
             Mutation::DeleteRange { range } => self.remove_entries(&self.list_entries(range)),
             Mutation::Counter { key, operation, expiry } => {
                 let entry = self.get_entry(key);

@@ -24,7 +24,7 @@ pub(crate) fn compare_read(
     for (index, (read, result)) in request.ranges.iter().zip(&response.ranges).enumerate() {
         compare_range(model, read, result)
             .map_err(|cause| format!("ranges[{index}] is {result:?}: {cause}"))?;
-        if !model.register_token(&result.token) {
+        if !model.register_token(&result.token, model.compute_content_hash(&result.token.range)) {
             return Err(format!("{:?} was also returned for different keys or versionstamps", result.token));
         }
     }

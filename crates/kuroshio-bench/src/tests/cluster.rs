@@ -81,9 +81,9 @@ impl FaultyDatabase {
             _ if has_timeouts && self.commit_count % 20 == 10 => return timeout(),
             Fault::LostCommit if is_faulty_commit => database.clone().apply_bundle(&bundle),
             Fault::LostWrites if is_faulty_commit => {
-                let previous_entries = database.entries.clone();
+                let previous_entries = database.serial.model.entries.clone();
                 let outcome = database.apply_bundle(&bundle);
-                database.entries = previous_entries;
+                database.serial.model.entries = previous_entries;
                 outcome
             }
             Fault::DoubledCommit if is_faulty_commit => {
@@ -175,7 +175,7 @@ impl Connection for MemoryCluster {
 
     async fn read_keys(&self, database: &str, request: ReadRequest) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
-        Ok(self.access_database(database, |faulty| match &faulty.stale_snapshot {
+        Ok(self.access_database(database, |faulty| match &mut faulty.stale_snapshot {
             Some(snapshot) if !request.keys.is_empty() => snapshot.read_keys(&request),
             _ => {
                 if let Some(deferred_bundle) = faulty.deferred_bundle.take() {
@@ -202,8 +202,14 @@ impl Connection for MemoryCluster {
                 let unknown = Unknown::new(UnknownReason::FeedTrimmed, "injected");
                 return Err(Unknown { oldest_sequence: Some(oldest_sequence), ..unknown }.into());
             }
-            let mut events: Vec<_> =
-                database.feed.iter().skip(after as usize).take(request.limit as usize).cloned().collect();
+            let mut events: Vec<_> = database
+                .serial
+                .feed
+                .iter()
+                .skip(after as usize)
+                .take(request.limit as usize)
+                .cloned()
+                .collect();
             let next_after = after + events.len() as u64;
             match (
                 self.fault,

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 
 use kuroshio_proto::*;
 
-use crate::model::{Model, convert_to_changes};
-use crate::{Call, ClockBounds, History, HistoryOptions};
+use crate::{Call, ClockBounds, History, HistoryOptions, SerialDatabase};
 
 pub(super) const ORIGIN_UNIX_MS: u64 = 1_800_000_000_000;
 
 pub(super) struct SerialServer {
-    model: Model,
+    database: SerialDatabase,
     /// The bundle is `None` for a cancellation.
     pub(super) records: BTreeMap<RequestId, (Option<Bundle>, Outcome)>,
-    events: Vec<FeedEvent>,
     pub(super) now_us: u64,
     pub(super) history: History,
 }
@@ -22,7 +20,7 @@ impl SerialServer {
     pub(super) fn new() -> Self {
         let clock = ClockBounds { origin_unix_ms: ORIGIN_UNIX_MS, max_lead_ms: 10, max_lag_ms: Some(10_000) };
         let history = History::new(HistoryOptions { clock: Some(clock), ..HistoryOptions::default() });
-        Self { model: Model::default(), records: BTreeMap::new(), events: Vec::new(), now_us: 0, history }
+        Self { database: SerialDatabase::new(1), records: BTreeMap::new(), now_us: 0, history }
     }
 
     /// Executes and records `operation`, strictly after all earlier calls.
@@ -35,7 +33,7 @@ impl SerialServer {
                 Some((_, outcome)) => Ok(Response::Outcome(outcome.clone())),
                 None => build_unknown(UnknownReason::NotSeen),
             },
-            Operation::Read(request) => Ok(Response::Read(self.serve_read(request))),
+            Operation::Read(request) => Ok(Response::Read(self.database.serve_read(request, None))),
             Operation::Changes(request) => Ok(Response::Changes(self.serve_changes(request))),
             _ => unreachable!("the tests send data operations only"),
         };
@@ -59,11 +57,7 @@ impl SerialServer {
 
     /// Sequences a system bundle that removes `keys`.
     pub(super) fn remove_keys(&mut self, keys: Vec<Key>) {
-        let versionstamp = self.begin_sequence();
-        self.append_event(
-            versionstamp,
-            convert_to_changes(keys.into_iter().map(|key| (key, None)).collect()),
-        );
+        self.database.remove_keys(keys, self.get_time_ms());
     }
 
     /// Runs the closing operations, except for cancellations if `resolves_requests` is false.
@@ -79,14 +73,8 @@ impl SerialServer {
         self.history
     }
 
-    fn begin_sequence(&mut self) -> Versionstamp {
-        self.model.time_ms = ORIGIN_UNIX_MS + self.now_us / 1000;
-        Versionstamp { sequence: self.events.len() as u64 + 1, term: 1 }
-    }
-
-    fn append_event(&mut self, versionstamp: Versionstamp, changes: Vec<Change>) {
-        self.model.apply_changes(&changes, versionstamp);
-        self.events.push(FeedEvent { versionstamp, time_ms: self.model.time_ms, changes });
+    fn get_time_ms(&self) -> u64 {
+        ORIGIN_UNIX_MS + self.now_us / 1000
     }
 
     fn sequence_request(&mut self, request_id: &RequestId, bundle: Option<&Bundle>) -> OperationResult {
@@ -96,56 +84,15 @@ impl SerialServer {
                 _ => Ok(Response::Outcome(outcome.clone())),
             };
         }
-        let versionstamp = self.begin_sequence();
-        let cancellation = Outcome::NotCommitted(Rejection {
-            sequence: versionstamp.sequence,
-            time_ms: self.model.time_ms,
-            reason: RejectionReason::Cancelled,
-            mutation_index: None,
-            failed_checks: Vec::new(),
-        });
-        let (outcome, writes) = bundle.map_or((cancellation, BTreeMap::new()), |bundle| {
-            self.model.evaluate_bundle(bundle, versionstamp)
-        });
-        self.append_event(versionstamp, convert_to_changes(writes));
+        let outcome = self.database.execute_request(bundle, self.get_time_ms());
         self.records.insert(request_id.clone(), (bundle.cloned(), outcome.clone()));
         Ok(Response::Outcome(outcome))
     }
 
-    fn serve_read(&mut self, request: &ReadRequest) -> ReadResponse {
-        ReadResponse {
-            sequence: self.events.len() as u64,
-            time_ms: self.model.time_ms,
-            entries: request.keys.iter().map(|key| self.model.get_entry(key).cloned()).collect(),
-            ranges: request.ranges.iter().map(|read| self.serve_range(read)).collect(),
-        }
-    }
-
-    fn serve_range(&mut self, read: &RangeRead) -> RangeResult {
-        let mut entries: Vec<_> = self.model.list_entries(&read.range).into_iter().cloned().collect();
-        if read.reverse {
-            entries.reverse();
-        }
-        let (mut covered, mut remainder) = (read.range.clone(), None);
-        if entries.len() > read.limit as usize {
-            entries.truncate(read.limit as usize);
-            let last_key = &entries[entries.len() - 1].key;
-            let boundary = if read.reverse { last_key.clone() } else { last_key.get_successor() };
-            let low = KeyRange { start: read.range.start.clone(), end: boundary.clone() };
-            let high = KeyRange { start: boundary, end: read.range.end.clone() };
-            (covered, remainder) = if read.reverse { (high, Some(low)) } else { (low, Some(high)) };
-        }
-        let digest = u128::from(self.model.compute_content_hash(&covered)).to_le_bytes();
-        let token = RangeToken { range: covered, digest };
-        assert!(self.model.register_token(&token));
-        let count = entries.len() as u32;
-        RangeResult { entries: if read.count_only { Vec::new() } else { entries }, count, remainder, token }
-    }
-
     fn serve_changes(&self, request: &ChangesRequest) -> ChangesResponse {
-        let after = request.after.unwrap_or(self.events.len() as u64);
+        let after = request.after.unwrap_or(self.database.get_sequence());
         let mut events: Vec<_> =
-            self.events[after as usize..].iter().take(request.limit as usize).cloned().collect();
+            self.database.feed[after as usize..].iter().take(request.limit as usize).cloned().collect();
         if let Some(prefix) = &request.prefix {
             events.iter_mut().for_each(|event| event.changes.retain(|change| change.key.starts_with(prefix)));
         }
