@@ -6,8 +6,6 @@ pub struct PipelineConfig {
     /// Whether a database evaluates a batch before its previous batch is durable. Without speculation a
     /// bundle waits for up to two commit latencies; turn it off only to measure that.
     pub speculation: bool,
-    /// The admitted, unapplied bundles of one database.
-    pub max_database_bundle_count: usize,
     /// The bundles in one batch.
     pub max_batch_bundle_count: usize,
     /// The size after which a batch, and a Raft entry, takes no further content.
@@ -35,7 +33,7 @@ impl Default for PipelineConfig {
     fn default() -> Self {
         Self {
             speculation: true,
-            max_database_bundle_count: 500_000,
+
             max_batch_bundle_count: 1024,
             max_entry_bytes: 1 << 20,
             max_unresolved_batch_count: 32,

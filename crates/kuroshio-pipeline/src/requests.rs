@@ -181,10 +181,6 @@ impl RequestTable {
         }
         request
     }
-
-    pub fn get_request_count(&self) -> usize {
-        self.requests.len()
-    }
 }
 
 impl Index<RequestIndex> for RequestTable {

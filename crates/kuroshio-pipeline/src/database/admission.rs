@@ -94,11 +94,6 @@ impl Database {
             context.metrics.duplicate_count += 1;
             return request.join_waiter(self.id, waiter, bundle_hash, &mut context.gate);
         }
-        let max_bundle_count = context.config.max_database_bundle_count;
-        if self.requests.get_request_count() >= max_bundle_count {
-            let message = format!("the database has {max_bundle_count} bundles in flight, the maximum");
-            return refuse_as_overloaded(waiter, message, context);
-        }
         let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
         let waiters = smallvec![(waiter, bundle_hash)];
         let request = Request { id, bundle_hash, work: Some(work), cost_bytes, waiters, record: None };
@@ -120,7 +115,8 @@ impl Database {
             "the database has {} bytes in flight, and its share of the node has no room for {cost_bytes} more",
             self.in_flight_bytes
         );
-        refuse_as_overloaded(waiter, message, context);
+        context.metrics.refused_count += 1;
+        context.gate.send_reply(waiter, encode_unknown(UnknownReason::Overloaded, message));
         None
     }
 
@@ -246,9 +242,4 @@ impl Database {
         self.release_memory(request.cost_bytes, context);
         request
     }
-}
-
-fn refuse_as_overloaded(waiter: Waiter, message: String, context: &mut Context) {
-    context.metrics.refused_count += 1;
-    context.gate.send_reply(waiter, encode_unknown(UnknownReason::Overloaded, message));
 }

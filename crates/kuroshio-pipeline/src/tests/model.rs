@@ -79,7 +79,6 @@ impl Simulation {
         generator.range_probability = generator.choose_value(&[0.0, 0.02, 0.25]);
         let config = PipelineConfig {
             speculation: generator.random.random_bool(0.9),
-            max_database_bundle_count: generator.choose_value(&[100, 100_000]),
             max_batch_bundle_count: generator.choose_value(&[1, 5, 1024]),
             max_entry_bytes: generator.choose_value(&[200, 5000, 1 << 20]),
             max_unresolved_batch_count: generator.choose_value(&[1, 4, 32]),

@@ -27,11 +27,11 @@ fn retry_after_a_lost_reply_and_a_failover_applies_once() {
 
 #[test]
 fn refused_retry_of_a_committed_bundle_is_unknown() {
-    let mut scenario = Scenario::start(|setup| setup.config.replica.pipeline.max_database_bundle_count = 1);
+    let mut scenario = Scenario::start(|setup| setup.config.max_in_flight_bytes = 800);
     let operation = scenario.build_increment();
     commit_with_lost_reply(&mut scenario, &operation);
 
-    // An unapplied bundle occupies the database's only admission slot.
+    // An unapplied bundle occupies the database's whole share of the memory.
     let end_us = scenario.simulation.get_time_us() + 400_000;
     scenario.simulation.inject_job_fault(A, JobKind::Apply, JobFault::StallAll(end_us));
     scenario.commit_increments(1);
