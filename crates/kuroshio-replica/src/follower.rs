@@ -1,18 +1,13 @@
 //! The receiving side of replication.
 //!
 //! An append that overtakes its predecessor waits in a bounded buffer, so reordering costs no round trip.
-//! One acknowledgment covers all appends that an fsync made durable. Heartbeats are answered without an fsync:
-//! the reply asserts only that this replica has not entered a later term.
+//! One acknowledgment covers all appends that an fsync made durable.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use raft::StateRole;
-use raft::eraftpb::{Message, MessageType};
-
-use crate::Replica;
+use crate::context::Context;
 use crate::membership::Address;
-use crate::message::{Append, Body, Heartbeat, HeartbeatReply};
-use crate::replication::MAX_INFLIGHT_MESSAGE_COUNT;
+use crate::message::{Append, Body, Heartbeat, MAX_INFLIGHT_MESSAGE_COUNT};
 
 /// The state that belongs to the leader of one term.
 #[derive(Default)]
@@ -22,13 +17,89 @@ pub(crate) struct Follower {
     early_appends: BTreeMap<u64, Append>,
     early_bytes: u64,
     /// The time at which the gap before `early_appends` is reported to the leader.
-    pub gap_timeout_us: Option<u64>,
+    gap_timeout_us: Option<u64>,
     /// The write ids and the indexes to acknowledge when they are durable, both increasing.
     acknowledgments: VecDeque<(u64, u64)>,
     leader_commit_index: Option<u64>,
 }
 
 impl Follower {
+    pub fn new(term: u64) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn get_gap_deadline_us(&self) -> Option<u64> {
+        self.gap_timeout_us
+    }
+
+    /// Returns `append`, unless it starts after the end of the log and the buffer has capacity for it.
+    pub fn reorder_append(&mut self, context: &mut Context, append: Append) -> Option<Append> {
+        let is_early =
+            append.previous.index > context.get_last_position().index && !append.entries.is_empty();
+        if !is_early
+            || self.early_appends.len() >= MAX_INFLIGHT_MESSAGE_COUNT
+            || self.early_bytes >= context.config.max_inflight_bytes
+        {
+            return Some(append);
+        }
+        context.metrics.reordered_append_count += 1;
+        self.early_bytes += measure_append_bytes(&append);
+        let replaced = self.early_appends.insert(append.previous.index, append);
+        self.early_bytes -= replaced.as_ref().map_or(0, measure_append_bytes);
+        self.gap_timeout_us.get_or_insert(context.clock.time_us + context.config.timing.reorder_timeout_us);
+        None
+    }
+
+    /// Returns the first buffered append if the log has reached its predecessor.
+    pub fn pop_contiguous_append(&mut self, context: &Context) -> Option<Append> {
+        let last_index = context.get_last_position().index;
+        let append = self.early_appends.first_entry().filter(|first| *first.key() <= last_index)?.remove();
+        self.early_bytes -= measure_append_bytes(&append);
+        self.gap_timeout_us = (!self.early_appends.is_empty())
+            .then_some(context.clock.time_us + context.config.timing.reorder_timeout_us);
+        Some(append)
+    }
+
+    /// Returns an empty append once a gap has timed out. Raft rejects it, so the leader sends the missing entries.
+    pub fn poll_gap_probe(&mut self, time_us: u64) -> Option<Append> {
+        self.gap_timeout_us.take_if(|timeout_us| *timeout_us <= time_us)?;
+        let &Append { previous, commit_index, .. } = self.early_appends.values().next()?;
+        Some(Append { previous, commit_index, entries: Vec::new() })
+    }
+
+    /// Sets `Store::catch_up_index` if the commit index has reached the leader's. It precedes `record_heartbeat`.
+    pub fn check_catch_up(&self, context: &mut Context, heartbeat: &Heartbeat) {
+        let commit_index = context.raft.raft_log.committed;
+        // Under load the commit index always trails the latest heartbeat, so compare with the previous one.
+        let expected_index = self.leader_commit_index.or(heartbeat.leader_commit_index);
+        if expected_index.is_some_and(|index| commit_index >= index) {
+            context.store.catch_up_index.get_or_insert(commit_index);
+        }
+    }
+
+    pub fn record_heartbeat(&mut self, context: &mut Context, heartbeat: &Heartbeat) {
+        self.leader_commit_index = self.leader_commit_index.max(heartbeat.leader_commit_index);
+        context.store.replicated_index = heartbeat.replicated_index;
+        context.store.releasable_index = heartbeat.releasable_index;
+    }
+
+    /// Acknowledges the durable entries, unless the store lags by more than `max_apply_lag_bytes`.
+    pub fn send_acknowledgment(&mut self, context: &mut Context, leader: Address) {
+        let lag_bytes =
+            context.raft.store().measure_bytes(context.store.applied.index, context.raft.raft_log.committed);
+        if lag_bytes > context.config.max_apply_lag_bytes {
+            return;
+        }
+        let durable_count = self.acknowledgments.partition_point(|&(id, _)| id <= context.writes.durable_id);
+        if let Some((_, index)) = self.acknowledgments.drain(..durable_count).next_back() {
+            context.outbox.send_message(leader, context.raft.term, &Body::AppendAccepted { index });
+        }
+    }
+
     pub fn queue_acknowledgment(&mut self, write_id: u64, index: u64) {
         match self.acknowledgments.back_mut() {
             Some((_, last_index)) if *last_index >= index => {}
@@ -40,132 +111,4 @@ impl Follower {
 
 fn measure_append_bytes(append: &Append) -> u64 {
     append.entries.iter().map(|entry| entry.0.len() as u64).sum()
-}
-
-impl Replica {
-    /// Returns whether `sender` is the current leader, and follows it if so.
-    pub(crate) fn accept_leader(&mut self, sender: Address, term: u64) -> bool {
-        if term < self.raft.term {
-            self.outbox.send_message(sender, self.raft.term, &Body::AppendAccepted { index: 0 });
-            return false;
-        }
-        if term == self.raft.term && self.leadership.is_some() {
-            return false;
-        }
-        if term > self.raft.term || self.raft.state != StateRole::Follower {
-            self.raft.become_follower(term, sender.id);
-        }
-        if self.follower.term != term {
-            self.follower = Follower { term, ..Follower::default() };
-            tracing::info!(shard = %self.config.shard, term, leader = %sender.node, "following a leader");
-        }
-        self.raft.leader_id = sender.id;
-        self.clock.resume_time();
-        self.record_leader_contact(sender);
-        self.detector.watch_leader(sender.node, self.clock.time_us);
-        self.outages.record_leader_contact(self.clock.age_us);
-        self.process_raft_changes();
-        true
-    }
-
-    pub(crate) fn handle_append(&mut self, leader: Address, append: Append) {
-        if self.store.is_installing {
-            return;
-        }
-        let is_early = append.previous.index > self.get_last_position().index && !append.entries.is_empty();
-        let follower = &mut self.follower;
-        if is_early
-            && follower.early_appends.len() < MAX_INFLIGHT_MESSAGE_COUNT
-            && follower.early_bytes < self.config.max_inflight_bytes
-        {
-            self.metrics.reordered_append_count += 1;
-            follower.early_bytes += measure_append_bytes(&append);
-            let replaced = follower.early_appends.insert(append.previous.index, append);
-            follower.early_bytes -= replaced.as_ref().map_or(0, measure_append_bytes);
-            follower.gap_timeout_us.get_or_insert(self.clock.time_us + self.config.timing.reorder_timeout_us);
-            return;
-        }
-        self.step_append(leader, append);
-        while let Some(first) = self.follower.early_appends.first_entry()
-            && *first.key() <= self.raft.store().get_last().index
-        {
-            let append = first.remove();
-            self.follower.early_bytes -= measure_append_bytes(&append);
-            self.follower.gap_timeout_us = (!self.follower.early_appends.is_empty())
-                .then_some(self.clock.time_us + self.config.timing.reorder_timeout_us);
-            self.step_append(leader, append);
-        }
-    }
-
-    fn step_append(&mut self, leader: Address, Append { mut previous, commit_index, mut entries }: Append) {
-        // `raft` ignores a whole append that begins in the committed prefix, so skip that part of it.
-        let committed_count = self.raft.raft_log.committed.saturating_sub(previous.index) as usize;
-        if (1..=entries.len()).contains(&committed_count) {
-            previous.term = entries[committed_count - 1].get_term();
-            previous.index += committed_count as u64;
-            entries.drain(..committed_count);
-        }
-        let entries = entries.into_iter().zip(previous.index + 1..);
-        let message = Message {
-            index: previous.index,
-            log_term: previous.term,
-            commit: commit_index,
-            entries: entries.map(|(entry, index)| entry.into_raft_entry(index)).collect(),
-            ..Default::default()
-        };
-        self.step_raft(leader, self.raft.term, MessageType::MsgAppend, message);
-    }
-
-    pub(crate) fn handle_heartbeat(&mut self, leader: Address, heartbeat: Heartbeat) {
-        if !self.store.is_installing && heartbeat.commit_index <= self.get_last_position().index {
-            self.raft.raft_log.commit_to(heartbeat.commit_index);
-            self.process_raft_changes();
-            // Under load the commit index always trails the latest heartbeat, so compare with the previous one.
-            let expected_index = self.follower.leader_commit_index.or(heartbeat.leader_commit_index);
-            if expected_index.is_some_and(|index| self.raft.raft_log.committed >= index) {
-                self.store.catch_up_index.get_or_insert(self.raft.raft_log.committed);
-            }
-        }
-        self.follower.leader_commit_index =
-            self.follower.leader_commit_index.max(heartbeat.leader_commit_index);
-        self.store.replicated_index = heartbeat.replicated_index;
-        self.store.releasable_index = heartbeat.releasable_index;
-        if let Some(handover) = &mut self.handover {
-            handover.is_permitted = heartbeat.permits_stop;
-        }
-        let reply = HeartbeatReply {
-            round: heartbeat.round,
-            can_lead: self.can_campaign() && self.handover.is_none() && !self.is_storage_stalled(),
-            storage_delay_us: self.get_recent_storage_delay_us(),
-            install: self.get_install_state(),
-            is_disk_full: self.budget.is_disk_full(),
-            is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
-            is_stopping: self.handover.is_some() && self.is_voter(),
-        };
-        self.outbox.send_message(leader, self.raft.term, &Body::HeartbeatReply(reply));
-    }
-
-    pub(crate) fn advance_follower(&mut self) {
-        let is_current = self.follower.term == self.raft.term && !self.store.is_installing;
-        let Some(leader) = self.election.last_leader.filter(|_| is_current) else {
-            self.follower = Follower { term: self.follower.term, ..Follower::default() };
-            return;
-        };
-        if self.follower.gap_timeout_us.take_if(|timeout_us| *timeout_us <= self.clock.time_us).is_some()
-            && self.raft.state == StateRole::Follower
-            && let Some(&Append { previous, commit_index, .. }) = self.follower.early_appends.values().next()
-        {
-            // Raft rejects this, which makes the leader send the missing entries.
-            self.step_append(leader, Append { previous, commit_index, entries: Vec::new() });
-        }
-        let lag_bytes =
-            self.raft.store().measure_bytes(self.store.applied.index, self.raft.raft_log.committed);
-        if lag_bytes <= self.config.max_apply_lag_bytes {
-            let acknowledgments = &mut self.follower.acknowledgments;
-            let durable_count = acknowledgments.partition_point(|&(id, _)| id <= self.writes.durable_id);
-            if let Some((_, index)) = acknowledgments.drain(..durable_count).next_back() {
-                self.outbox.send_message(leader, self.raft.term, &Body::AppendAccepted { index });
-            }
-        }
-    }
 }

@@ -5,19 +5,28 @@
 //! answered a heartbeat round that began after the barrier; no round number is used twice in a term. When the
 //! term or the role changes, all of this state is dropped at once, and every waiter is redirected.
 
+mod append_window;
+mod catch_up;
+mod heartbeats;
+mod reconfiguration;
+mod replication;
+mod transfer;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_pipeline::{Pipeline, PipelineJobResult};
-use kuroshio_storage::StorageError;
-use raft::StateRole;
+use kuroshio_proto::ReplyAddress;
+use kuroshio_storage::{LogReader, StorageError};
 
+use self::reconfiguration::Reconfiguration;
+use self::replication::Peer;
+use self::transfer::Transfer;
+pub(crate) use self::transfer::{StallHistory, StepDownReason};
+use crate::ReplicaOutput;
+use crate::context::Context;
 use crate::entry_log::{Entry, EntryLog};
 use crate::job::{Completion, JobKind};
 use crate::membership::{Address, ReplicaId};
-use crate::reconfiguration::Reconfiguration;
-use crate::replication::Peer;
-use crate::transfer::Transfer;
-use crate::{Replica, ReplicaOutput};
 
 /// The time after which a new read barrier starts a round although the previous round is unconfirmed.
 const BARRIER_ROUND_INTERVAL_US: u64 = 2_000;
@@ -25,38 +34,118 @@ const BARRIER_ROUND_INTERVAL_US: u64 = 2_000;
 const REPORT_STEP_COUNT: u64 = 8;
 const MIN_REPORTED_BYTES: u64 = 32 << 10;
 
-#[derive(Default)]
-pub(crate) struct Leadership {
-    pub term: u64,
+pub(crate) struct Leader {
+    term: u64,
     /// The index of the first entry of the term.
-    pub first_index: u64,
-    pub peers: BTreeMap<ReplicaId, Peer>,
-    pub pipeline: Option<Pipeline>,
+    first_index: u64,
+    peers: BTreeMap<ReplicaId, Peer>,
+    log_reader: LogReader,
+    pipeline: Option<Pipeline>,
     /// The log indexes of the pipeline's entries.
     uncommitted_indexes: VecDeque<u64>,
     unapplied_indexes: VecDeque<u64>,
     /// The start times of the pipeline's running jobs, by their number.
-    pub running_jobs: BTreeMap<u64, u64>,
+    running_jobs: BTreeMap<u64, u64>,
     job_count: u64,
     /// The number and the start time of the last heartbeat round, and the time of the next.
-    pub round: u64,
-    pub round_started_us: u64,
-    pub heartbeat_us: u64,
+    round: u64,
+    round_started_us: u64,
+    heartbeat_us: u64,
     /// The unconfirmed read barriers, each after the first round that confirms it.
     barriers: VecDeque<(u64, u64)>,
     /// An injected fault: evaluated batches stay in the pipeline.
     is_writer_paused: bool,
-    pub transfer: Option<Transfer>,
-    pub reconfiguration: Reconfiguration,
+    transfer: Option<Transfer>,
+    reconfiguration: Reconfiguration,
 }
 
-impl Leadership {
-    pub fn find_peer(&mut self, term: u64, id: ReplicaId) -> Option<&mut Peer> {
+impl Leader {
+    /// Begins the role after `raft` has won an election and appended the first entry of its term.
+    pub fn new(context: &mut Context, log_reader: LogReader) -> Self {
+        let (term, first_index) = (context.raft.term, context.get_last_position().index);
+        context.raft.pending_conf_index = 0;
+        // `raft` paused each follower after an append that `translate_message` drops.
+        context.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
+        let mut leader = Self {
+            term,
+            first_index,
+            peers: BTreeMap::new(),
+            log_reader,
+            pipeline: None,
+            uncommitted_indexes: VecDeque::new(),
+            unapplied_indexes: VecDeque::new(),
+            running_jobs: BTreeMap::new(),
+            job_count: 0,
+            round: 0,
+            round_started_us: 0,
+            heartbeat_us: 0,
+            barriers: VecDeque::new(),
+            is_writer_paused: false,
+            transfer: None,
+            reconfiguration: Reconfiguration::default(),
+        };
+        leader.update_peers(context);
+        leader
+    }
+
+    /// Drops the speculative state, and returns the requests that remain unanswered.
+    pub fn discard_epoch(self, context: &mut Context) -> Vec<ReplyAddress> {
+        let mut waiters = Vec::new();
+        if let Some(mut pipeline) = self.pipeline {
+            context.metrics.record_discard(&pipeline.get_metrics());
+            context.outbox.replies.append(&mut pipeline.take_replies());
+            waiters.extend(pipeline.into_waiters());
+        }
+        waiters.extend(self.reconfiguration.into_waiters());
+        waiters
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn get_pipeline(&self) -> Option<&Pipeline> {
+        self.pipeline.as_ref()
+    }
+
+    pub fn get_pipeline_mut(&mut self) -> Option<&mut Pipeline> {
+        self.pipeline.as_mut()
+    }
+
+    /// Iterates over the other members.
+    pub fn iter_peers(&self) -> impl Iterator<Item = Address> {
+        self.peers.values().map(|peer| peer.address)
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    /// Returns whether requests may enter the pipeline.
+    pub fn is_serving(&self) -> bool {
+        self.pipeline.is_some() && !self.is_transferring()
+    }
+
+    pub fn set_writer_paused(&mut self, is_paused: bool) {
+        self.is_writer_paused = is_paused;
+    }
+
+    /// Opens the pipeline's output gate up to the commit index.
+    pub fn report_committed_entries(&mut self, context: &Context) {
+        let Some(pipeline) = &mut self.pipeline else { return };
+        let commit_index = context.raft.raft_log.committed;
+        while let Some(index) = self.uncommitted_indexes.pop_front_if(|index| *index <= commit_index) {
+            self.unapplied_indexes.push_back(index);
+            pipeline.handle_entry_committed(context.clock.now);
+        }
+    }
+
+    fn find_peer(&mut self, term: u64, id: ReplicaId) -> Option<&mut Peer> {
         self.peers.get_mut(&id).filter(|_| term == self.term)
     }
 
     /// Returns whether no request is being evaluated, replicated or confirmed.
-    pub fn is_idle(&self) -> bool {
+    fn is_idle(&self) -> bool {
         self.uncommitted_indexes.is_empty() && self.running_jobs.is_empty() && self.barriers.is_empty()
     }
 
@@ -82,114 +171,35 @@ impl Leadership {
         self.unapplied_indexes.drain(..entry_count);
         pipeline.handle_entries_applied(entry_count);
     }
-}
 
-impl Replica {
-    /// Injects a fault: until the epoch ends, or a call with `false`, a leader evaluates bundles but proposes none.
-    pub fn set_writer_paused(&mut self, is_paused: bool) {
-        if let Some(leadership) = &mut self.leadership {
-            leadership.is_writer_paused = is_paused;
-        }
-    }
-
-    /// Makes `leadership` agree with the role and the term of `raft`, and opens the output gate.
-    pub(crate) fn update_leadership(&mut self) {
-        let (is_leader, term) = (self.raft.state == StateRole::Leader, self.raft.term);
-        if let Some(leadership) = self.leadership.take_if(|leadership| !is_leader || leadership.term != term)
-        {
-            self.discard_epoch(leadership);
-        }
-        if is_leader && self.leadership.is_none() {
-            tracing::info!(shard = %self.config.shard, term, "became the leader");
-            self.metrics.leadership_count += 1;
-            let first_index = self.get_last_position().index;
-            self.leadership = Some(Leadership { term, first_index, ..Leadership::default() });
-            self.record_leader_contact(Address { node: self.config.node, id: self.raft.id });
-            self.raft.pending_conf_index = 0;
-            // `raft` paused each follower after an append that `translate_message` drops.
-            self.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
-            self.update_peers();
-        }
-        if let Some(Leadership { pipeline: Some(pipeline), uncommitted_indexes, unapplied_indexes, .. }) =
-            &mut self.leadership
-        {
-            while let Some(index) =
-                uncommitted_indexes.pop_front_if(|index| *index <= self.raft.raft_log.committed)
-            {
-                unapplied_indexes.push_back(index);
-                pipeline.handle_entry_committed(self.clock.now);
-            }
-        }
-    }
-
-    fn discard_epoch(&mut self, leadership: Leadership) {
-        tracing::info!(shard = %self.config.shard, term = leadership.term, "stepped down");
-        self.election.leader_contact_us = self.clock.time_us;
-        self.reset_election_timer();
-        // During a peer's recovery the voters raise their terms one after another, and this log is the newest. At
-        // other times a higher term has a candidate, and two leaders that campaign at once depose each other forever.
-        let is_contested = self.raft.vote != raft::INVALID_ID || self.raft.leader_id != raft::INVALID_ID;
-        if self.is_peer_recovering() && !is_contested && leadership.transfer.is_none() {
-            self.campaign_within(0);
-        }
-        if let Some(mut pipeline) = leadership.pipeline {
-            self.metrics.record_discard(&pipeline.get_metrics());
-            self.outbox.replies.append(&mut pipeline.take_replies());
-            self.redirect_requests(pipeline.into_waiters());
-        }
-        self.redirect_requests(leadership.reconfiguration.into_waiters());
-        self.redirect_held_requests();
-    }
-
-    pub(crate) fn handle_evaluated(
+    pub fn handle_evaluated(
         &mut self,
+        context: &Context,
+        stalls: &mut StallHistory,
         term: u64,
         job_number: u64,
         result: PipelineJobResult,
     ) -> Result<(), StorageError> {
-        match self.leadership.as_mut().filter(|leadership| leadership.term == term) {
-            Some(Leadership { pipeline: Some(pipeline), running_jobs, .. }) => {
-                if let Some(start_us) = running_jobs.remove(&job_number) {
-                    self.job_durations.record_duration(self.clock.age_us, self.clock.time_us - start_us);
-                }
-                pipeline.handle_job_result(self.clock.now, result)
-            }
-            _ => Ok(()),
+        let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.term == term) else { return Ok(()) };
+        if let Some(start_us) = self.running_jobs.remove(&job_number) {
+            stalls.job_durations.record_duration(context.clock.age_us, context.clock.time_us - start_us);
         }
+        pipeline.handle_job_result(context.clock.now, result)
     }
 
-    pub(crate) fn advance_leadership(&mut self) -> Result<(), StorageError> {
-        if self.leadership.is_none() {
-            return Ok(());
-        }
-        // A change of the membership can commit entries.
-        self.process_raft_changes();
-        self.check_leader_health();
-        self.start_pipeline();
-        self.serve_held_requests();
-        self.advance_pipeline()?;
-        self.advance_transfer();
-        self.advance_reconfiguration();
-        self.begin_outgoing_snapshots();
-        self.send_appends();
-        self.send_heartbeats();
-        Ok(())
-    }
-
-    fn start_pipeline(&mut self) {
-        let quorum_time_ms = self.compute_quorum_time_ms();
-        let Some(leadership) = &mut self.leadership else { return };
-        if leadership.pipeline.is_none() && self.store.applied.index >= leadership.first_index {
-            let (store, budget) = (self.store.handle.clone(), self.budget.clone());
-            let config = self.config.pipeline.clone();
-            leadership.pipeline = Some(
-                Pipeline::new(self.config.shard, leadership.term, store, budget, config, self.clock.now)
-                    .with_entry_prefix(&Entry::from_data(leadership.term, &[]).0),
+    pub fn start_pipeline(&mut self, context: &mut Context) {
+        let quorum_time_ms = self.compute_quorum_time_ms(context);
+        if self.pipeline.is_none() && context.store.applied.index >= self.first_index {
+            let (store, budget) = (context.store.handle.clone(), context.budget.clone());
+            let config = context.config.pipeline.clone();
+            self.pipeline = Some(
+                Pipeline::new(context.config.shard, self.term, store, budget, config, context.clock.now)
+                    .with_entry_prefix(&Entry::from_data(self.term, &[]).0),
             );
-            leadership.heartbeat_us = self.clock.time_us;
-            self.store.catch_up_index = Some(leadership.first_index);
+            self.heartbeat_us = context.clock.time_us;
+            context.store.catch_up_index = Some(self.first_index);
         }
-        if let Some(pipeline) = &mut leadership.pipeline {
+        if let Some(pipeline) = &mut self.pipeline {
             pipeline.set_quorum_time(quorum_time_ms);
         }
     }
@@ -199,94 +209,94 @@ impl Replica {
     ///
     /// The clock of an unreachable follower may have been corrected since its reading. It counts as the slowest, or
     /// else two clocks that were fast at different times would form a quorum.
-    fn compute_quorum_time_ms(&self) -> u64 {
-        let Some(leadership) = &self.leadership else { return 0 };
+    fn compute_quorum_time_ms(&self, context: &Context) -> u64 {
         let max_age_us =
-            2 * self.config.timing.election_timeout_us + self.config.timing.quiescent_interval_us;
-        let estimate_time_ms = |voter: Address| match leadership.peers.get(&voter.id) {
+            2 * context.config.timing.election_timeout_us + context.config.timing.quiescent_interval_us;
+        let estimate_time_ms = |voter: Address| match self.peers.get(&voter.id) {
             Some(peer) => peer.wall_clock.map(|reading| {
-                reading.wall_ms + (self.clock.now.monotonic_us - reading.monotonic_us).min(max_age_us) / 1000
+                reading.wall_ms
+                    + (context.clock.now.monotonic_us - reading.monotonic_us).min(max_age_us) / 1000
             }),
-            None => Some(self.clock.now.wall_ms),
+            None => Some(context.clock.now.wall_ms),
         };
-        let slowest_ms = self.membership.voters.iter().copied().filter_map(estimate_time_ms).min();
-        self.membership.find_quorum_value(|voter| {
-            let peer = leadership.peers.get(&voter.id);
+        let slowest_ms = context.membership.voters.iter().copied().filter_map(estimate_time_ms).min();
+        context.membership.find_quorum_value(|voter| {
+            let peer = self.peers.get(&voter.id);
             let is_current =
-                peer.is_none_or(|peer| peer.is_reachable(self.clock.time_us, self.detector.timeout_us));
+                peer.is_none_or(|peer| peer.is_reachable(context.clock.time_us, context.detector.timeout_us));
             estimate_time_ms(voter)
                 .and_then(|time_ms| if is_current { Some(time_ms) } else { slowest_ms })
                 .unwrap_or(0)
         })
     }
 
-    fn advance_pipeline(&mut self) -> Result<(), StorageError> {
-        self.confirm_barriers();
-        let Some(leadership) = &mut self.leadership else { return Ok(()) };
-        leadership.report_applied_entries(self.store.applied.index, self.raft.store());
-        let Some(pipeline) = &mut leadership.pipeline else { return Ok(()) };
-        let (term, now, time_us) = (leadership.term, self.clock.now, self.clock.time_us);
-        let mut full_peers = leadership.peers.values().filter(|peer| peer.is_disk_full);
+    pub fn advance_pipeline(&mut self, context: &mut Context) -> Result<(), StorageError> {
+        self.confirm_barriers(context);
+        self.report_applied_entries(context.store.applied.index, context.raft.store());
+        let Some(pipeline) = &mut self.pipeline else { return Ok(()) };
+        let (term, now, time_us) = (self.term, context.clock.now, context.clock.time_us);
+        let mut full_peers = self.peers.values().filter(|peer| peer.is_disk_full);
         pipeline.set_follower_disk_full(
-            full_peers.any(|peer| peer.is_reachable(time_us, self.detector.timeout_us)),
+            full_peers.any(|peer| peer.is_reachable(time_us, context.detector.timeout_us)),
         );
         pipeline.advance_stages(now)?;
         while let Some(barrier) = pipeline.poll_read_barrier() {
-            if self.membership.voters.len() == 1 {
+            if context.membership.voters.len() == 1 {
                 pipeline.handle_read_barrier_confirmed(now, barrier);
                 pipeline.advance_stages(now)?;
             } else {
-                leadership.barriers.pop_back_if(|(round, _)| *round > leadership.round);
-                leadership.barriers.push_back((leadership.round + 1, barrier));
+                self.barriers.pop_back_if(|(round, _)| *round > self.round);
+                self.barriers.push_back((self.round + 1, barrier));
             }
         }
-        if leadership.barriers.back().is_some_and(|&(round, _)| round > leadership.round) {
-            let delay_us = if leadership.barriers.len() == 1 { 0 } else { BARRIER_ROUND_INTERVAL_US };
-            leadership.heartbeat_us = leadership.heartbeat_us.min(leadership.round_started_us + delay_us);
+        if self.barriers.back().is_some_and(|&(round, _)| round > self.round) {
+            let delay_us = if self.barriers.len() == 1 { 0 } else { BARRIER_ROUND_INTERVAL_US };
+            self.heartbeat_us = self.heartbeat_us.min(self.round_started_us + delay_us);
         }
         while let Some(job) = pipeline.poll_job() {
-            leadership.job_count += 1;
-            let job_number = leadership.job_count;
-            leadership.running_jobs.insert(job_number, time_us);
-            self.outbox.start_job(JobKind::Evaluate, move || {
+            self.job_count += 1;
+            let job_number = self.job_count;
+            self.running_jobs.insert(job_number, time_us);
+            context.outbox.start_job(JobKind::Evaluate, move || {
                 Ok(Completion::Evaluated { term, job_number, result: job.perform_work() })
             });
         }
         let mut entries = Vec::new();
-        let stall_timeout_us = self.config.timing.stall_timeout_us;
-        if !leadership.is_writer_paused
-            && !leadership.peers.values().any(|peer| peer.is_limiting_proposals(time_us, stall_timeout_us))
-            && leadership.transfer.as_ref().is_none_or(|transfer| transfer.is_draining)
+        let stall_timeout_us = context.config.timing.stall_timeout_us;
+        if !self.is_writer_paused
+            && !self.peers.values().any(|peer| peer.is_limiting_proposals(time_us, stall_timeout_us))
+            && self.transfer.as_ref().is_none_or(|transfer| transfer.is_draining)
         {
             entries.extend(std::iter::from_fn(|| pipeline.poll_entry()));
             let proposed_bytes = entries.iter().map(|data| data.len() as u64).sum();
-            leadership.peers.values_mut().for_each(|peer| peer.record_proposals(proposed_bytes));
+            self.peers.values_mut().for_each(|peer| peer.record_proposals(proposed_bytes));
         }
-        self.outbox.replies.append(&mut pipeline.take_replies());
-        self.outbox
+        context.outbox.replies.append(&mut pipeline.take_replies());
+        context
+            .outbox
             .outputs
             .extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
-        let first_index = self.raft.store().get_last().index + 1;
-        leadership.uncommitted_indexes.extend(first_index..first_index + entries.len() as u64);
+        let first_index = context.raft.store().get_last().index + 1;
+        self.uncommitted_indexes.extend(first_index..first_index + entries.len() as u64);
         for data in entries {
-            self.propose_entry(Entry(data));
+            context.propose_entry(Entry(data));
         }
         Ok(())
     }
 
-    fn confirm_barriers(&mut self) {
-        let Some(Leadership { pipeline: Some(pipeline), barriers, peers, .. }) = &mut self.leadership else {
+    fn confirm_barriers(&mut self, context: &Context) {
+        let Self { pipeline: Some(pipeline), barriers, peers, .. } = self else {
             return;
         };
         if barriers.is_empty() {
             return;
         }
-        let confirmed_round = self
+        let confirmed_round = context
             .membership
             .find_quorum_value(|voter| peers.get(&voter.id).map_or(u64::MAX, |peer| peer.answered_round));
         let confirmed_count = barriers.partition_point(|&(round, _)| round <= confirmed_round);
         if let Some((_, barrier)) = barriers.drain(..confirmed_count).next_back() {
-            pipeline.handle_read_barrier_confirmed(self.clock.now, barrier);
+            pipeline.handle_read_barrier_confirmed(context.clock.now, barrier);
         }
     }
 }

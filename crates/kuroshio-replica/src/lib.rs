@@ -8,28 +8,26 @@
 //!
 //! | Module | Responsibility |
 //! |---|---|
-//! | `consensus`, `election`, `follower` | Steps Raft, and persists its state before messages depend on it |
-//! | `leader`, `replication`, `transfer` | Runs the pipeline, replicates its entries, and ends the epoch |
+//! | `role`, `context` | The roles and their transitions; the state that every role can reach |
+//! | `leader` | Runs the pipeline, replicates its entries, changes the membership, and detects its own stall |
+//! | `follower` | Reorders and acknowledges a leader's appends |
+//! | `replica::{consensus, election, transitions}` | Steps Raft, and persists its state before messages depend on it |
+//! | `replica::recovery` | Treats every start as a possible loss of acknowledged state |
+//! | `replica::lifecycle`, `membership` | Joins and leaves the shard |
+//! | `replica::{apply, flush, truncation, startup}` | Keeps the state store and the log consistent with each other |
 //! | `failure_detector` | Adapts the timeouts to observed delays |
-//! | `recovery` | Treats every start as a possible loss of acknowledged state |
-//! | `outage`, `handover` | Removes dead members early, so that a recovery does not wait for them |
-//! | `membership`, `reconfiguration`, `admission` | Changes the set of replicas |
-//! | `catch_up`, `snapshot_sender`, `snapshot_receiver` | Brings a follower that lags up to date |
-//! | `apply`, `startup` | Keeps the state store and the log consistent with each other |
+//! | `outage`, `replica::handover` | Removes dead members early, so that a recovery does not wait for them |
+//! | `bulk_sender`, `replica::snapshot_receiver` | Brings a follower that lags up to date |
 //!
 //! Messages may be lost, duplicated, reordered or malformed. Safety does not depend on any clock.
 
-mod admission;
-mod apply;
-mod catch_up;
+mod bulk_sender;
 mod clock;
 mod config;
-mod consensus;
-mod election;
+mod context;
 mod entry_log;
 mod failure_detector;
 mod follower;
-mod handover;
 mod inspection;
 mod job;
 mod leader;
@@ -37,19 +35,12 @@ mod membership;
 mod message;
 mod outage;
 mod outbox;
-mod quiescence;
-mod reconfiguration;
 mod records;
-mod recovery;
 mod replica;
-mod replication;
-mod requests;
+mod role;
 mod snapshot;
-mod snapshot_receiver;
-mod snapshot_sender;
-mod startup;
-mod status;
-mod transfer;
+mod store;
+mod throttle;
 mod write_queue;
 
 pub use config::{ReplicaConfig, Timing};
@@ -57,5 +48,4 @@ pub use inspection::{EntryContent, decode_log_entry};
 pub use job::{Job, JobKind, JobResult};
 pub use message::should_open_replica;
 pub use outbox::{MessagePriority, ReplicaOutput};
-pub use replica::Replica;
-pub use status::{ReplicaMetrics, ReplicaStatus, Role};
+pub use replica::{Replica, ReplicaMetrics, ReplicaStatus, Role};

@@ -14,6 +14,8 @@ const WIRE_VERSION: u8 = 1;
 
 /// The limit of terms, indexes and times, far below an arithmetic overflow.
 const MAX_NUMBER: u64 = 1 << 62;
+/// The appends that a leader may have in flight to one follower.
+pub(crate) const MAX_INFLIGHT_MESSAGE_COUNT: usize = 4096;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Header {

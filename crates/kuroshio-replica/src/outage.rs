@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 
 use kuroshio_proto::NodeId;
 
-use crate::replication::Peer;
-use crate::{Replica, Timing};
+use crate::Timing;
 
 /// A failure of the connection to a node, as the host reports it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -68,7 +67,7 @@ impl Outages {
     }
 
     /// Returns whether the outage of `node` has reached its timeout. A voter that is stopping shortens each timeout.
-    fn has_timed_out(&self, node: NodeId, age_us: u64, is_voter_stopping: bool) -> bool {
+    pub fn has_timed_out(&self, node: NodeId, age_us: u64, is_voter_stopping: bool) -> bool {
         let (timing, silence_us) = (self.timing, self.measure_silence_us(node, age_us));
         match self.failures.get(&node) {
             _ if silence_us >= timing.silent_member_timeout_us => true,
@@ -79,13 +78,5 @@ impl Outages {
             Some((ConnectionFailure::Stall, _)) => silence_us >= timing.stalled_member_timeout_us,
             None => false,
         }
-    }
-}
-
-impl Replica {
-    /// Returns whether the leader should remove `peer`, which has had an election timeout to answer it.
-    pub(crate) fn is_peer_dead(&self, peer: &Peer, is_voter_stopping: bool) -> bool {
-        self.clock.time_us - peer.contact_us >= self.config.timing.election_timeout_us
-            && self.outages.has_timed_out(peer.address.node, self.clock.age_us, is_voter_stopping)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kuroshio_proto::{MoveAssignment, NodeId, ReplyAddress, ShardReply};
+use kuroshio_proto::{MoveAssignment, NodeId, ReplyAddress, ShardReply, Unknown, UnknownReason};
 use kuroshio_storage::{LogRecord, StorageError};
 
 use crate::job::{Completion, Job, JobKind};
@@ -64,6 +64,10 @@ pub enum ReplicaOutput {
     DriveMove(MoveAssignment),
     /// The replica is no member and holds no data. The host drops it.
     Removed,
+}
+
+pub(crate) fn build_unknown_reply(reason: UnknownReason, message: String) -> ShardReply {
+    ShardReply::from_result(&Err(Unknown::new(reason, message).into()))
 }
 
 pub(crate) struct Outbox {

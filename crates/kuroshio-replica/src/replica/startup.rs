@@ -17,17 +17,20 @@ use kuroshio_storage::{
 };
 use raft::Raft;
 
-use crate::admission::Admission;
-use crate::apply::{Store, read_durable_index};
-use crate::catch_up::Throttle;
+use super::flush::{Flush, read_durable_index};
+use super::lifecycle::Lifecycle;
+use crate::bulk_sender::BulkSender;
 use crate::clock::{Clock, Random};
+use crate::context::Context;
 use crate::entry_log::{Entry, EntryLog, EntryPosition};
 use crate::failure_detector::FailureDetector;
 use crate::membership::{Identity, Membership, MembershipHistory};
+use crate::message::MAX_INFLIGHT_MESSAGE_COUNT;
 use crate::outage::Outages;
 use crate::outbox::Outbox;
 use crate::records::{self, AppliedState, HardState, StoreState, convert_read_error, decode_record};
-use crate::replication::MAX_INFLIGHT_MESSAGE_COUNT;
+use crate::role::RoleState;
+use crate::store::Store;
 use crate::{Replica, ReplicaConfig};
 
 /// Holds one entry of the largest size.
@@ -59,8 +62,8 @@ impl Replica {
 
     /// Scales the limits on entries and requests in memory to the replica's share of the node's memory.
     pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
-        let ReplicaConfig { shard, node, disk, seed, .. } = self.config;
-        let (config, defaults) = (&mut self.config, ReplicaConfig::new(shard, node, disk, seed));
+        let ReplicaConfig { shard, node, disk, seed, .. } = self.context.config;
+        let (config, defaults) = (&mut self.context.config, ReplicaConfig::new(shard, node, disk, seed));
         let quarter_bytes = (memory_bytes / 4).max(MIN_ENTRY_LIMIT_BYTES);
         config.entry_cache_bytes = defaults.entry_cache_bytes.min(quarter_bytes);
         config.max_apply_lag_bytes = defaults.max_apply_lag_bytes.min(quarter_bytes);
@@ -134,43 +137,47 @@ impl Replica {
         raft.raft_log.committed = applied.position.index;
 
         let durable_index = read_durable_index(&*store, shard)?;
-        let mut replica = Self {
+        let flush = Flush::new(applied.position.index, durable_index, config.flush_interval_us);
+        let context = Context {
             clock: Clock::new(now, config.timing.heartbeat_interval_us * 4 / 3),
             outbox: Outbox::new(random.draw_number(), identity.id, now.wall_ms),
-            store: Store::new(store, &config, applied.position, durable_index, is_installing),
-            admission: Admission::new(peers, has_stored_data),
+            store: Store::new(store, applied.position, is_installing),
             detector: FailureDetector::new(config.timing),
             outages: Outages::new(config.timing),
-            handover: None,
-            throttle: Throttle::new(config.snapshot_bytes_per_s),
+            bulk_sender: BulkSender::new(config.snapshot_bytes_per_s),
             config,
-            random,
             budget,
-            log_reader,
             raft,
-            identity,
             history,
             membership: Membership::default(),
             metrics: Default::default(),
             writes: Default::default(),
+        };
+        let mut replica = Self {
+            role: RoleState::new_follower(),
+            context,
+            random,
+            log_reader,
+            identity,
             written_state: None,
             recovery: Default::default(),
+            lifecycle: Lifecycle::new(peers, has_stored_data),
             election: Default::default(),
-            follower: Default::default(),
+            stalls: Default::default(),
+            handover: None,
+            apply: Default::default(),
+            flush,
+            truncation: Default::default(),
             incoming_snapshot: None,
-            outgoing_snapshots: Default::default(),
-            leadership: None,
-            stall_backoff: Default::default(),
-            storage_durations: Default::default(),
-            job_durations: Default::default(),
             requests: Default::default(),
+            follower_reads: Default::default(),
             reported_group: None,
         };
         if !is_log_usable {
-            let last = replica.get_last_position();
+            let last = replica.context.get_last_position();
             tracing::warn!(%shard, ?base, ?last, applied = ?applied.position, "the log does not continue the store");
             replica.reset_log(applied.position);
-            if replica.history.committed.is_sole_voter(identity.id) {
+            if replica.context.history.committed.is_sole_voter(identity.id) {
                 replica.replace_identity(None);
             }
         }

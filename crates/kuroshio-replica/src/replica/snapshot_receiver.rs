@@ -22,7 +22,7 @@ use crate::message::{Body, Chunk, InstallState, SnapshotContent, SnapshotMessage
 use crate::records::{self, AppliedState, StoreState};
 use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId, WINDOW_CHUNK_COUNT, iter_chunk_items};
 
-pub(crate) struct IncomingSnapshot {
+pub(super) struct IncomingSnapshot {
     sender: Address,
     transfer: TransferId,
     applied: AppliedState,
@@ -63,38 +63,39 @@ impl IncomingSnapshot {
 }
 
 impl Replica {
-    pub(crate) fn get_install_state(&self) -> InstallState {
+    pub(super) fn get_install_state(&self) -> InstallState {
         match &self.incoming_snapshot {
-            Some(incoming) if incoming.is_completing || self.clock.time_us < incoming.abandon_us => {
+            Some(incoming) if incoming.is_completing || self.context.clock.time_us < incoming.abandon_us => {
                 let index = incoming.applied.position.index;
                 InstallState::Receiving { index, received_bytes: incoming.submitted_bytes }
             }
-            _ if self.store.is_installing => InstallState::Interrupted,
+            _ if self.context.store.is_installing => InstallState::Interrupted,
             _ => InstallState::None,
         }
     }
 
     /// Shortens the wait for the sender of a snapshot if it is on `node`, which may have stopped.
-    pub(crate) fn suspect_snapshot_sender(&mut self, node: NodeId) {
+    pub(super) fn suspect_snapshot_sender(&mut self, node: NodeId) {
         if let Some(incoming) =
             self.incoming_snapshot.as_mut().filter(|incoming| incoming.sender.node == node)
         {
-            incoming.abandon_us = incoming.abandon_us.min(self.clock.time_us + 2 * self.detector.timeout_us);
+            incoming.abandon_us =
+                incoming.abandon_us.min(self.context.clock.time_us + 2 * self.context.detector.timeout_us);
         }
     }
 
-    pub(crate) fn handle_snapshot_message(&mut self, sender: Address, term: u64, message: SnapshotMessage) {
+    pub(super) fn handle_snapshot_message(&mut self, sender: Address, term: u64, message: SnapshotMessage) {
         let SnapshotMessage { transfer, applied, acknowledged_count, content } = message;
         let is_newer = self.incoming_snapshot.as_ref().is_none_or(|incoming| incoming.transfer < transfer);
         if is_newer
             && acknowledged_count == 0
             && transfer.term == term
-            && term >= self.raft.term
+            && term >= self.context.raft.term
             && self.accept_leader(sender, term)
             && self.needs_snapshot(&applied)
         {
             // A transfer is replaced only between two jobs, so that each job's result belongs to the current one.
-            if self.store.write_started_us.is_some() {
+            if self.context.store.write_started_us.is_some() {
                 return;
             }
             self.begin_incoming_snapshot(sender, transfer, applied);
@@ -103,30 +104,36 @@ impl Replica {
             Some(incoming)
                 if incoming.transfer == transfer && acknowledged_count <= incoming.written_count =>
             {
-                incoming.abandon_us = self.clock.time_us + ABANDON_TIMEOUT_US;
+                incoming.abandon_us = self.context.clock.time_us + ABANDON_TIMEOUT_US;
                 incoming.handle_content(content)
             }
             _ => Some(SnapshotReply::Finished),
         };
         if let Some(reply) = reply {
-            self.outbox.send_message(sender, self.raft.term, &Body::SnapshotReply(transfer, reply));
+            self.context.outbox.send_message(
+                sender,
+                self.context.raft.term,
+                &Body::SnapshotReply(transfer, reply),
+            );
         }
     }
 
     fn needs_snapshot(&self, &AppliedState { position, .. }: &AppliedState) -> bool {
-        self.store.is_installing
-            || (position.index > self.raft.raft_log.committed
-                && !self.raft.store().contains_position(position))
+        self.context.store.is_installing
+            || (position.index > self.context.raft.raft_log.committed
+                && !self.context.raft.store().contains_position(position))
     }
 
     fn begin_incoming_snapshot(&mut self, sender: Address, transfer: TransferId, applied: AppliedState) {
-        tracing::info!(shard = %self.config.shard, from = %sender.node, ?applied.position, "installing a snapshot");
-        self.store.begin_install();
+        tracing::info!(shard = %self.context.config.shard, from = %sender.node, ?applied.position, "installing a snapshot");
+        (self.context.store.is_installing, self.context.store.catch_up_index) = (true, None);
+        self.apply = Default::default();
+        self.flush.begin_install();
         self.incoming_snapshot = Some(IncomingSnapshot {
             sender,
             transfer,
             applied,
-            abandon_us: self.clock.time_us + ABANDON_TIMEOUT_US,
+            abandon_us: self.context.clock.time_us + ABANDON_TIMEOUT_US,
             received_chunks: BTreeMap::new(),
             submitted_count: 0,
             submitted_bytes: 0,
@@ -135,9 +142,9 @@ impl Replica {
         });
     }
 
-    pub(crate) fn advance_incoming_snapshot(&mut self) {
+    pub(super) fn advance_incoming_snapshot(&mut self) {
         let Some(incoming) =
-            self.incoming_snapshot.as_mut().filter(|_| self.store.write_started_us.is_none())
+            self.incoming_snapshot.as_mut().filter(|_| self.context.store.write_started_us.is_none())
         else {
             return;
         };
@@ -154,10 +161,10 @@ impl Replica {
         if chunks.is_empty() {
             return;
         }
-        self.store.write_started_us = Some(self.clock.time_us);
+        self.context.store.write_started_us = Some(self.context.clock.time_us);
         let installed = incoming.is_completing.then(|| incoming.applied.clone());
-        let (shard, store) = (self.config.shard, self.store.handle.clone());
-        self.outbox.start_job(JobKind::Snapshot, move || {
+        let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
+        self.context.outbox.start_job(JobKind::Snapshot, move || {
             let mut batch = WriteBatch::default();
             if is_first {
                 records::delete_replicated_tables(&mut batch, shard);
@@ -182,10 +189,9 @@ impl Replica {
         });
     }
 
-    pub(crate) fn handle_chunks_written(&mut self, installed: Option<AppliedState>) {
-        self.store.write_started_us = None;
-        let Some(incoming) = self.incoming_snapshot.as_mut().filter(|_| self.admission.removal.is_none())
-        else {
+    pub(super) fn handle_chunks_written(&mut self, installed: Option<AppliedState>) {
+        self.context.store.write_started_us = None;
+        let Some(incoming) = self.incoming_snapshot.as_mut().filter(|_| !self.role.is_removing()) else {
             return;
         };
         incoming.written_count = incoming.submitted_count;
@@ -193,18 +199,20 @@ impl Replica {
             Some(_) => SnapshotReply::Finished,
             None => SnapshotReply::Written { written_count: incoming.written_count },
         };
-        self.outbox.send_message(
+        self.context.outbox.send_message(
             incoming.sender,
-            self.raft.term,
+            self.context.raft.term,
             &Body::SnapshotReply(incoming.transfer, reply),
         );
         if let Some(AppliedState { position, membership }) = installed {
-            self.metrics.installed_snapshot_count += 1;
+            self.context.metrics.installed_snapshot_count += 1;
             self.incoming_snapshot = None;
             // The discarded log may be newer than the snapshot, and a vote must still respect it.
-            self.recovery.minimum_position = self.recovery.minimum_position.max(self.get_last_position());
-            self.store.complete_install(position);
-            self.history.adopt_committed(membership);
+            self.recovery.minimum_position =
+                self.recovery.minimum_position.max(self.context.get_last_position());
+            (self.context.store.is_installing, self.context.store.applied) = (false, position);
+            self.flush.complete_install(position.index);
+            self.context.history.adopt_committed(membership);
             self.reset_log(position);
         }
     }

@@ -18,8 +18,8 @@ use crate::membership::{Address, Membership};
 impl Replica {
     /// Returns the other voter, if this replica is one of two.
     pub(super) fn find_other_voter(&self) -> Option<Address> {
-        match self.history.get_latest().voters[..] {
-            [own, other] | [other, own] if own.id == self.raft.id => Some(other),
+        match self.context.history.get_latest().voters[..] {
+            [own, other] | [other, own] if own.id == self.context.raft.id => Some(other),
             _ => None,
         }
     }
@@ -37,15 +37,20 @@ impl Replica {
         let (Some(round), Some(voter)) = (&self.recovery.round, self.find_other_voter()) else {
             return false;
         };
-        self.history.committed.voters.iter().any(|former| former.node == voter.node && former.id != voter.id)
+        self.context
+            .history
+            .committed
+            .voters
+            .iter()
+            .any(|former| former.node == voter.node && former.id != voter.id)
             && round.answers.get(&voter.node).is_some_and(|answer| answer.identity.id != voter.id)
     }
 
     pub(super) fn advance_survivor(&mut self) {
-        if self.is_replacement_lost() && self.writes.is_durable() {
+        if self.is_replacement_lost() && self.context.writes.is_durable() {
             // No log without the replacement can win an election, so it is as good as committed. That retires the
             // node's present id, which may be the former one on a disk that has returned.
-            self.adopt_membership(self.history.get_latest().clone());
+            self.adopt_membership(self.context.history.get_latest().clone());
         }
         let Some(round) = &self.recovery.round else { return };
         let absent_voter = self.find_other_voter().filter(|&voter| {
@@ -66,7 +71,7 @@ impl Replica {
     }
 
     fn holds_every_commit(&self, round: &Round, lost_voter: Address) -> bool {
-        let (node, memberships) = (self.config.node, || self.iter_relevant_memberships(round));
+        let (node, memberships) = (self.context.config.node, || self.iter_relevant_memberships(round));
         let is_complete = memberships()
             .flat_map(Membership::iter_members)
             .filter(|member| member.node != node && member.node != lost_voter.node)
@@ -76,13 +81,13 @@ impl Replica {
             |membership: &Membership| matches!(membership.target[..], [other] if other != node);
         is_complete
             && !memberships().any(may_be_removed)
-            && !self.store.is_installing
-            && self.get_last_position() >= self.find_newest_position(round)
+            && !self.context.store.is_installing
+            && self.context.get_last_position() >= self.find_newest_position(round)
     }
 
     /// Returns `None` while the node of `lost_voter` answers, but has no id that the next membership can add.
     fn plan_survivor_membership(&self, round: &Round, lost_voter: Address) -> Option<Membership> {
-        let mut membership = self.history.get_latest().clone();
+        let mut membership = self.context.history.get_latest().clone();
         membership.version += 1;
         membership.voters.retain(|&voter| voter != lost_voter);
         if let Some(answer) = round.answers.get(&lost_voter.node) {
@@ -94,12 +99,12 @@ impl Replica {
 
     /// Appends `membership` in a term of its own. No leader has that term, because it would need this vote.
     fn impose_membership(&mut self, membership: &Membership) {
-        tracing::warn!(shard = %self.config.shard, ?membership, "continuing without the other of two voters");
-        self.metrics.imposed_membership_count += 1;
-        let (term, index) = (self.raft.term + 1, self.get_last_position().index + 1);
+        tracing::warn!(shard = %self.context.config.shard, ?membership, "continuing without the other of two voters");
+        self.context.metrics.imposed_membership_count += 1;
+        let (term, index) = (self.context.raft.term + 1, self.context.get_last_position().index + 1);
         self.become_follower(term);
-        self.raft.vote = self.raft.id;
-        self.raft.raft_log.append(&[Entry::from_membership(term, membership).into_raft_entry(index)]);
+        self.context.raft.vote = self.context.raft.id;
+        self.context.raft.raft_log.append(&[Entry::from_membership(term, membership).into_raft_entry(index)]);
         self.process_raft_changes();
         self.campaign_within(0);
     }

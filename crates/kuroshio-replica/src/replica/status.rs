@@ -5,7 +5,9 @@ use kuroshio_proto::NodeId;
 use raft::StateRole;
 
 use crate::Replica;
+use crate::leader::Leader;
 use crate::membership::Address;
+use crate::role::RoleState;
 
 /// The part that a replica plays in its shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -130,68 +132,74 @@ impl ReplicaMetrics {
 impl Replica {
     /// Returns the part that the replica plays.
     pub fn get_role(&self) -> Role {
-        match self.raft.state {
-            _ if self.admission.removal.is_some() => Role::Removing,
-            _ if self.recovery.is_blocking => Role::Recovering,
-            StateRole::Leader => Role::Leader,
-            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
-            StateRole::Follower if self.is_voter() => Role::Follower,
-            StateRole::Follower if self.membership.find_member(self.raft.id).is_some() => Role::Learner,
-            StateRole::Follower => Role::Joining,
+        match self.role {
+            RoleState::Removing(_) => Role::Removing,
+            RoleState::Recovering(_) => Role::Recovering,
+            RoleState::Leader(_) => Role::Leader,
+            RoleState::Candidate => Role::Candidate,
+            RoleState::Follower(_) if self.context.raft.state == StateRole::PreCandidate => Role::Candidate,
+            RoleState::Follower(_) if self.context.is_voter() => Role::Follower,
+            RoleState::Follower(_) if self.context.membership.find_member(self.context.raft.id).is_some() => {
+                Role::Learner
+            }
+            RoleState::Follower(_) => Role::Joining,
         }
     }
 
     /// Returns the state of the replica.
     pub fn get_status(&self) -> ReplicaStatus {
-        let has_recent_leader = self.get_leaderless_us() < 2 * self.detector.timeout_us;
-        let unhealthy_peers = self.iter_peers().filter(|&peer| !self.is_member_healthy(peer));
-        let absent_nodes = self.membership.iter_absent_nodes().filter(|_| self.leadership.is_some());
+        let has_recent_leader = self.get_leaderless_us() < 2 * self.context.detector.timeout_us;
+        let leader = self.role.as_leader();
+        let unhealthy_peers = self
+            .iter_peers()
+            .filter(|&peer| leader.is_some_and(|leader| !leader.is_member_healthy(&self.context, peer)));
+        let absent_nodes = self.context.membership.iter_absent_nodes().filter(|_| self.role.is_leader());
         ReplicaStatus {
             role: self.get_role(),
-            replica_id: self.raft.id,
-            term: self.raft.term,
+            replica_id: self.context.raft.id,
+            term: self.context.raft.term,
             leader: self.get_leader(),
-            members: self.list_member_nodes(),
-            voters: self.membership.voters.iter().map(|voter| voter.node).collect(),
-            is_ready: self.is_caught_up() && self.is_voter() && has_recent_leader,
-            is_installing_snapshot: self.store.is_installing,
+            members: self.context.list_member_nodes(),
+            voters: self.context.membership.voters.iter().map(|voter| voter.node).collect(),
+            is_ready: self.context.is_caught_up() && self.context.is_voter() && has_recent_leader,
+            is_installing_snapshot: self.context.store.is_installing,
             waiting_for: self.list_awaited_nodes(),
             unhealthy_members: unhealthy_peers.map(|peer| peer.node).chain(absent_nodes).collect(),
             can_stop: self.can_stop(),
-            has_successor: self.find_successor(u64::MAX).is_some(),
-            compacted_index: self.raft.store().get_base().index,
-            last_index: self.get_last_position().index,
-            commit_index: self.raft.raft_log.committed,
-            applied_index: self.store.applied.index,
+            has_successor: leader.and_then(|leader| leader.find_successor(&self.context, u64::MAX)).is_some(),
+            compacted_index: self.context.raft.store().get_base().index,
+            last_index: self.context.get_last_position().index,
+            commit_index: self.context.raft.raft_log.committed,
+            applied_index: self.context.store.applied.index,
         }
     }
 
     /// Returns the counters and gauges.
     pub fn get_metrics(&self) -> ReplicaMetrics {
-        let pipeline = self.leadership.as_ref().and_then(|leadership| leadership.pipeline.as_ref());
-        let min_matched_index = self.iter_peers().map(|peer| self.get_matched_index(peer.id)).min();
+        let pipeline = self.role.as_leader().and_then(|leader| leader.get_pipeline());
+        let min_matched_index = self.iter_peers().map(|peer| self.context.get_matched_index(peer.id)).min();
         ReplicaMetrics {
             replication_lag_entry_count: min_matched_index
-                .map_or(0, |index| self.get_last_position().index.saturating_sub(index)),
-            sent_message_count: self.outbox.sent_message_count,
-            log_bytes: self.raft.store().measure_bytes(0, u64::MAX),
-            unapplied_bytes: self.raft.store().measure_bytes(self.store.applied.index, u64::MAX),
+                .map_or(0, |index| self.context.get_last_position().index.saturating_sub(index)),
+            sent_message_count: self.context.outbox.sent_message_count,
+            log_bytes: self.context.raft.store().measure_bytes(0, u64::MAX),
+            unapplied_bytes: self
+                .context
+                .raft
+                .store()
+                .measure_bytes(self.context.store.applied.index, u64::MAX),
             pipeline: pipeline.map(|pipeline| pipeline.get_metrics()),
-            ..self.metrics.clone()
+            ..self.context.metrics.clone()
         }
     }
 
     /// Returns the load of each database since the last call, on a leader that knows all their sizes.
     pub fn take_database_loads(&mut self) -> Option<Vec<DatabaseLoad>> {
-        self.leadership.as_mut()?.pipeline.as_mut()?.take_database_loads()
+        self.role.as_leader_mut()?.get_pipeline_mut()?.take_database_loads()
     }
 
     /// Iterates over the other members, on a leader.
     fn iter_peers(&self) -> impl Iterator<Item = Address> {
-        self.leadership.iter().flat_map(|leadership| leadership.peers.values()).map(|peer| peer.address)
-    }
-
-    pub(crate) fn list_member_nodes(&self) -> Vec<NodeId> {
-        self.membership.iter_members().map(|member| member.node).collect()
+        self.role.as_leader().into_iter().flat_map(Leader::iter_peers)
     }
 }

@@ -11,16 +11,17 @@ use kuroshio_proto::{
     InvalidRequest, NodeId, ReplyAddress, Response, ShardOperation, ShardReply, ShardStatus, UnknownReason,
 };
 
-use crate::Replica;
+use super::Leader;
+use super::replication::Peer;
+use crate::context::Context;
 use crate::entry_log::Entry;
-use crate::leader::Leadership;
 use crate::membership::{Address, MAX_TARGET_COUNT, Membership};
-use crate::requests::build_unknown_reply;
+use crate::outbox::build_unknown_reply;
 
 const MAX_WAITER_COUNT: usize = 64;
 
 #[derive(Default)]
-pub(crate) struct Reconfiguration {
+pub(super) struct Reconfiguration {
     /// The revision and the nodes of the newest `SetMembers`.
     requested_target: Option<(u64, Vec<NodeId>)>,
     /// The requests that are answered when their revision is committed.
@@ -34,7 +35,7 @@ pub(crate) struct Reconfiguration {
     /// The commit index at the last two reviews. A member that holds the older one has caught up.
     commit_samples: [u64; 2],
     /// The commit index when this leader's last promotion took effect, up to the index of that promotion.
-    pub promotion_indexes: Range<u64>,
+    promotion_indexes: Range<u64>,
 }
 
 impl Reconfiguration {
@@ -43,23 +44,34 @@ impl Reconfiguration {
     }
 }
 
-impl Replica {
-    pub(crate) fn handle_join(&mut self, sender: Address, first_version: u64) {
-        if let Some(leadership) =
-            self.leadership.as_mut().filter(|_| first_version == self.membership.version + 1)
-        {
-            leadership.reconfiguration.joining_replica = Some((sender, first_version));
-            self.outages.record_reply(sender.node, self.clock.age_us);
+impl Peer {
+    /// Returns whether the leader should remove the peer, which has had an election timeout to answer it.
+    fn is_dead(&self, context: &Context, is_voter_stopping: bool) -> bool {
+        context.clock.time_us - self.contact_us >= context.config.timing.election_timeout_us
+            && context.outages.has_timed_out(self.address.node, context.clock.age_us, is_voter_stopping)
+    }
+}
+
+impl Leader {
+    pub fn handle_join(&mut self, context: &mut Context, sender: Address, first_version: u64) {
+        if first_version == context.membership.version + 1 {
+            self.reconfiguration.joining_replica = Some((sender, first_version));
+            context.outages.record_reply(sender.node, context.clock.age_us);
         }
     }
 
-    pub(crate) fn handle_shard_operation(&mut self, address: ReplyAddress, operation: ShardOperation) {
+    pub fn handle_shard_operation(
+        &mut self,
+        context: &mut Context,
+        address: ReplyAddress,
+        operation: ShardOperation,
+    ) {
         let reply = match operation {
-            ShardOperation::Describe => Some(self.build_status_reply()),
+            ShardOperation::Describe => Some(self.build_status_reply(context)),
             ShardOperation::SetMembers { revision, nodes } => self.request_target(address, revision, nodes),
-            ShardOperation::TransferLeadership(node) => Some(self.request_transfer(node)),
+            ShardOperation::TransferLeadership(node) => Some(self.request_transfer(context, node)),
         };
-        self.outbox.replies.extend(reply.map(|reply| (address, reply)));
+        context.outbox.replies.extend(reply.map(|reply| (address, reply)));
     }
 
     /// Returns a refusal, or `None` if the reply waits for the commit of `revision`.
@@ -77,7 +89,7 @@ impl Replica {
             );
             return Some(ShardReply::from_result(&Err(InvalidRequest::new(message).into())));
         }
-        let reconfiguration = &mut self.leadership.as_mut()?.reconfiguration;
+        let reconfiguration = &mut self.reconfiguration;
         if reconfiguration.waiters.len() == MAX_WAITER_COUNT {
             let message = format!("{MAX_WAITER_COUNT} SetMembers requests are waiting, which is the limit");
             return Some(build_unknown_reply(UnknownReason::Overloaded, message));
@@ -89,24 +101,27 @@ impl Replica {
         None
     }
 
-    fn request_transfer(&mut self, node: NodeId) -> ShardReply {
-        match self.membership.voters.iter().copied().find(|voter| voter.node == node) {
-            Some(voter) if voter.id == self.raft.id => {}
-            Some(voter) if self.is_member_healthy(voter) => self.begin_transfer(voter, false),
+    fn request_transfer(&mut self, context: &Context, node: NodeId) -> ShardReply {
+        match context.membership.voters.iter().copied().find(|voter| voter.node == node) {
+            Some(voter) if voter.id == context.raft.id => {}
+            Some(voter) if self.is_member_healthy(context, voter) => {
+                self.begin_transfer(context, voter, false)
+            }
             _ => {
-                let message = format!("node {node} is not a healthy voter of shard {}", self.config.shard);
+                let message = format!("node {node} is not a healthy voter of shard {}", context.config.shard);
                 return build_unknown_reply(UnknownReason::Conflict, message);
             }
         }
-        self.build_status_reply()
+        self.build_status_reply(context)
     }
 
-    fn build_status_reply(&self) -> ShardReply {
-        let membership = &self.history.committed;
-        let healthy_members = membership.iter_members().filter(|&member| self.is_member_healthy(member));
+    fn build_status_reply(&self, context: &Context) -> ShardReply {
+        let membership = &context.history.committed;
+        let healthy_members =
+            membership.iter_members().filter(|&member| self.is_member_healthy(context, member));
         ShardReply::from_result(&Ok(Response::Shard(ShardStatus {
-            leader: self.config.node,
-            term: self.raft.term,
+            leader: context.config.node,
+            term: context.raft.term,
             revision: membership.revision,
             voters: membership.voters.iter().map(|voter| voter.node).collect(),
             learners: membership.learners.iter().map(|learner| learner.node).collect(),
@@ -115,50 +130,49 @@ impl Replica {
     }
 
     /// Returns whether `member` answers the leader and has caught up.
-    pub(crate) fn is_member_healthy(&self, member: Address) -> bool {
-        let Some(leadership) = &self.leadership else { return false };
-        let expected_index = leadership.reconfiguration.commit_samples[0].max(leadership.first_index);
-        member.id == self.raft.id
-            || leadership.peers.get(&member.id).is_some_and(|peer| {
-                peer.is_reachable(self.clock.time_us, self.detector.timeout_us)
-                    && self.find_snapshot_index(peer).is_none()
-                    && self.get_matched_index(member.id) >= expected_index
+    pub fn is_member_healthy(&self, context: &Context, member: Address) -> bool {
+        let expected_index = self.reconfiguration.commit_samples[0].max(self.first_index);
+        member.id == context.raft.id
+            || self.peers.get(&member.id).is_some_and(|peer| {
+                peer.is_reachable(context.clock.time_us, context.detector.timeout_us)
+                    && peer.find_snapshot_index(context).is_none()
+                    && context.get_matched_index(member.id) >= expected_index
             })
     }
 
-    pub(crate) fn advance_reconfiguration(&mut self) {
-        self.reconcile_membership();
-        let Some(leadership) = &self.leadership else { return };
-        if leadership.pipeline.is_none() || leadership.transfer.is_some() || self.history.pending.is_some() {
+    /// `is_stopping` tells whether the host of this replica is shutting down.
+    pub fn advance_reconfiguration(&mut self, context: &mut Context, is_stopping: bool) {
+        self.reconcile_membership(context);
+        if self.pipeline.is_none() || self.transfer.is_some() || context.history.pending.is_some() {
             return;
         }
-        if let Some(mut membership) = self.plan_change(leadership) {
+        if let Some(mut membership) = self.plan_change(context, is_stopping) {
             membership.version += 1;
-            tracing::info!(shard = %self.config.shard, ?membership, "proposing a membership");
-            self.metrics.membership_change_count += 1;
-            self.propose_entry(Entry::from_membership(self.raft.term, &membership));
-        } else if !self.membership.target.contains(&self.config.node)
-            && self.membership.voters.len() > self.membership.target.len()
-            && let Some(successor) = self.find_successor(u64::MAX)
-            && self.membership.target.contains(&successor.node)
+            tracing::info!(shard = %context.config.shard, ?membership, "proposing a membership");
+            context.metrics.membership_change_count += 1;
+            context.propose_entry(Entry::from_membership(context.raft.term, &membership));
+        } else if !context.membership.target.contains(&context.config.node)
+            && context.membership.voters.len() > context.membership.target.len()
+            && let Some(successor) = self.find_successor(context, u64::MAX)
+            && context.membership.target.contains(&successor.node)
         {
-            self.begin_transfer(successor, false);
+            self.begin_transfer(context, successor, false);
         }
     }
 
     /// Answers waiters. Periodically and after each change, invites target nodes and informs removed ones.
-    fn reconcile_membership(&mut self) {
-        let (committed, time_us) = (&self.history.committed, self.clock.time_us);
-        let Some(Leadership { reconfiguration, .. }) = &mut self.leadership else { return };
+    fn reconcile_membership(&mut self, context: &mut Context) {
+        let (committed, time_us) = (&context.history.committed, context.clock.time_us);
+        let reconfiguration = &mut self.reconfiguration;
         let answered =
             reconfiguration.waiters.extract_if(.., |(_, revision)| *revision <= committed.revision);
         let answered: Vec<_> = answered.collect();
         let mut notified_nodes = Vec::new();
         let is_due = time_us >= reconfiguration.review_us;
         if is_due {
-            reconfiguration.review_us = time_us + self.detector.timeout_us;
+            reconfiguration.review_us = time_us + context.detector.timeout_us;
             reconfiguration.commit_samples =
-                [reconfiguration.commit_samples[1], self.raft.raft_log.committed];
+                [reconfiguration.commit_samples[1], context.raft.raft_log.committed];
         }
         if is_due || reconfiguration.reviewed_version != committed.version {
             reconfiguration.reviewed_version = committed.version;
@@ -169,40 +183,41 @@ impl Replica {
             notified_nodes.retain(|&node| !committed.has_node(node));
         }
         for node in notified_nodes {
-            self.send_membership_notice(node);
+            context.send_membership_notice(node, true);
         }
         for (address, _) in answered {
-            self.outbox.replies.push((address, self.build_status_reply()));
+            context.outbox.replies.push((address, self.build_status_reply(context)));
         }
     }
 
     /// Returns the next membership, with the version of the current one.
-    fn plan_change(&self, leadership: &Leadership) -> Option<Membership> {
-        let current = &self.membership;
+    fn plan_change(&self, context: &Context, is_stopping: bool) -> Option<Membership> {
+        let current = &context.membership;
         let is_target = |member: &Address| current.target.contains(&member.node);
-        let keeps_quorum = |next: &Membership| next.has_quorum(|voter| self.is_member_healthy(voter));
+        let keeps_quorum =
+            |next: &Membership| next.has_quorum(|voter| self.is_member_healthy(context, voter));
         let remove_member = |member: Address| {
             let mut next = current.clone();
             next.voters.retain(|&voter| voter != member);
             next.learners.retain(|&learner| learner != member);
             Some(next).filter(keeps_quorum)
         };
-        let peers = || leadership.peers.values();
+        let peers = || self.peers.values();
 
-        if let Some((revision, target)) = &leadership.reconfiguration.requested_target
+        if let Some((revision, target)) = &self.reconfiguration.requested_target
             && *revision > current.revision
         {
             return Some(Membership { revision: *revision, target: target.clone(), ..current.clone() });
         }
-        let is_voter_stopping = self.has_stopping_voter(leadership);
+        let is_voter_stopping = is_stopping || peers().any(|peer| peer.stop_round.is_some());
         if let Some(next) = peers()
-            .filter(|peer| peer.is_unavailable || self.is_peer_dead(peer, is_voter_stopping))
+            .filter(|peer| peer.is_unavailable || peer.is_dead(context, is_voter_stopping))
             .filter(|peer| current.voters.len() > 2 || !current.has_voter(peer.address.id))
             .find_map(|peer| remove_member(peer.address))
         {
             return Some(next);
         }
-        if let Some((joining_replica, first_version)) = leadership.reconfiguration.joining_replica
+        if let Some((joining_replica, first_version)) = self.reconfiguration.joining_replica
             && first_version == current.version + 1
             && is_target(&joining_replica)
             && let next = (Membership {
@@ -217,7 +232,7 @@ impl Replica {
             if !is_target(&learner) {
                 return remove_member(learner);
             }
-            if self.is_member_healthy(learner) {
+            if self.is_member_healthy(context, learner) {
                 let mut next = current.clone();
                 next.learners.retain(|&other| other != learner);
                 next.voters.push(learner);
@@ -226,9 +241,34 @@ impl Replica {
         }
         if current.voters.len() > current.target.len() {
             let surplus_voters = peers().map(|peer| peer.address).filter(|member| !is_target(member));
-            let voter = surplus_voters.min_by_key(|&voter| self.is_member_healthy(voter));
+            let voter = surplus_voters.min_by_key(|&voter| self.is_member_healthy(context, voter));
             return voter.and_then(remove_member);
         }
         None
+    }
+
+    /// Takes over the membership that has replaced `previous`, under which `commit_index` was reached.
+    pub fn handle_membership_change(
+        &mut self,
+        context: &mut Context,
+        previous: &Membership,
+        commit_index: u64,
+    ) {
+        if let Some((index, _)) = context.history.pending
+            && context.membership.voters.len() > previous.voters.len()
+        {
+            self.reconfiguration.promotion_indexes = commit_index..index;
+        }
+        self.defer_commits_before_promotion(context);
+        self.update_peers(context);
+    }
+
+    /// Lets the entries before a promotion commit only together with it. Otherwise the new voter could help to
+    /// commit them while it is a learner in its own log, and would not report them after the leader's disk is lost.
+    pub fn defer_commits_before_promotion(&self, context: &mut Context) {
+        let indexes = &self.reconfiguration.promotion_indexes;
+        if indexes.contains(&context.raft.raft_log.committed) {
+            context.raft.raft_log.committed = indexes.start;
+        }
     }
 }

@@ -12,7 +12,7 @@ use crate::entry_log::EntryPosition;
 use crate::membership::Address;
 
 #[derive(Default)]
-pub(crate) struct Election {
+pub(super) struct Election {
     /// The time of the next campaign, unless a leader is heard before.
     pub campaign_us: u64,
     /// The latest leader, which is current only while `raft.leader_id` names it.
@@ -24,27 +24,30 @@ pub(crate) struct Election {
 }
 
 impl Replica {
-    pub(crate) fn get_leader(&self) -> Option<NodeId> {
-        self.election.last_leader.filter(|leader| leader.id == self.raft.leader_id).map(|leader| leader.node)
+    pub(super) fn get_leader(&self) -> Option<NodeId> {
+        self.election
+            .last_leader
+            .filter(|leader| leader.id == self.context.raft.leader_id)
+            .map(|leader| leader.node)
     }
 
-    pub(crate) fn get_leaderless_us(&self) -> u64 {
-        if self.leadership.is_some() { 0 } else { self.clock.time_us - self.election.leader_contact_us }
+    pub(super) fn get_leaderless_us(&self) -> u64 {
+        if self.role.is_leader() { 0 } else { self.context.clock.time_us - self.election.leader_contact_us }
     }
 
-    pub(crate) fn record_leader_contact(&mut self, leader: Address) {
-        if self.get_leaderless_us() >= 2 * self.detector.timeout_us {
-            self.store.catch_up_index = None;
+    pub(super) fn record_leader_contact(&mut self, leader: Address) {
+        if self.get_leaderless_us() >= 2 * self.context.detector.timeout_us {
+            self.context.store.catch_up_index = None;
         }
         let election = &mut self.election;
-        (election.last_leader, election.leader_contact_us) = (Some(leader), self.clock.time_us);
+        (election.last_leader, election.leader_contact_us) = (Some(leader), self.context.clock.time_us);
         (election.pre_vote_count, election.candidacy_count) = (0, 0);
         self.reset_election_timer();
     }
 
     /// Returns the number of voters that campaign before this one. The previous leader is not among them.
-    pub(crate) fn get_election_rank(&self) -> u64 {
-        let Self { membership, election, config, .. } = self;
+    pub(super) fn get_election_rank(&self) -> u64 {
+        let (membership, election, config) = (&self.context.membership, &self.election, &self.context.config);
         let get_order =
             |node| (membership.target.iter().position(|&other| other == node).unwrap_or(usize::MAX), node);
         let candidates = membership.voters.iter().filter(|&&voter| Some(voter) != election.last_leader);
@@ -52,54 +55,55 @@ impl Replica {
     }
 
     /// Restarts the timeout. It doubles with each failed candidacy, so that slow disks still elect a leader.
-    pub(crate) fn reset_election_timer(&mut self) {
-        let timing = self.config.timing;
+    pub(super) fn reset_election_timer(&mut self) {
+        let timing = self.context.config.timing;
         let timeout_us = timing.election_timeout_us << self.election.candidacy_count.saturating_sub(1).min(4);
-        let timeout_us = timeout_us.max(self.detector.timeout_us);
+        let timeout_us = timeout_us.max(self.context.detector.timeout_us);
         let jitter_us = self.random.draw_up_to(timing.election_stagger_us / 4);
-        self.election.campaign_us = self.clock.time_us
+        self.election.campaign_us = self.context.clock.time_us
             + timeout_us
             + self.get_election_rank() * timing.election_stagger_us
             + jitter_us;
     }
 
-    pub(crate) fn campaign_within(&mut self, delay_us: u64) {
-        self.election.campaign_us = self.election.campaign_us.min(self.clock.time_us + delay_us);
+    pub(super) fn campaign_within(&mut self, delay_us: u64) {
+        self.election.campaign_us = self.election.campaign_us.min(self.context.clock.time_us + delay_us);
     }
 
     /// Starts the staggered election at once if `node` is the leader.
-    pub(crate) fn suspect_leader(&mut self, node: NodeId) {
-        self.detector.cancel_watch(node);
-        if self.leadership.is_none() && self.get_leader() == Some(node) {
-            self.raft.leader_id = raft::INVALID_ID;
-            self.campaign_within(self.get_election_rank() * self.config.timing.election_stagger_us);
+    pub(super) fn suspect_leader(&mut self, node: NodeId) {
+        self.context.detector.cancel_watch(node);
+        if !self.role.is_leader() && self.get_leader() == Some(node) {
+            self.context.raft.leader_id = raft::INVALID_ID;
+            self.campaign_within(self.get_election_rank() * self.context.config.timing.election_stagger_us);
         }
     }
 
-    pub(crate) fn can_campaign(&self) -> bool {
-        self.is_voter()
-            && !self.recovery.is_blocking
-            && !self.store.is_installing
-            && self.get_last_position() >= self.recovery.minimum_position
+    pub(super) fn can_campaign(&self) -> bool {
+        self.context.is_voter()
+            && !self.role.is_recovering()
+            && !self.context.store.is_installing
+            && self.context.get_last_position() >= self.recovery.minimum_position
     }
 
-    pub(crate) fn advance_election(&mut self) {
-        if self.leadership.is_some() || self.clock.time_us < self.election.campaign_us {
+    pub(super) fn advance_election(&mut self) {
+        if self.role.is_leader() || self.context.clock.time_us < self.election.campaign_us {
             return;
         }
-        let timing = self.config.timing;
-        self.raft.leader_id = raft::INVALID_ID;
+        let timing = self.context.config.timing;
+        self.context.raft.leader_id = raft::INVALID_ID;
         let backoff_us = timing.election_stagger_us << (self.election.pre_vote_count / 4).min(3);
-        self.election.campaign_us = self.clock.time_us + backoff_us + self.random.draw_up_to(backoff_us / 2);
+        self.election.campaign_us =
+            self.context.clock.time_us + backoff_us + self.random.draw_up_to(backoff_us / 2);
         // A replica with a stalled disk lets the others win, and campaigns only if none of them does.
         // So does one that is stopping: its log may be the only one that can win, and remove a dead member.
         let timeout_count =
-            if self.is_storage_stalled() { 4 } else { 2 * u64::from(self.handover.is_some()) };
+            if self.context.is_storage_stalled() { 4 } else { 2 * u64::from(self.handover.is_some()) };
         let should_defer = self.get_leaderless_us() < timeout_count * timing.election_timeout_us;
-        if !should_defer && !self.writes.is_holding_vote() {
+        if !should_defer && !self.context.writes.is_holding_vote() {
             if self.election.pre_vote_count > 0 {
-                for voter in &self.membership.voters {
-                    self.outbox.mark_urgent(voter.node, self.clock.age_us);
+                for voter in &self.context.membership.voters {
+                    self.context.outbox.mark_urgent(voter.node, self.context.clock.age_us);
                 }
             }
             self.election.pre_vote_count = self.election.pre_vote_count.saturating_add(1);
@@ -107,7 +111,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_timeout_now(&mut self) {
+    pub(super) fn handle_timeout_now(&mut self) {
         if self.handover.is_none() {
             self.start_campaign(raft::CAMPAIGN_TRANSFER);
         }
@@ -115,14 +119,16 @@ impl Replica {
 
     fn start_campaign(&mut self, campaign_type: &'static [u8]) {
         // A sole voter wins without a message, and `raft` requires the log of a new leader to be durable.
-        if self.can_campaign() && (self.membership.voters.len() > 1 || self.writes.is_durable()) {
-            self.metrics.campaign_count += 1;
-            self.raft.campaign(campaign_type);
+        if self.can_campaign()
+            && (self.context.membership.voters.len() > 1 || self.context.writes.is_durable())
+        {
+            self.context.metrics.campaign_count += 1;
+            self.context.raft.campaign(campaign_type);
             self.process_raft_changes();
         }
     }
 
-    pub(crate) fn handle_vote_request(
+    pub(super) fn handle_vote_request(
         &mut self,
         sender: Address,
         term: u64,
@@ -132,28 +138,31 @@ impl Replica {
         // The sender may have missed the heartbeats of a quiescent shard, or noticed its leader's silence first.
         self.handle_heartbeat_request();
         self.request_heartbeat();
-        let timing = self.config.timing;
+        let timing = self.context.config.timing;
         let is_leader_alive = self.get_leader().is_some_and(|leader| leader != sender.node)
-            && self.get_leaderless_us() < self.detector.timeout_us * 2 / 3;
+            && self.get_leaderless_us() < self.context.detector.timeout_us * 2 / 3;
         if (is_pre_vote && is_leader_alive) || last < self.recovery.minimum_position {
             return;
         }
-        let own_last = self.get_last_position();
-        let is_split_vote = !is_pre_vote && term == self.raft.term && self.raft.state == StateRole::Candidate;
+        let own_last = self.context.get_last_position();
+        let is_split_vote = !is_pre_vote && term == self.context.raft.term && self.role.is_candidate();
         let message_type =
             if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
         let message = Message { index: last.index, log_term: last.term, ..Default::default() };
         self.step_raft(sender, term, message_type, message);
-        if is_split_vote && (own_last, sender.id) > (last, self.raft.id) {
+        if is_split_vote && (own_last, sender.id) > (last, self.context.raft.id) {
             self.campaign_within(timing.election_stagger_us << self.election.candidacy_count.min(6) >> 1);
-        } else if is_pre_vote && own_last > last && self.election.pre_vote_count == 0 && term > self.raft.term
+        } else if is_pre_vote
+            && own_last > last
+            && self.election.pre_vote_count == 0
+            && term > self.context.raft.term
         {
             // The sender has lost the leader too, and cannot win against this log.
             self.campaign_within(0);
         }
     }
 
-    pub(crate) fn handle_vote_reply(
+    pub(super) fn handle_vote_reply(
         &mut self,
         sender: Address,
         term: u64,
@@ -162,23 +171,24 @@ impl Replica {
         minimum: EntryPosition,
     ) {
         let is_current = if is_pre_vote {
-            term == self.raft.term + 1
+            term == self.context.raft.term + 1
         } else {
-            let is_log_durable = self.raft.raft_log.persisted == self.get_last_position().index;
-            term == self.raft.term && term == self.writes.durable_term && is_log_durable
+            let is_log_durable =
+                self.context.raft.raft_log.persisted == self.context.get_last_position().index;
+            term == self.context.raft.term && term == self.context.writes.durable_term && is_log_durable
         };
         // A grant above `minimum` may answer a request that was sent before a restart, with a longer log.
-        if is_granted && !(is_current && self.get_last_position() >= minimum) {
+        if is_granted && !(is_current && self.context.get_last_position() >= minimum) {
             return;
         }
-        let was_pre_candidate = self.raft.state == StateRole::PreCandidate;
+        let was_pre_candidate = self.context.raft.state == StateRole::PreCandidate;
         let message_type = if is_pre_vote {
             MessageType::MsgRequestPreVoteResponse
         } else {
             MessageType::MsgRequestVoteResponse
         };
         self.step_raft(sender, term, message_type, Message { reject: !is_granted, ..Default::default() });
-        if was_pre_candidate && self.raft.state == StateRole::Candidate {
+        if was_pre_candidate && self.role.is_candidate() {
             self.election.candidacy_count = self.election.candidacy_count.saturating_add(1);
         }
     }

@@ -17,12 +17,12 @@ mod survivor;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kuroshio_proto::{NodeId, Now};
-use raft::StateRole;
 
 use crate::Replica;
 use crate::entry_log::EntryPosition;
 use crate::membership::{Address, Identity, Membership, ReplicaId};
 use crate::message::{Body, Recover, RecoverReply};
+use crate::role::RoleState;
 
 /// A nonce that is forgotten only costs one more election.
 const REMEMBERED_NONCE_COUNT: usize = 64;
@@ -52,13 +52,10 @@ impl Round {
 }
 
 #[derive(Default)]
-pub(crate) struct Recovery {
-    /// Whether the first round is incomplete.
-    pub is_blocking: bool,
+pub(super) struct Recovery {
     /// The oldest log that this replica may vote for or campaign with.
     pub minimum_position: EntryPosition,
     round: Option<Round>,
-    first_heartbeat_us: Option<u64>,
     completed_us: u64,
     /// The rounds that were completed since there was last a leader.
     leaderless_round_count: u32,
@@ -74,9 +71,9 @@ impl Replica {
     /// copy, commits that only it and an absent node had acknowledged are lost. If the absent node is the other of
     /// two voters, this replica becomes the sole voter.
     pub fn force_recovery(&mut self, now: Now, absent: &[NodeId]) {
-        self.update_time(now);
+        self.context.update_time(now);
         if self.recovery.round.is_some() {
-            tracing::warn!(shard = %self.config.shard, ?absent, "the operator waived answers to Recover");
+            tracing::warn!(shard = %self.context.config.shard, ?absent, "the operator waived answers to Recover");
             if let Some(voter) = self.find_other_voter().filter(|voter| absent.contains(&voter.node)) {
                 self.begin_round(Some(voter));
             }
@@ -84,8 +81,8 @@ impl Replica {
         }
     }
 
-    pub(crate) fn begin_recovery(&mut self) {
-        self.recovery.is_blocking = true;
+    pub(super) fn begin_recovery(&mut self) {
+        self.role.enter_role(RoleState::Recovering(Default::default()));
         self.begin_round(None);
     }
 
@@ -101,31 +98,31 @@ impl Replica {
 
     /// Records a heartbeat that arrived during the first round. Returns whether a leader has worked without this
     /// replica for so long that it should readmit it as a learner.
-    pub(crate) fn check_recovery_overdue(&mut self) -> bool {
-        let time_us = self.clock.time_us;
-        self.recovery.is_blocking
-            && time_us - *self.recovery.first_heartbeat_us.get_or_insert(time_us)
-                >= self.config.timing.readmission_timeout_us
+    pub(super) fn check_recovery_overdue(&mut self) -> bool {
+        let RoleState::Recovering(recovering) = &mut self.role else { return false };
+        recovering.record_heartbeat(self.context.clock.time_us)
+            >= self.context.config.timing.readmission_timeout_us
     }
 
-    pub(crate) fn is_peer_recovering(&self) -> bool {
-        let age_us = self.recovery.answered_us.map(|answered_us| self.clock.time_us - answered_us);
-        age_us.is_some_and(|age_us| age_us < self.config.timing.election_timeout_us)
+    pub(super) fn is_peer_recovering(&self) -> bool {
+        let age_us = self.recovery.answered_us.map(|answered_us| self.context.clock.time_us - answered_us);
+        age_us.is_some_and(|age_us| age_us < self.context.config.timing.election_timeout_us)
     }
 
-    pub(crate) fn handle_recover(&mut self, sender: Address, request: Recover) {
+    pub(super) fn handle_recover(&mut self, sender: Address, request: Recover) {
         let Recover { nonce, first_version, replacement_version } = request;
         if (Identity { id: sender.id, first_version: Some(first_version) })
-            .is_retired(&self.history.committed)
+            .is_retired(&self.context.history.committed)
         {
-            return self.send_membership_notice(sender.node);
+            return self.context.send_membership_notice(sender.node, self.role.is_leader());
         }
         if let Some(round) = &mut self.recovery.round {
             round.requesters.insert(sender.id);
         }
-        if self.identity.first_version.is_none() && replacement_version > Some(self.history.committed.version)
+        if self.identity.first_version.is_none()
+            && replacement_version > Some(self.context.history.committed.version)
         {
-            self.metrics.admission_count += 1;
+            self.context.metrics.admission_count += 1;
             self.replace_identity(replacement_version);
         }
         if self.identity.first_version.is_some() && !self.recovery.answered_nonces.contains(&nonce) {
@@ -133,28 +130,30 @@ impl Replica {
             self.recovery.answered_nonces.push_front(nonce);
             self.suspect_leader(sender.node);
             self.suspect_snapshot_sender(sender.node);
-            self.recovery.answered_us = Some(self.clock.time_us);
+            self.recovery.answered_us = Some(self.context.clock.time_us);
             // Another voter's raised term may have deposed this replica just before.
-            let was_leader = self.election.last_leader.is_some_and(|leader| leader.id == self.raft.id);
-            if was_leader || self.raft.state == StateRole::Candidate {
+            let was_leader =
+                self.election.last_leader.is_some_and(|leader| leader.id == self.context.raft.id);
+            if was_leader || self.role.is_candidate() {
                 self.campaign_within(0);
             }
-            self.become_follower(self.raft.term + 1);
+            self.become_follower(self.context.raft.term + 1);
             // The sender has just started, so it may have missed this replica's own request.
             if let Some(round) = &mut self.recovery.round {
                 round.request_times_us.remove(&sender.node);
             }
         }
         // The position of a replica that cannot campaign might be one that no candidate reaches.
-        let last = if self.is_voter() { self.get_last_position() } else { EntryPosition::default() };
-        let committed = Some(self.history.committed.clone()).filter(Membership::is_valid);
-        let pending = self.history.pending.clone().map(|(_, membership)| membership);
+        let last =
+            if self.context.is_voter() { self.context.get_last_position() } else { EntryPosition::default() };
+        let committed = Some(self.context.history.committed.clone()).filter(Membership::is_valid);
+        let pending = self.context.history.pending.clone().map(|(_, membership)| membership);
         let first_version = self.identity.first_version;
         let reply = Body::RecoverReply(RecoverReply { nonce, first_version, last, committed, pending });
-        self.writes.hold_message(sender, self.raft.term, reply);
+        self.context.writes.hold_message(sender, self.context.raft.term, reply);
     }
 
-    pub(crate) fn handle_recover_reply(&mut self, sender: Address, term: u64, reply: RecoverReply) {
+    pub(super) fn handle_recover_reply(&mut self, sender: Address, term: u64, reply: RecoverReply) {
         let RecoverReply { nonce, first_version, last, committed, pending } = reply;
         let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) else { return };
         round.answers.insert(
@@ -166,25 +165,26 @@ impl Replica {
 
     /// Iterates over the memberships under which a leader may have counted this replica's vote or acknowledgment.
     fn iter_relevant_memberships<'a>(&'a self, round: &'a Round) -> impl Iterator<Item = &'a Membership> {
-        let committed = &self.history.committed;
+        let committed = &self.context.history.committed;
         let reported = round.answers.values().filter_map(|answer| answer.pending.as_ref());
-        let pending = reported.chain([self.history.get_latest()]);
+        let pending = reported.chain([self.context.history.get_latest()]);
         pending.filter(|membership| membership.version > committed.version).chain([committed])
     }
 
     /// Returns the nodes whose answer the current round still needs.
-    pub(crate) fn list_awaited_nodes(&self) -> Vec<NodeId> {
+    pub(super) fn list_awaited_nodes(&self) -> Vec<NodeId> {
         let Some(round) = &self.recovery.round else { return Vec::new() };
         let is_waived = |voter: Address| self.recovery.waived_nodes.contains(&voter.node);
-        let is_present =
-            |voter: Address| voter.id == self.raft.id || is_waived(voter) || round.has_answer_from(voter);
+        let is_present = |voter: Address| {
+            voter.id == self.context.raft.id || is_waived(voter) || round.has_answer_from(voter)
+        };
         // A node that has lost its replica counts as an answer, unless a majority has: then the shard has either
         // lost its quorum or moved to other nodes, whose leader readmits this replica.
         let has_quorum =
             self.iter_relevant_memberships(round).any(|membership| membership.has_quorum(is_present));
         let voters = self.iter_relevant_memberships(round).flat_map(|membership| &membership.voters);
         let mut awaited_nodes: BTreeSet<NodeId> = voters
-            .filter(|&&voter| voter.node != self.config.node && !is_present(voter))
+            .filter(|&&voter| voter.node != self.context.config.node && !is_present(voter))
             .filter(|voter| !has_quorum || !round.answers.contains_key(&voter.node))
             .map(|voter| voter.node)
             .collect();
@@ -195,22 +195,22 @@ impl Replica {
         let learners = even_memberships.flat_map(|membership| &membership.learners);
         awaited_nodes.extend(
             learners
-                .filter(|&&learner| learner.node != self.config.node && !is_waived(learner))
+                .filter(|&&learner| learner.node != self.context.config.node && !is_waived(learner))
                 .map(|learner| learner.node)
                 .filter(|node| !round.answers.contains_key(node)),
         );
         awaited_nodes.into_iter().collect()
     }
 
-    pub(crate) fn advance_recovery(&mut self) {
-        let (timing, time_us) = (self.config.timing, self.clock.time_us);
-        if !self.recovery.is_blocking {
+    pub(super) fn advance_recovery(&mut self) {
+        let (timing, time_us) = (self.context.config.timing, self.context.clock.time_us);
+        if !self.role.is_recovering() {
             let idle_us = self.get_leaderless_us().min(time_us - self.recovery.completed_us);
             let has_leader = self.get_leader().is_some();
             if has_leader {
                 self.recovery.leaderless_round_count = 0;
             }
-            let is_log_current = self.get_last_position() >= self.recovery.minimum_position;
+            let is_log_current = self.context.get_last_position() >= self.recovery.minimum_position;
             if has_leader || (is_log_current && self.find_other_voter().is_none()) {
                 self.recovery.round = None;
                 self.recovery.waived_nodes.clear();
@@ -239,9 +239,9 @@ impl Replica {
             {
                 round.request_times_us.insert(node, time_us);
                 let is_lost = round.lost_voter.is_some_and(|voter| voter.node == node);
-                let replacement_version = is_lost.then(|| self.history.get_latest().version + 1);
+                let replacement_version = is_lost.then(|| self.context.history.get_latest().version + 1);
                 let request = Recover { nonce: round.nonce, first_version, replacement_version };
-                self.outbox.send_to_node(node, self.raft.term, &Body::Recover(request));
+                self.context.outbox.send_to_node(node, self.context.raft.term, &Body::Recover(request));
             }
         }
     }
@@ -257,21 +257,23 @@ impl Replica {
         let Some(round) = self.recovery.round.take() else { return };
         let minimum_position = self.find_newest_position(&round);
         self.adopt_term(round.answers.values().map(|answer| answer.term).max().unwrap_or(0));
-        if self.raft.vote == raft::INVALID_ID {
+        if self.context.raft.vote == raft::INVALID_ID {
             // A vote for itself, without a candidacy, excludes any other vote in this term.
-            self.raft.vote = self.raft.id;
+            self.context.raft.vote = self.context.raft.id;
             self.process_raft_changes();
         }
         self.recovery.minimum_position = minimum_position;
-        self.recovery.is_blocking = false;
-        self.recovery.completed_us = self.clock.time_us;
+        if self.role.is_recovering() {
+            self.role.enter_role(RoleState::new_follower());
+        }
+        self.recovery.completed_us = self.context.clock.time_us;
         self.recovery.leaderless_round_count += 1;
-        self.metrics.recovery_count += 1;
-        tracing::info!(shard = %self.config.shard, term = self.raft.term, ?minimum_position, "recovered");
+        self.context.metrics.recovery_count += 1;
+        tracing::info!(shard = %self.context.config.shard, term = self.context.raft.term, ?minimum_position, "recovered");
         self.election.pre_vote_count = 0;
         self.reset_election_timer();
         if self.get_election_rank() == 0 {
-            self.campaign_within(self.config.timing.election_stagger_us / 4);
+            self.campaign_within(self.context.config.timing.election_stagger_us / 4);
         }
     }
 }

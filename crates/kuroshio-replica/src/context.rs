@@ -1,0 +1,110 @@
+//! The state that outlives a role, and that the replica lends to its current role for one call.
+
+use std::sync::Arc;
+
+use kuroshio_pipeline::NodeBudget;
+use kuroshio_proto::{NodeId, Now};
+use kuroshio_storage::LogRecord;
+use raft::{Progress, Raft, StateRole};
+
+use crate::bulk_sender::BulkSender;
+use crate::clock::Clock;
+use crate::entry_log::{Entry, EntryLog, EntryPosition};
+use crate::failure_detector::FailureDetector;
+use crate::membership::{Membership, MembershipHistory, ReplicaId};
+use crate::message::Body;
+use crate::outage::Outages;
+use crate::outbox::Outbox;
+use crate::store::Store;
+use crate::write_queue::WriteQueue;
+use crate::{ReplicaConfig, ReplicaMetrics};
+
+pub(crate) struct Context {
+    pub config: ReplicaConfig,
+    pub clock: Clock,
+    pub budget: Arc<NodeBudget>,
+    pub outbox: Outbox,
+    pub metrics: ReplicaMetrics,
+    /// It has no unstable entries and no messages between two inputs. Only `Replica` steps it, because a step can
+    /// end the role.
+    pub raft: Raft<EntryLog>,
+    pub history: MembershipHistory,
+    /// The membership that `raft` uses: the latest of `history`, except on a leader that has not yet made its
+    /// proposal durable.
+    pub membership: Membership,
+    pub writes: WriteQueue,
+    pub store: Store,
+    pub detector: FailureDetector,
+    pub outages: Outages,
+    pub bulk_sender: BulkSender,
+}
+
+impl Context {
+    pub fn update_time(&mut self, now: Now) {
+        self.clock.update_time(now);
+        self.outbox.wall_ms = now.wall_ms;
+    }
+
+    pub fn get_last_position(&self) -> EntryPosition {
+        self.raft.store().get_last()
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.membership.has_voter(self.raft.id)
+    }
+
+    pub fn list_member_nodes(&self) -> Vec<NodeId> {
+        self.membership.iter_members().map(|member| member.node).collect()
+    }
+
+    pub fn get_matched_index(&self, id: ReplicaId) -> u64 {
+        self.raft.prs().get(id).map_or(0, |progress| progress.matched)
+    }
+
+    pub fn get_progress(&self, id: ReplicaId) -> &Progress {
+        self.raft.prs().get(id).unwrap_or_else(|| panic!("the peer {id} has no progress"))
+    }
+
+    pub fn get_progress_mut(&mut self, id: ReplicaId) -> &mut Progress {
+        self.raft.mut_prs().get_mut(id).unwrap_or_else(|| panic!("the peer {id} has no progress"))
+    }
+
+    /// Appends `entry` to the leader's log, and returns its index.
+    pub fn propose_entry(&mut self, entry: Entry) -> u64 {
+        assert_eq!((self.raft.state, self.raft.term), (StateRole::Leader, entry.get_term()));
+        let index = self.get_last_position().index + 1;
+        self.raft.raft_log.append(&[entry.into_raft_entry(index)]);
+        self.write_entries();
+        index
+    }
+
+    /// Moves the unstable entries of `raft` to the log and its write queue.
+    pub fn write_entries(&mut self) {
+        let unstable = &mut self.raft.raft_log.unstable;
+        let Some(last_index) = unstable.entries.last().map(|entry| entry.index) else { return };
+        self.history.truncate_from(unstable.offset);
+        (unstable.offset, unstable.entries_size) = (last_index + 1, 0);
+        for raft::eraftpb::Entry { term, index, data, .. } in std::mem::take(&mut unstable.entries) {
+            let entry = if data.is_empty() { Entry::new_empty(term) } else { Entry(data) };
+            if let Some(membership) = entry.decode_membership() {
+                self.history.append_entry(index, membership);
+            }
+            let record = LogRecord::Entry { shard: self.config.shard, index, payload: entry.0.clone() };
+            self.writes.push_entry(EntryPosition { term, index }, record);
+            self.raft.mut_store().append_entry(index, entry);
+        }
+    }
+
+    /// Sends the committed membership. From a leader, that invites a target node which has no member.
+    pub fn send_membership_notice(&mut self, node: NodeId, is_leader: bool) {
+        let membership = self.history.committed.clone();
+        if membership.is_valid() {
+            let is_invitation = is_leader && membership.target.contains(&node) && !membership.has_node(node);
+            self.outbox.send_to_node(
+                node,
+                self.raft.term,
+                &Body::MembershipNotice { membership, is_invitation },
+            );
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Makes a follower that lags converge, at a bounded cost to the other shards of both nodes.
+//!
+//! - Snapshots and old entries are sent at the configured rate plus twice the rate at which the log grows. The
+//!   throttle is off while commits wait for such a follower.
+//! - Every replica retains the log that the follower needs, so it catches up from any later leader.
+//! - Once that log has exceeded `max_log_bytes`, the leader proposes half as much as the follower receives, until it
+//!   has caught up. That begins earlier for a learner that replaces a failed voter.
+//!   A follower that makes no progress neither limits the proposals nor retains more log.
+
+use raft::ProgressState;
+
+use super::Leader;
+use super::replication::Peer;
+use crate::context::Context;
+use crate::membership::ReplicaId;
+use crate::message::InstallState;
+use crate::snapshot::ABANDON_TIMEOUT_US;
+use crate::throttle::CATCH_UP_FACTOR;
+
+/// The fraction of `max_log_bytes` from which a learner limits the proposals of a shard that lacks a healthy voter.
+const REPAIR_LAG_DIVISOR: u64 = 8;
+/// A follower is throttled if the committed entries that it has not been sent fill more than this many chunks.
+pub(super) const THROTTLED_CHUNK_COUNT: u64 = 4;
+
+/// What the leader knows of a follower from its first progress while lagging until it has caught up.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// The time at which it last received something or began a snapshot, and that of the former alone.
+    progress_us: u64,
+    received_us: Option<u64>,
+    /// The size of the entries that may be proposed. Present once the lag has exceeded its bound.
+    credit_bytes: Option<i64>,
+}
+
+impl Peer {
+    /// Records that the peer, which has not caught up, has received `received_bytes` of a snapshot or of the log.
+    pub fn record_catch_up(&mut self, time_us: u64, received_bytes: u64) {
+        let catch_up = self.catch_up.get_or_insert_default();
+        catch_up.progress_us = time_us;
+        if received_bytes > 0 {
+            catch_up.received_us = Some(time_us);
+        }
+        if let Some(credit_bytes) = &mut catch_up.credit_bytes {
+            *credit_bytes = credit_bytes.saturating_add_unsigned(received_bytes / CATCH_UP_FACTOR);
+        }
+    }
+
+    /// Returns whether the leader must not propose until the peer has received more.
+    pub fn is_limiting_proposals(&self, time_us: u64, stall_timeout_us: u64) -> bool {
+        matches!(
+            self.catch_up,
+            Some(CatchUp { received_us: Some(received_us), credit_bytes: Some(..=0), .. })
+                if time_us - received_us < stall_timeout_us
+        )
+    }
+
+    pub fn record_proposals(&mut self, proposed_bytes: u64) {
+        if let Some(CatchUp { credit_bytes: Some(credit_bytes), .. }) = &mut self.catch_up {
+            *credit_bytes = credit_bytes.saturating_sub_unsigned(proposed_bytes);
+        }
+    }
+
+    /// Returns the index of the snapshot that the peer is receiving, from this replica or from an earlier leader.
+    pub fn find_snapshot_index(&self, context: &Context) -> Option<u64> {
+        match (context.bulk_sender.find_snapshot_index(self.address.id), self.install) {
+            (Some(index), _) => Some(index),
+            (None, InstallState::Receiving { index, .. }) => Some(index),
+            (None, InstallState::None | InstallState::Interrupted) => None,
+        }
+    }
+
+    /// Returns the index up to which the peer does not need the log.
+    fn get_replicated_index(&self, context: &Context) -> u64 {
+        let progress = context.get_progress(self.address.id);
+        match self.find_snapshot_index(context) {
+            Some(index) => index,
+            // Until the peer's first acknowledgment, it may need what the previous leader retained.
+            None if progress.matched == 0 => context.store.releasable_index.min(progress.next_idx - 1),
+            None if progress.state == ProgressState::Probe => progress.next_idx - 1,
+            None => progress.matched,
+        }
+    }
+
+    /// Returns the index up to which the log may be truncated in spite of the peer.
+    fn find_releasable_index(&self, context: &Context) -> u64 {
+        let (index, time_us) = (self.get_replicated_index(context), context.clock.time_us);
+        let is_receiving =
+            self.find_snapshot_index(context).is_some() && time_us - self.contact_us < ABANDON_TIMEOUT_US;
+        let is_progressing = self
+            .catch_up
+            .as_ref()
+            .is_some_and(|catch_up| time_us - catch_up.progress_us < ABANDON_TIMEOUT_US);
+        if is_progressing && !context.budget.is_disk_full() {
+            index
+        } else if is_progressing || is_receiving || self.is_reachable(time_us, context.detector.timeout_us) {
+            index.max(context.raft.store().find_suffix_start(context.config.max_log_bytes))
+        } else {
+            u64::MAX
+        }
+    }
+}
+
+impl Leader {
+    /// Returns whether the leader's next commit needs a follower that lacks committed entries.
+    pub fn is_quorum_lagging(&self, context: &Context) -> bool {
+        !context.membership.has_quorum(|voter| {
+            self.peers.get(&voter.id).is_none_or(|peer| {
+                peer.is_reachable(context.clock.time_us, context.detector.timeout_us)
+                    && context.get_matched_index(voter.id) >= context.raft.raft_log.committed
+            })
+        })
+    }
+
+    /// Begins to limit the proposals for each follower whose lag has exceeded its bound.
+    pub fn limit_proposals(&mut self, context: &Context) {
+        if self.peers.values().all(|peer| peer.catch_up.is_none()) {
+            return;
+        }
+        let healthy_voters =
+            context.membership.voters.iter().filter(|&&voter| self.is_member_healthy(context, voter));
+        let is_degraded = healthy_voters.count() < context.membership.target.len();
+        for peer in self.peers.values_mut() {
+            let lag_bytes = context
+                .raft
+                .store()
+                .measure_bytes(peer.get_replicated_index(context), context.raft.raft_log.committed);
+            let divisor = if is_degraded && !context.membership.has_voter(peer.address.id) {
+                REPAIR_LAG_DIVISOR
+            } else {
+                1
+            };
+            if let Some(CatchUp { credit_bytes: credit_bytes @ None, .. }) = &mut peer.catch_up
+                && lag_bytes > context.config.max_log_bytes / divisor
+            {
+                tracing::warn!(shard = %context.config.shard, node = %peer.address.node, lag_bytes, "limiting proposals to the rate of a follower");
+                // The initial credit covers the proposals until the first report of progress.
+                *credit_bytes = Some(context.config.max_inflight_bytes as i64);
+            }
+        }
+    }
+
+    /// Returns the index up to which the log may be truncated without harming a follower's catch-up.
+    pub fn get_releasable_index(&self, context: &Context) -> u64 {
+        self.peers.values().map(|peer| peer.find_releasable_index(context)).min().unwrap_or(u64::MAX)
+    }
+
+    /// Begins a transfer to each follower that needs one.
+    pub fn begin_outgoing_snapshots(&mut self, context: &mut Context) {
+        let (time_us, base_index) = (context.clock.time_us, context.raft.store().get_base().index);
+        let last_index = context.get_last_position().index;
+        for (&id, peer) in &mut self.peers {
+            let snapshot_index = peer.find_snapshot_index(context);
+            let progress = context.get_progress_mut(id);
+            if let Some(index) = snapshot_index {
+                progress.become_probe();
+                progress.next_idx = index.min(last_index).max(progress.matched) + 1;
+            }
+            let is_interrupted = snapshot_index.is_none() && peer.install == InstallState::Interrupted;
+            // The view reflects exactly `store.applied` only while no job writes to the store.
+            // It may be empty: a follower with an interrupted install accepts no entry until it has completed one.
+            if (is_interrupted || progress.next_idx <= base_index)
+                && context.store.write_started_us.is_none()
+                && peer.is_reachable(time_us, context.detector.timeout_us)
+            {
+                peer.record_catch_up(time_us, 0);
+                context.begin_outgoing_snapshot(self.term, peer.address);
+            }
+        }
+    }
+
+    pub fn handle_snapshot_finished(&mut self, id: ReplicaId) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            (peer.install, peer.installed_round) = (InstallState::None, self.round);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The leader's heartbeat rounds, and what their replies permit: quiescence, and the stop of a voter.
+
+use super::Leader;
+use crate::context::Context;
+use crate::membership::Address;
+use crate::message::{Body, Heartbeat, HeartbeatReply};
+
+impl Leader {
+    pub fn get_round(&self) -> u64 {
+        self.round
+    }
+
+    pub fn get_heartbeat_deadline_us(&self) -> u64 {
+        self.heartbeat_us
+    }
+
+    pub fn schedule_heartbeat(&mut self, time_us: u64) {
+        self.heartbeat_us = time_us;
+    }
+
+    /// Begins a round. `is_settled` tells whether the replica has no other work that depends on a timer.
+    pub fn send_heartbeats(&mut self, context: &mut Context, is_settled: bool) {
+        let time_us = context.clock.time_us;
+        context.store.releasable_index =
+            self.get_releasable_index(context).min(context.raft.raft_log.committed);
+        let is_quiescent = is_settled && self.can_quiesce(context);
+        self.round += 1;
+        self.round_started_us = time_us;
+        let timing = context.config.timing;
+        // Quiescent followers need another round only if this one is lost, and between regions it outlasts the interval.
+        let awaits_replies = is_quiescent && self.peers.values().all(|peer| peer.is_quiescent);
+        let reply_timeout_us = if awaits_replies { timing.retransmit_timeout_us } else { 0 };
+        self.heartbeat_us = time_us + timing.heartbeat_interval_us.max(reply_timeout_us);
+        let commit_index = context.raft.raft_log.committed;
+        let matched_indexes = self.peers.keys().map(|&id| context.get_matched_index(id));
+        // A member that was removed as dead returns with its data, and needs the log from where it left.
+        let absent_index =
+            context.membership.iter_absent_nodes().next().map(|_| context.store.replicated_index);
+        context.store.replicated_index = matched_indexes.chain(absent_index).fold(commit_index, u64::min);
+        let late_us = timing.heartbeat_interval_us + timing.retransmit_timeout_us;
+        for peer in self.peers.values() {
+            if time_us - peer.contact_us >= late_us {
+                context.outbox.mark_urgent(peer.address.node, context.clock.age_us);
+            }
+            let heartbeat = Heartbeat {
+                round: self.round,
+                commit_index: commit_index.min(context.get_matched_index(peer.address.id)),
+                leader_commit_index: (commit_index >= self.first_index).then_some(commit_index),
+                replicated_index: context.store.replicated_index,
+                releasable_index: context.store.releasable_index,
+                is_quiescent,
+                permits_stop: peer.stop_round.is_some_and(|round| self.permits_stop(context, round)),
+            };
+            context.outbox.send_message(peer.address, self.term, &Body::Heartbeat(heartbeat));
+        }
+    }
+
+    pub fn handle_heartbeat_reply(&mut self, context: &Context, sender: Address, reply: HeartbeatReply) {
+        if let Some(peer) = self.peers.get_mut(&sender.id)
+            && (peer.answered_round + 1..=self.round).contains(&reply.round)
+        {
+            (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
+            (peer.is_disk_full, peer.storage_delay_us) = (reply.is_disk_full, reply.storage_delay_us);
+            peer.is_quiescent = reply.is_quiescent;
+            peer.stop_round = reply.is_stopping.then(|| peer.stop_round.unwrap_or(self.round));
+            if reply.round > peer.installed_round {
+                peer.record_install(context.clock.time_us, reply.install);
+            }
+        }
+    }
+
+    /// Returns whether a voter that began to stop in `stop_round` depends on no member that had failed by then.
+    pub fn permits_stop(&self, context: &Context, stop_round: u64) -> bool {
+        context.history.pending.is_none() && self.peers.values().all(|peer| peer.answered_round > stop_round)
+    }
+
+    /// Returns whether the shard needs nothing from its leader but heartbeats.
+    pub fn can_quiesce(&self, context: &Context) -> bool {
+        let (membership, last_index) = (&context.membership, context.get_last_position().index);
+        self.pipeline.is_some()
+            && self.running_jobs.is_empty()
+            && self.transfer.is_none()
+            && membership.learners.is_empty()
+            && membership.voters.len() == membership.target.len()
+            && membership.target.iter().all(|&node| membership.has_node(node))
+            && self.peers.values().all(|peer| {
+                context.outages.get_failure(peer.address.node).is_none()
+                    && self.is_member_healthy(context, peer.address)
+                    && context.get_matched_index(peer.address.id) == last_index
+            })
+    }
+
+    /// Returns whether every follower became quiescent in the last round.
+    pub fn are_peers_quiescent(&self) -> bool {
+        self.peers.values().all(|peer| peer.is_quiescent && peer.answered_round == self.round)
+    }
+
+    /// Stops the clock just before the next heartbeat, which is thus sent as soon as the suspension ends.
+    pub fn suspend_clock(&mut self, context: &mut Context) {
+        let (timing, time_us) = (context.config.timing, context.clock.time_us);
+        let run_us = (self.round_started_us + timing.heartbeat_interval_us).saturating_sub(time_us + 1);
+        self.heartbeat_us = time_us + run_us + 1;
+        context.clock.suspend_time(run_us, timing.quiescent_interval_us);
+    }
+}

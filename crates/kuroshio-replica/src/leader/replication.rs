@@ -1,0 +1,305 @@
+//! The sending side of replication.
+//!
+//! The leader sends entries before its own fsync, many at a time, within a window of bytes per follower. The
+//! commit index travels on the next append or heartbeat. Entries that have left the cache are read from the log.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kuroshio_proto::{NodeId, Now};
+use kuroshio_storage::LogReader;
+use raft::ProgressState;
+
+use super::Leader;
+use super::append_window::AppendWindow;
+use super::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::entry_log::{Entry, EntryPosition, collect_entries};
+use crate::job::{Completion, JobKind};
+use crate::membership::{Address, ReplicaId};
+use crate::message::{Append, Body, Header, InstallState};
+
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+const LOG_READ_BYTES: usize = 4 << 20;
+
+/// What the leader knows of another member, in addition to `raft::Progress`.
+pub(super) struct Peer {
+    pub address: Address,
+    /// The time of the last reply, or of the creation of this value.
+    pub contact_us: u64,
+    /// The peer's wall clock at its last reply, with the local monotonic time of receipt.
+    pub wall_clock: Option<Now>,
+    pub answered_round: u64,
+    pub can_lead: bool,
+    pub storage_delay_us: u64,
+    pub is_disk_full: bool,
+    /// Whether the peer became quiescent in `answered_round`.
+    pub is_quiescent: bool,
+    /// The last round that had begun when the peer reported that it is stopping.
+    pub stop_round: Option<u64>,
+    /// Whether the peer's node has reported it lost or unable to recover.
+    pub is_unavailable: bool,
+    is_disconnected: bool,
+    /// The peer's last report, in a round after `installed_round`.
+    pub install: InstallState,
+    /// The round in which the last transfer from this replica ended.
+    pub installed_round: u64,
+    pub catch_up: Option<CatchUp>,
+    window: AppendWindow,
+    /// The time of the last acknowledgment, or of the last append that was sent with none in flight.
+    progress_us: u64,
+    /// Consecutive entries from the disk, and the index of the first.
+    fetched_entries: VecDeque<Entry>,
+    fetched_index: u64,
+    /// The time from which the next read of the log may start. `None` while one is running.
+    log_read_us: Option<u64>,
+}
+
+impl Peer {
+    fn new(address: Address, time_us: u64) -> Self {
+        Self {
+            address,
+            contact_us: time_us,
+            wall_clock: None,
+            answered_round: 0,
+            can_lead: false,
+            storage_delay_us: 0,
+            is_disk_full: false,
+            is_quiescent: false,
+            stop_round: None,
+            is_unavailable: false,
+            is_disconnected: false,
+            install: InstallState::None,
+            installed_round: 0,
+            catch_up: None,
+            window: AppendWindow::default(),
+            progress_us: time_us,
+            fetched_entries: VecDeque::new(),
+            fetched_index: 0,
+            log_read_us: Some(0),
+        }
+    }
+
+    pub fn record_contact(&mut self, clock: &Clock, wall_ms: u64) {
+        (self.contact_us, self.is_unavailable, self.is_disconnected) = (clock.time_us, false, false);
+        self.wall_clock = Some(Now { wall_ms, ..clock.now });
+    }
+
+    /// Returns whether the peer is presumed to receive messages.
+    pub fn is_reachable(&self, time_us: u64, timeout_us: u64) -> bool {
+        !self.is_unavailable && !self.is_disconnected && time_us - self.contact_us < timeout_us
+    }
+
+    pub fn record_install(&mut self, time_us: u64, install: InstallState) {
+        use InstallState::Receiving;
+        match (std::mem::replace(&mut self.install, install), install) {
+            (Receiving { received_bytes: previous_bytes, .. }, Receiving { received_bytes, .. })
+                if received_bytes > previous_bytes =>
+            {
+                self.record_catch_up(time_us, received_bytes - previous_bytes)
+            }
+            (InstallState::None | InstallState::Interrupted, Receiving { .. }) => {
+                self.record_catch_up(time_us, 0)
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the fetched entries from `index` on, and drops the earlier ones.
+    fn collect_fetched_entries(&mut self, index: u64, max_bytes: u64) -> Vec<Entry> {
+        let stale_count = index.checked_sub(self.fetched_index).map_or(usize::MAX, |count| count as usize);
+        self.fetched_entries.drain(..stale_count.min(self.fetched_entries.len()));
+        self.fetched_index = index;
+        collect_entries(self.fetched_entries.iter(), max_bytes)
+    }
+
+    /// Returns the next append for the peer, with entries up to `last_index`, and records it as sent.
+    fn build_append(&mut self, context: &mut Context, reader: &LogReader, last_index: u64) -> Option<Append> {
+        let (log, time_us) = (context.raft.store(), context.clock.time_us);
+        let progress = context.get_progress(self.address.id);
+        if progress.matched >= last_index {
+            return None;
+        }
+        let previous = log.get_position(progress.next_idx - 1)?;
+        let is_probe = progress.state == ProgressState::Probe;
+        let has_inflight = if is_probe { progress.paused } else { previous.index > progress.matched };
+        let is_timed_out =
+            has_inflight && time_us - self.progress_us >= context.config.timing.retransmit_timeout_us;
+        let window_bytes = self
+            .window
+            .compute_window_bytes(get_window_period(context))
+            .min(context.config.max_inflight_bytes);
+        let has_window = !progress.is_paused()
+            && (is_probe || log.measure_bytes(progress.matched, previous.index) < window_bytes);
+
+        // An append without entries makes the follower acknowledge or reject what was sent before.
+        let mut entries = Vec::new();
+        if !is_timed_out {
+            if !has_window || (!is_probe && previous.index >= last_index) {
+                return None;
+            }
+            let chunk_bytes = context.config.snapshot_chunk_bytes as u64;
+            let is_throttled = log.measure_bytes(previous.index, context.raft.raft_log.committed)
+                > THROTTLED_CHUNK_COUNT * chunk_bytes;
+            if is_throttled && !context.bulk_sender.throttle.permits_sending(time_us, log) {
+                return None;
+            }
+            let max_bytes = if is_throttled { chunk_bytes } else { MAX_APPEND_BYTES };
+            entries = self.collect_unsent_entries(context, reader, previous.index + 1, max_bytes)?;
+            entries.truncate(last_index.saturating_sub(previous.index) as usize);
+            if is_throttled {
+                let sent_bytes = entries.iter().map(|entry| entry.0.len() as u64).sum();
+                context.bulk_sender.throttle.record_sending(time_us, context.raft.store(), sent_bytes);
+            }
+        }
+        if is_timed_out || !has_inflight {
+            self.progress_us = time_us;
+        }
+        let progress = context.get_progress_mut(self.address.id);
+        if is_probe || !entries.is_empty() {
+            progress.update_state(previous.index + entries.len() as u64);
+        }
+        Some(Append { previous, commit_index: context.raft.raft_log.committed, entries })
+    }
+
+    /// Returns entries from `index` on, or `None` while they are being read from the disk.
+    fn collect_unsent_entries(
+        &mut self,
+        context: &mut Context,
+        reader: &LogReader,
+        index: u64,
+        max_bytes: u64,
+    ) -> Option<Vec<Entry>> {
+        if let Some(entries) = context.raft.store().iter_cached(index) {
+            self.fetched_entries.clear();
+            return Some(collect_entries(entries, max_bytes));
+        }
+        let entries = self.collect_fetched_entries(index, max_bytes);
+        if !entries.is_empty() {
+            return Some(entries);
+        }
+        self.log_read_us.take_if(|read_us| *read_us <= context.clock.time_us)?;
+        context.metrics.log_read_count += 1;
+        let (reader, shard, term, peer) =
+            (reader.clone(), context.config.shard, context.raft.term, self.address.id);
+        context.outbox.start_job(JobKind::ReadLog, move || {
+            Ok(Completion::LogRead {
+                term,
+                peer,
+                entries: reader.read_entries(shard, index, LOG_READ_BYTES)?,
+            })
+        });
+        None
+    }
+}
+
+/// Returns the number of the current period of the append windows. A period exceeds the shard's round trip.
+fn get_window_period(context: &Context) -> u64 {
+    context.clock.time_us / context.config.timing.election_timeout_us
+}
+
+impl Leader {
+    /// Makes the leader's peers agree with the membership.
+    pub fn update_peers(&mut self, context: &mut Context) {
+        self.peers.retain(|&id, _| context.membership.find_member(id).is_some());
+        for member in context.membership.iter_members().filter(|member| member.id != context.raft.id) {
+            self.peers.entry(member.id).or_insert_with(|| {
+                context.detector.watch_follower(member.node, context.clock.time_us);
+                Peer::new(member, context.clock.time_us)
+            });
+        }
+    }
+
+    /// Stops sending entries to `node` until it answers a heartbeat.
+    pub fn suspect_follower(&mut self, node: NodeId) {
+        let peers = self.peers.values_mut();
+        peers.filter(|peer| peer.address.node == node).for_each(|peer| peer.is_disconnected = true);
+    }
+
+    pub fn handle_replica_unavailable(&mut self, sender: Address, term: u64) {
+        if let Some(peer) = self.find_peer(term, sender.id).filter(|peer| peer.address == sender) {
+            peer.is_unavailable = true;
+        }
+    }
+
+    pub fn handle_log_read(
+        &mut self,
+        context: &Context,
+        term: u64,
+        id: ReplicaId,
+        entries: Vec<(u64, Bytes)>,
+    ) {
+        let log = context.raft.store();
+        let Some(peer) = self.find_peer(term, id) else {
+            return;
+        };
+        peer.fetched_index = entries.first().map_or(0, |&(index, _)| index);
+        peer.fetched_entries = entries
+            .into_iter()
+            .map(|(index, payload)| (index, Entry(payload)))
+            .take_while(|&(index, ref entry)| {
+                entry.is_valid() && log.contains_position(EntryPosition { term: entry.get_term(), index })
+            })
+            .map(|(_, entry)| entry)
+            .collect();
+        let delay_us =
+            if peer.fetched_entries.is_empty() { context.config.timing.retransmit_timeout_us } else { 0 };
+        peer.log_read_us = Some(context.clock.time_us + delay_us);
+    }
+
+    pub fn send_appends(&mut self, context: &mut Context) {
+        // A sole voter wins before its term is durable, and could win the same term again after a crash.
+        if self.term != context.writes.durable_term {
+            return;
+        }
+        let last_index = match &context.history.pending {
+            Some((index, pending)) if pending.version != context.membership.version => index - 1,
+            _ => context.get_last_position().index,
+        };
+        for peer in self.peers.values_mut() {
+            if peer.is_reachable(context.clock.time_us, context.detector.timeout_us)
+                && peer.find_snapshot_index(context).is_none()
+            {
+                while let Some(append) = peer.build_append(context, &self.log_reader, last_index) {
+                    context.outbox.send_message(peer.address, self.term, &Body::Append(append));
+                }
+            }
+        }
+    }
+
+    /// Records that `raft` has raised the matched index of `sender` from `matched_index` to `index`.
+    pub fn record_acknowledgment(
+        &mut self,
+        context: &Context,
+        sender: Address,
+        matched_index: u64,
+        index: u64,
+    ) {
+        let time_us = context.clock.time_us;
+        // The first acknowledgment of a term also covers what the follower had before.
+        let received_bytes =
+            if matched_index == 0 { 0 } else { context.raft.store().measure_bytes(matched_index, index) };
+        let (is_healthy, period_number) =
+            (self.is_member_healthy(context, sender), get_window_period(context));
+        if let Some(peer) = self.peers.get_mut(&sender.id) {
+            peer.progress_us = time_us;
+            peer.window.record_acknowledgment(period_number, received_bytes);
+            if is_healthy {
+                peer.catch_up = None;
+            } else {
+                peer.record_catch_up(time_us, received_bytes);
+            }
+        }
+    }
+
+    /// Returns whether a reply in `header` is from a member to this leadership, and records the contact.
+    pub fn accept_follower(&mut self, context: &mut Context, sender: Address, header: Header) -> bool {
+        let peer = self.find_peer(header.term, sender.id);
+        let Some(peer) = peer.filter(|peer| peer.address == sender) else { return false };
+        peer.record_contact(&context.clock, header.wall_ms);
+        context.detector.watch_follower(sender.node, context.clock.time_us);
+        context.outages.record_reply(sender.node, context.clock.age_us);
+        true
+    }
+}

@@ -1,0 +1,150 @@
+//! The ways in which a leader steps down.
+//!
+//! A transfer holds new requests, lets the pipeline drain, waits until the target has the whole log, and tells
+//! it to campaign. A leader steps down if no quorum answers, or if its own work stalls. A delay that the
+//! followers share, or that the leader's other work shows too, is no stall: a new epoch would wait just as long.
+
+use super::Leader;
+use crate::context::Context;
+use crate::failure_detector::DecayingMaximum;
+use crate::membership::Address;
+use crate::message::Body;
+
+/// The time without a stall after which the stall timeout returns to its configured value.
+const STALL_BACKOFF_RESET_US: u64 = 60_000_000;
+/// A slow fsync or apply is a stall only if it has taken this multiple of a follower's longest recent one.
+const STORAGE_STALL_FACTOR: u64 = 4;
+/// A slow job is a stall only if it has taken this multiple of the leader's longest recent job, fsync or apply.
+const JOB_STALL_FACTOR: u64 = 2;
+
+pub(super) struct Transfer {
+    target: Address,
+    started_us: u64,
+    /// Whether the pipeline's entries are still proposed.
+    pub is_draining: bool,
+    /// Whether the leader steps down even if the target does not take over.
+    is_forced: bool,
+    timeout_now_us: u64,
+}
+
+/// What stall detection remembers across the leaderships of a replica.
+#[derive(Default)]
+pub(crate) struct StallHistory {
+    /// Doubles the stall timeout with each stall, so that a shard whose replicas are all slow keeps a leader.
+    exponent: u32,
+    last_stall_us: u64,
+    /// The durations of the pipeline's completed jobs.
+    pub(super) job_durations: DecayingMaximum,
+}
+
+/// The reason that a leader ends its role within its term.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StepDownReason {
+    /// No quorum answers.
+    QuorumLost,
+    /// Its work has stalled or failed, and no other voter has taken over.
+    EpochFailed,
+}
+
+impl Leader {
+    /// Returns the healthy voter that should lead next: a target node, with the longest log.
+    pub fn find_successor(&self, context: &Context, max_storage_delay_us: u64) -> Option<Address> {
+        let peers = self.peers.values();
+        let candidates = peers
+            .filter(|peer| peer.can_lead && peer.storage_delay_us <= max_storage_delay_us)
+            .map(|peer| peer.address);
+        candidates
+            .filter(|&voter| context.membership.has_voter(voter.id) && self.is_member_healthy(context, voter))
+            .min_by_key(|voter| {
+                let order = context.membership.target.iter().position(|&node| node == voter.node);
+                (order.is_none(), std::cmp::Reverse(context.get_matched_index(voter.id)), order)
+            })
+    }
+
+    pub fn begin_transfer(&mut self, context: &Context, target: Address, is_forced: bool) {
+        if self.transfer.is_none() {
+            tracing::info!(shard = %context.config.shard, target = %target.node, is_forced, "transferring the leadership");
+            let started_us = context.clock.time_us;
+            self.transfer =
+                Some(Transfer { target, started_us, is_draining: !is_forced, is_forced, timeout_now_us: 0 });
+        }
+    }
+
+    /// Begins a transfer if the leader has stalled or `is_stopping`, or returns why it must step down without one.
+    #[must_use]
+    pub fn check_health(
+        &mut self,
+        context: &mut Context,
+        stalls: &mut StallHistory,
+        is_stopping: bool,
+    ) -> Option<StepDownReason> {
+        let (timing, time_us) = (context.config.timing, context.clock.time_us);
+        let has_quorum = context.membership.has_quorum(|voter| {
+            let peer = self.peers.get(&voter.id);
+            peer.is_none_or(|peer| time_us - peer.contact_us < 2 * context.detector.timeout_us)
+        });
+        if !has_quorum {
+            tracing::warn!(shard = %context.config.shard, term = context.raft.term, "no quorum answers the leader");
+            return Some(StepDownReason::QuorumLost);
+        }
+        if self.transfer.is_some() {
+            return None;
+        }
+        let job_delay_us = self.running_jobs.values().next().map_or(0, |start_us| time_us - start_us);
+        let storage_delay_us = context.get_storage_delay_us();
+        if context.clock.age_us - stalls.last_stall_us > STALL_BACKOFF_RESET_US {
+            stalls.exponent = 0;
+        }
+        let timeout_us = timing.stall_timeout_us << stalls.exponent;
+        if job_delay_us.max(storage_delay_us) < timeout_us && !is_stopping {
+            return None;
+        }
+        let recent_delay_us = stalls
+            .job_durations
+            .get_duration_us(context.clock.age_us)
+            .max(context.get_recent_storage_delay_us());
+        let is_job_stalled = job_delay_us >= timeout_us.max(JOB_STALL_FACTOR * recent_delay_us);
+        let faster_successor = self
+            .find_successor(context, storage_delay_us / STORAGE_STALL_FACTOR)
+            .filter(|_| storage_delay_us >= timeout_us);
+        let is_stalled = is_job_stalled || faster_successor.is_some();
+        let successor = faster_successor
+            .or_else(|| self.find_successor(context, u64::MAX).filter(|_| is_job_stalled || is_stopping));
+        if is_stalled {
+            tracing::warn!(shard = %context.config.shard, job_delay_us, storage_delay_us, "the leader has stalled");
+            context.metrics.stall_count += 1;
+            (stalls.exponent, stalls.last_stall_us) = ((stalls.exponent + 1).min(5), context.clock.age_us);
+            if successor.is_none() {
+                return Some(StepDownReason::EpochFailed);
+            }
+        }
+        if let Some(successor) = successor {
+            self.begin_transfer(context, successor, is_stalled);
+        }
+        None
+    }
+
+    #[must_use]
+    pub fn advance_transfer(&mut self, context: &mut Context) -> Option<StepDownReason> {
+        let (timing, time_us, last_index) =
+            (context.config.timing, context.clock.time_us, context.get_last_position().index);
+        let is_idle = self.is_idle();
+        let Some(transfer) = &mut self.transfer else { return None };
+        let elapsed_us = time_us - transfer.started_us;
+        transfer.is_draining &= !is_idle && elapsed_us < timing.election_timeout_us / 2;
+        let has_log =
+            context.raft.prs().get(transfer.target.id).is_some_and(|progress| progress.matched == last_index);
+        if elapsed_us >= 2 * timing.election_timeout_us {
+            let is_forced = transfer.is_forced;
+            self.transfer = None;
+            self.heartbeat_us = time_us;
+            if is_forced {
+                return Some(StepDownReason::EpochFailed);
+            }
+        } else if !transfer.is_draining && has_log && time_us >= transfer.timeout_now_us {
+            transfer.timeout_now_us = time_us + timing.retransmit_timeout_us;
+            context.outbox.send_message(transfer.target, self.term, &Body::TimeoutNow);
+        }
+        None
+    }
+}

@@ -1,0 +1,111 @@
+//! Applies committed entries to the store.
+//!
+//! Entries are applied in coalesced runs, by one job at a time, with the applied position in the same write.
+
+use kuroshio_pipeline::{Applier, Pipeline};
+use kuroshio_storage::WriteBatch;
+
+use crate::Replica;
+use crate::entry_log::{EntryPosition, collect_entries};
+use crate::job::{Completion, JobKind};
+use crate::records::{AppliedState, StoreState, put_store_state};
+
+/// A backlog of this size accumulates for several apply intervals. The store's cost follows the number of
+/// databases and keys in a run, not the number of writes, so a longer run costs less per commit.
+const BUSY_BACKLOG_BYTES: u64 = 32 << 10;
+const BUSY_INTERVAL_COUNT: u64 = 5;
+
+/// The times at which committed entries began to accumulate, and at which they are applied.
+#[derive(Clone, Copy)]
+struct Backlog {
+    start_us: u64,
+    apply_us: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Apply {
+    /// Absent while a job holds it, and after an install.
+    applier: Option<Applier>,
+    backlog: Option<Backlog>,
+}
+
+impl Replica {
+    pub(super) fn get_apply_deadline_us(&self) -> Option<u64> {
+        self.apply
+            .backlog
+            .map(|backlog| backlog.apply_us)
+            .filter(|_| self.context.store.write_started_us.is_none())
+    }
+
+    pub(super) fn advance_store(&mut self) {
+        if self.context.store.is_installing {
+            return;
+        }
+        self.start_apply();
+        self.advance_truncation();
+        self.start_flush();
+        let log = self.context.raft.mut_store();
+        let unneeded_index = self
+            .context
+            .store
+            .replicated_index
+            .max(log.find_suffix_start(self.context.config.entry_cache_bytes));
+        log.evict_through(unneeded_index.min(self.context.store.applied.index));
+    }
+
+    fn start_apply(&mut self) {
+        let (log, applied_index) = (self.context.raft.store(), self.context.store.applied.index);
+        let last_index = self.context.raft.raft_log.committed.min(self.context.raft.raft_log.persisted);
+        if last_index <= applied_index {
+            self.apply.backlog = None;
+            return;
+        }
+        let backlog_bytes = log.measure_bytes(applied_index, last_index);
+        let start_us = self.apply.backlog.map_or(self.context.clock.time_us, |backlog| backlog.start_us);
+        let interval_count = if backlog_bytes >= BUSY_BACKLOG_BYTES { BUSY_INTERVAL_COUNT } else { 1 };
+        let apply_us = start_us + interval_count * self.context.config.apply_interval_us;
+        self.apply.backlog = Some(Backlog { start_us, apply_us });
+        // During an election every replica applies its backlog, because the winner cannot start before.
+        let is_due = self.context.clock.time_us >= apply_us
+            || backlog_bytes >= self.context.config.apply_threshold_bytes
+            || self.get_leader().is_none()
+            || !self.context.is_caught_up()
+            || self
+                .role
+                .as_leader()
+                .is_some_and(|leader| leader.get_pipeline().is_none_or(Pipeline::is_apply_urgent));
+        if !is_due || self.context.store.write_started_us.is_some() {
+            return;
+        }
+        let entries = log.iter_cached(applied_index + 1).expect("unapplied entries are cached");
+        let entries = entries.take((last_index - applied_index) as usize);
+        let entries = collect_entries(entries, 2 * self.context.config.apply_threshold_bytes);
+        let position = log.get_position(applied_index + entries.len() as u64).expect("the entry is cached");
+        if position.index == last_index {
+            self.apply.backlog = None;
+        }
+        self.context.store.write_started_us = Some(self.context.clock.time_us);
+        let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
+        let mut applier = self.apply.applier.take().unwrap_or_else(|| Applier::new(shard));
+        let state = StoreState::Applied(AppliedState {
+            position,
+            membership: self.context.history.committed.clone(),
+        });
+        self.context.outbox.start_job(JobKind::Apply, move || {
+            let data: Vec<_> =
+                entries.iter().filter_map(|entry| Some((entry.get_term(), entry.get_data()?))).collect();
+            let mut batch = WriteBatch::default();
+            applier.build_write_batch(&*store.take_snapshot(), &data, &mut batch)?;
+            put_store_state(&mut batch, shard, &state);
+            store.write_batch(&batch)?;
+            Ok(Completion::Applied { position, applier })
+        });
+    }
+
+    pub(super) fn handle_applied(&mut self, position: EntryPosition, applier: Applier) {
+        self.context.record_storage_duration(self.context.store.write_started_us);
+        (self.context.store.applied, self.apply.applier, self.context.store.write_started_us) =
+            (position, Some(applier), None);
+        self.context.metrics.apply_count += 1;
+    }
+}

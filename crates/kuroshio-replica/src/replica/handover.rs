@@ -1,0 +1,47 @@
+//! The preparation of a graceful stop, after which the replica can recover without a dead member's answer.
+//!
+//! A voter that is stopping tells its leader. The leader permits the stop once its membership is committed and every
+//! member has answered a later heartbeat round. It removes those that do not answer (`outage`), so a member that died
+//! just before the stop is covered too. A leader that is stopping also transfers the leadership (`transfer`).
+
+use kuroshio_proto::Now;
+
+use crate::Replica;
+
+pub(super) struct Handover {
+    /// Whether the last heartbeat from another leader permitted the stop.
+    pub is_permitted: bool,
+    /// The term when the handover began, and the last heartbeat round that this replica had sent in it.
+    term: u64,
+    round: u64,
+}
+
+impl Replica {
+    /// Prepares a shutdown. The host waits, with a timeout, for `ReplicaStatus::can_stop`, and for a leader's role
+    /// to change.
+    pub fn begin_handover(&mut self, now: Now) {
+        self.context.update_time(now);
+        let round = self.role.as_leader().map_or(0, |leader| leader.get_round());
+        self.handover.get_or_insert(Handover { is_permitted: false, term: self.context.raft.term, round });
+        self.handle_heartbeat_request();
+        self.request_heartbeat();
+    }
+
+    /// Returns whether waiting longer would not help this replica to recover after its stop.
+    pub(super) fn can_stop(&self) -> bool {
+        let Some(handover) = &self.handover else { return false };
+        let is_permitted = self.role.as_leader().map_or(handover.is_permitted, |leader| {
+            leader.permits_stop(
+                &self.context,
+                if leader.get_term() == handover.term { handover.round } else { 0 },
+            )
+        });
+        let can_remove_member = (self.context.history.pending.is_some()
+            || self.context.membership.iter_members().count() > 2)
+            && self
+                .context
+                .membership
+                .has_quorum(|voter| self.context.outages.get_failure(voter.node).is_none());
+        is_permitted || !can_remove_member || !self.context.is_voter() || self.role.is_recovering()
+    }
+}

@@ -1,0 +1,196 @@
+//! Directs each request to the pipeline, to a bounded queue, to a follower's read or back to its router.
+
+use std::sync::LazyLock;
+
+use kuroshio_proto::{
+    Flow, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply, ShardRequest, UnknownReason, codec,
+};
+use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
+
+use crate::Replica;
+use crate::leader::Leader;
+use crate::outbox::build_unknown_reply;
+
+/// The cost of the requests that enter the pipeline between two calls of `poll_outputs`. It keeps a backlog from delaying
+/// acknowledgments, heartbeats and replies.
+const MAX_TURN_COST_US: u32 = 1000;
+const REQUEST_OVERHEAD_BYTES: usize = 256;
+/// The size of the requests that the event loop serves in a microsecond.
+const BYTES_PER_US: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Requests {
+    /// The requests that wait for a later iteration, for the result of an election or a transfer, or for the
+    /// pipeline to start.
+    held: FairQueue<Flow, (ReplyAddress, ShardRequest)>,
+    /// The cost of the requests that entered the pipeline since the last call of `poll_outputs`.
+    turn_cost_us: u32,
+}
+
+fn measure_request_bytes(request: &ShardRequest) -> usize {
+    REQUEST_OVERHEAD_BYTES + request.operation.len()
+}
+
+fn estimate_cost_us(request: &ShardRequest) -> u32 {
+    (measure_request_bytes(request) / BYTES_PER_US) as u32
+}
+
+/// Returns whether the pipeline takes a request of `flow`. A backlog of bundles stays in the queue, where it is unstamped
+/// and can still be refused.
+fn is_flow_ready(leader: Option<&Leader>, Flow { database, class }: Flow) -> bool {
+    let pipeline = leader.and_then(|leader| leader.get_pipeline());
+    !matches!(class, RequestClass::Commit | RequestClass::Cancel)
+        || pipeline.is_some_and(|pipeline| pipeline.has_bundle_capacity(database))
+}
+
+static REFUSAL: LazyLock<ShardReply> = LazyLock::new(|| {
+    let message =
+        format!("the request waited more than {} ms for an overloaded leader", TARGET_DELAY_US / 1000);
+    build_unknown_reply(UnknownReason::Overloaded, message)
+});
+
+impl Replica {
+    /// Accepts a request. Its reply appears in a later `ReplicaOutput::Replies`.
+    pub fn handle_request(&mut self, now: Now, address: ReplyAddress, request: ShardRequest) {
+        self.context.update_time(now);
+        // Half of a turn is left to the queue, so that a database need not wait behind the burst of another.
+        let may_bypass_queue =
+            self.requests.held.is_empty() && self.requests.turn_cost_us < MAX_TURN_COST_US / 2;
+        if may_bypass_queue && self.is_serving() && is_flow_ready(self.role.as_leader(), request.get_flow()) {
+            self.serve_request(address, &request);
+        } else if self.should_hold_requests() {
+            self.hold_request(address, request);
+        } else {
+            self.handle_follower_request(address, &request);
+        }
+    }
+
+    fn is_serving(&self) -> bool {
+        self.role.as_leader().is_some_and(Leader::is_serving)
+    }
+
+    /// Returns whether the next call of `poll_outputs` would serve held requests.
+    pub(super) fn has_request_backlog(&self) -> bool {
+        self.is_serving()
+            && self.requests.held.iter_keys().any(|flow| is_flow_ready(self.role.as_leader(), flow))
+    }
+
+    fn should_hold_requests(&self) -> bool {
+        self.role.is_leader() || (self.role.is_candidate() && !self.context.is_storage_stalled())
+    }
+
+    fn serve_request(&mut self, address: ReplyAddress, request: &ShardRequest) {
+        let leader = self.role.as_leader_mut().expect("only a leader serves requests");
+        self.requests.turn_cost_us += estimate_cost_us(request);
+        match codec::decode_shared(&request.operation) {
+            Ok(Operation::Shard(operation)) => {
+                leader.handle_shard_operation(&mut self.context, address, operation)
+            }
+            Ok(operation) => {
+                let pipeline = leader.get_pipeline_mut().expect("a serving replica has a pipeline");
+                let ShardRequest { route, max_revision, timeout_ms, .. } = *request;
+                pipeline.handle_fenced_request(
+                    self.context.clock.now,
+                    address,
+                    route.database,
+                    max_revision,
+                    timeout_ms,
+                    operation,
+                );
+            }
+            // Not `Invalid`, which is final: a leader with a newer version might decode another copy.
+            Err(error) => {
+                let reply = build_unknown_reply(UnknownReason::Unavailable, format!("operation: {error}"));
+                self.context.outbox.replies.push((address, reply));
+            }
+        }
+    }
+
+    fn hold_request(&mut self, address: ReplyAddress, request: ShardRequest) {
+        let (flow, max_bytes) = (request.get_flow(), self.context.config.max_request_queue_bytes);
+        if !self.requests.held.check_capacity(flow, max_bytes) {
+            let reason =
+                if self.is_serving() { UnknownReason::Overloaded } else { UnknownReason::Unavailable };
+            let message = format!("the database's queued requests fill its share of {max_bytes} bytes");
+            return self.context.outbox.replies.push((address, build_unknown_reply(reason, message)));
+        }
+        let terms = Terms {
+            cost_us: estimate_cost_us(&request),
+            size_bytes: measure_request_bytes(&request),
+            deadline_us: self.context.clock.time_us + u64::from(request.timeout_ms) * 1000,
+            is_refusable: flow.class != RequestClass::Control,
+        };
+        self.requests.held.push_item(self.context.clock.time_us, flow, (address, request), terms);
+    }
+
+    pub(super) fn serve_held_requests(&mut self) {
+        if self.requests.held.is_empty() || !self.is_serving() {
+            return;
+        }
+
+        for ((address, request), verdict) in self.requests.held.sweep_items(self.context.clock.time_us) {
+            self.apply_verdict(address, &request, verdict);
+        }
+        while self.is_serving()
+            && self.requests.turn_cost_us < MAX_TURN_COST_US
+            && let Some(((address, request), verdict)) = self
+                .requests
+                .held
+                .pop_item(self.context.clock.time_us, |flow| is_flow_ready(self.role.as_leader(), flow))
+        {
+            if let Some((_, later)) = self.requests.held.peek_item(ShardRequest::PREFETCH_DISTANCE) {
+                later.prefetch_operation();
+            }
+            self.apply_verdict(address, &request, verdict);
+        }
+    }
+
+    fn apply_verdict(&mut self, address: ReplyAddress, request: &ShardRequest, verdict: Verdict) {
+        let reply = match verdict {
+            Verdict::Serve => return self.serve_request(address, request),
+            Verdict::Refuse => REFUSAL.clone(),
+            Verdict::Expire => {
+                let message =
+                    format!("the request waited for the leader beyond its timeout_ms {}", request.timeout_ms);
+                build_unknown_reply(UnknownReason::Timeout, message)
+            }
+        };
+        self.context.outbox.replies.push((address, reply));
+        self.context.metrics.shed_request_count += 1;
+    }
+
+    /// Returns the leader, or else the candidate that has this replica's vote.
+    fn get_leader_hint(&self) -> Option<NodeId> {
+        let candidate =
+            || self.context.membership.find_member(self.context.raft.vote).map(|member| member.node);
+        let is_election_recent =
+            self.election.last_leader.is_none_or(|leader| leader.id != self.context.raft.vote)
+                && self.election.pre_vote_count == 0;
+        let hint = self.get_leader().or_else(|| candidate().filter(|_| is_election_recent));
+        hint.filter(|&node| node != self.context.config.node)
+    }
+
+    pub(super) fn redirect_requests(&mut self, addresses: impl IntoIterator<Item = ReplyAddress>) {
+        let hint = self.get_leader_hint();
+        self.context
+            .outbox
+            .replies
+            .extend(addresses.into_iter().map(|address| (address, ShardReply::NotLeader(hint))));
+    }
+
+    pub(super) fn redirect_held_requests(&mut self) {
+        let requests = self.requests.held.drain_items();
+        self.redirect_requests(requests.map(|(address, _)| address));
+    }
+
+    pub(super) fn advance_requests(&mut self) {
+        self.requests.turn_cost_us = 0;
+        if !self.is_serving() {
+            self.requests.held.record_interruption(self.context.clock.time_us);
+        }
+        if !self.requests.held.is_empty() && !self.should_hold_requests() {
+            self.redirect_held_requests();
+        }
+        self.start_follower_reads();
+    }
+}

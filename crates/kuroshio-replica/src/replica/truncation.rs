@@ -1,0 +1,76 @@
+//! Truncates the log up to the position that a flush has made durable, except for what other members still need.
+
+use kuroshio_storage::LogRecord;
+
+use crate::Replica;
+use crate::snapshot::ABANDON_TIMEOUT_US;
+
+/// The time for which a requested compaction retains the log for an absent member, so that a restart needs no snapshot.
+const MAX_SHORT_ABSENCE_US: u64 = 60_000_000;
+
+#[derive(Default)]
+pub(super) struct Truncation {
+    /// The last `Store::replicated_index`, and the last age at which it changed or covered everything that is applied.
+    observed_replicated_index: u64,
+    replication_progress_us: u64,
+    pub is_requested: bool,
+}
+
+impl Replica {
+    /// Flushes the store and truncates the log as far as the other members permit, because the shard's old
+    /// records keep the node from reusing a log segment.
+    pub fn request_compaction(&mut self) {
+        self.truncation.is_requested = true;
+    }
+
+    pub(super) fn advance_truncation(&mut self) {
+        let index = self.context.store.replicated_index;
+        if index != self.truncation.observed_replicated_index || index >= self.context.store.applied.index {
+            self.truncation.observed_replicated_index = index;
+            self.truncation.replication_progress_us = self.context.clock.age_us;
+        }
+        // A flush releases nothing while the log is retained for another member, and the host keeps asking.
+        if self.truncation.is_requested
+            && !self.context.budget.is_disk_full()
+            && self.find_compaction_index() <= self.flush.get_durable_index()
+        {
+            self.compact_log();
+        }
+    }
+
+    /// Returns the index up to which the log may be truncated once the store is durable.
+    fn find_compaction_index(&self) -> u64 {
+        let is_absence_long =
+            self.context.clock.age_us - self.truncation.replication_progress_us >= MAX_SHORT_ABSENCE_US;
+        let retained_bytes =
+            if self.truncation.is_requested && (is_absence_long || self.context.budget.is_disk_full()) {
+                0
+            } else {
+                self.context.config.log_retention_bytes
+            };
+        let retained_index = self.context.raft.store().find_suffix_start(retained_bytes);
+        self.context.store.replicated_index.max(retained_index).min(self.get_releasable_index())
+    }
+
+    pub(super) fn compact_log(&mut self) {
+        let index = self.find_compaction_index().min(self.flush.get_durable_index());
+        self.truncation.is_requested = false;
+        if index > self.context.raft.store().get_base().index {
+            self.context.metrics.compaction_count += 1;
+            self.context.raft.mut_store().compact_through(index);
+            self.write_hard_state();
+            self.context.writes.push_record(LogRecord::Compact { shard: self.context.config.shard, index });
+        }
+    }
+
+    /// Returns the index up to which this replica may truncate its log without harming a follower's catch-up.
+    fn get_releasable_index(&self) -> u64 {
+        match self.role.as_leader() {
+            Some(leader) => leader.get_releasable_index(&self.context),
+            None if self.context.budget.is_disk_full() || self.get_leaderless_us() >= ABANDON_TIMEOUT_US => {
+                u64::MAX
+            }
+            None => self.context.store.releasable_index,
+        }
+    }
+}
