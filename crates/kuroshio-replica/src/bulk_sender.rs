@@ -66,6 +66,7 @@ impl OutgoingSnapshot {
 impl Context {
     /// Begins a transfer of the store as it is now. No job may be writing to it.
     pub fn begin_outgoing_snapshot(&mut self, term: u64, recipient: Address) {
+        assert_eq!(self.store.write_started_us, None, "a job is writing beyond {:?}", self.store.applied);
         let applied =
             AppliedState { position: self.store.applied, membership: self.history.committed.clone() };
         tracing::info!(shard = %self.config.shard, to = %recipient.node, ?applied.position, "sending a snapshot");

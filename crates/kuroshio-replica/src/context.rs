@@ -71,7 +71,11 @@ impl Context {
 
     /// Appends `entry` to the leader's log, and returns its index.
     pub fn propose_entry(&mut self, entry: Entry) -> u64 {
-        assert_eq!((self.raft.state, self.raft.term), (StateRole::Leader, entry.get_term()));
+        assert_eq!(
+            (self.raft.state, self.raft.term),
+            (StateRole::Leader, entry.get_term()),
+            "only the leader of its term proposes an entry"
+        );
         let index = self.get_last_position().index + 1;
         self.raft.raft_log.append(&[entry.into_raft_entry(index)]);
         self.write_entries();
@@ -82,6 +86,12 @@ impl Context {
     pub fn write_entries(&mut self) {
         let unstable = &mut self.raft.raft_log.unstable;
         let Some(last_index) = unstable.entries.last().map(|entry| entry.index) else { return };
+        assert!(
+            unstable.offset > self.store.applied.index,
+            "entry {} would replace an entry up to the applied {:?}",
+            unstable.offset,
+            self.store.applied
+        );
         self.history.truncate_from(unstable.offset);
         (unstable.offset, unstable.entries_size) = (last_index + 1, 0);
         for raft::eraftpb::Entry { term, index, data, .. } in std::mem::take(&mut unstable.entries) {

@@ -152,6 +152,8 @@ impl EntryLog {
 
     /// Stores `entry` at `index`, in place of any entries from that index on.
     pub fn append_entry(&mut self, index: u64, entry: Entry) {
+        let indexes = self.get_first_cached_index()..=self.get_last().index + 1;
+        assert!(indexes.contains(&index), "the index of an appended entry is {index}, expected {indexes:?}");
         let removed_count = (self.get_last().index + 1 - index) as usize;
         self.headers.truncate(self.headers.len() - removed_count);
         self.cache.truncate(self.cache.len() - removed_count);
@@ -172,6 +174,8 @@ impl EntryLog {
     }
 
     pub fn compact_through(&mut self, index: u64) {
+        let indexes = self.base_index..=self.get_last().index;
+        assert!(indexes.contains(&index), "the truncation index is {index}, expected {indexes:?}");
         self.evict_through(index);
         self.headers.drain(..(index - self.base_index) as usize);
         self.base_index = index;

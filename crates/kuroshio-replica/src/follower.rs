@@ -59,6 +59,13 @@ impl Follower {
         let last_index = context.get_last_position().index;
         let append = self.early_appends.first_entry().filter(|first| *first.key() <= last_index)?.remove();
         self.early_bytes -= measure_append_bytes(&append);
+        assert_eq!(
+            self.early_bytes == 0,
+            self.early_appends.is_empty(),
+            "early_bytes is {} for {} appends",
+            self.early_bytes,
+            self.early_appends.len()
+        );
         self.gap_timeout_us = (!self.early_appends.is_empty())
             .then_some(context.clock.time_us + context.config.timing.reorder_timeout_us);
         Some(append)

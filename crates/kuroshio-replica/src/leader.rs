@@ -135,6 +135,8 @@ impl Leader {
         let Some(pipeline) = &mut self.pipeline else { return };
         let commit_index = context.raft.raft_log.committed;
         while let Some(index) = self.uncommitted_indexes.pop_front_if(|index| *index <= commit_index) {
+            let entry_term = context.raft.store().get_position(index).map(|position| position.term);
+            assert_eq!(entry_term, Some(self.term), "the committed entry {index} must be of this epoch");
             self.unapplied_indexes.push_back(index);
             pipeline.handle_entry_committed(context.clock.now);
         }

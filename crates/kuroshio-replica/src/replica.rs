@@ -7,6 +7,7 @@ mod flush;
 mod follower_reads;
 mod follower_steps;
 mod handover;
+mod invariants;
 mod leader_steps;
 mod lifecycle;
 mod quiescence;
@@ -235,6 +236,7 @@ impl Replica {
         }
         self.advance_requests();
         self.advance_quiescence();
+        self.assert_invariants();
         outputs
             .extend(self.context.writes.submit_records(self.context.clock.time_us, self.context.raft.term));
         outputs.append(&mut self.context.outbox.outputs);

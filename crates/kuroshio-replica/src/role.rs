@@ -104,3 +104,20 @@ impl RoleState {
         if let Self::Leader(leader) = self { Some(leader) } else { None }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "no transition leads from Recovering to Candidate")]
+    fn a_recovering_replica_cannot_campaign() {
+        RoleState::Recovering(Recovering::default()).enter_role(RoleState::Candidate);
+    }
+
+    #[test]
+    #[should_panic(expected = "no transition leads from Removing to Follower")]
+    fn a_removal_is_final() {
+        RoleState::Removing(Removal::DeletingData).enter_role(RoleState::new_follower());
+    }
+}

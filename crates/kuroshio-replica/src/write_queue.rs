@@ -90,6 +90,11 @@ impl WriteQueue {
 
     /// Records that the writes up to `write_id` are durable, and returns their last entry.
     pub fn complete_writes(&mut self, write_id: u64) -> Option<EntryPosition> {
+        assert!(
+            write_id <= self.submitted_id,
+            "write_id {write_id} exceeds submitted_id {}",
+            self.submitted_id
+        );
         let mut last_entry = None;
         while let Some(write) = self.pending.pop_front_if(|write| write.id <= write_id) {
             (self.durable_id, self.durable_term) = (write.id, write.term);

@@ -352,6 +352,11 @@ impl Shared {
         statistics.sync_count += 1;
         statistics.sync_time += sync_time;
         statistics.written_bytes += size_bytes;
+        assert!(
+            size_bytes <= statistics.pending_bytes,
+            "a sync covered {size_bytes} bytes, but pending_bytes is {}",
+            statistics.pending_bytes
+        );
         statistics.pending_bytes -= size_bytes;
     }
 
@@ -366,6 +371,11 @@ impl Shared {
     fn release_callbacks(&self, group_count: usize) {
         let mut pending = self.callbacks.lock();
         let release_count = group_count.saturating_sub(pending.released_group_count);
+        assert!(
+            release_count <= pending.groups.len(),
+            "{group_count} groups are durable, but only {} were appended",
+            pending.released_group_count + pending.groups.len()
+        );
         pending.released_group_count += release_count;
         pending.groups.drain(..release_count).flatten().for_each(|callback| callback());
     }

@@ -103,6 +103,11 @@ impl Replica {
     }
 
     pub(super) fn handle_applied(&mut self, position: EntryPosition, applier: Applier) {
+        let previous = self.context.store.applied;
+        assert!(
+            position.index > previous.index && self.context.raft.store().contains_position(position),
+            "the applied {position:?} must be in the log, after {previous:?}"
+        );
         self.context.record_storage_duration(self.context.store.write_started_us);
         (self.context.store.applied, self.apply.applier, self.context.store.write_started_us) =
             (position, Some(applier), None);

@@ -116,7 +116,9 @@ impl Replica {
     }
 
     pub(super) fn handle_reads_served(&mut self, replies: Vec<(ReplyAddress, Option<ShardReply>)>) {
-        self.follower_reads.unanswered_count -= replies.len();
+        let (reply_count, unanswered_count) = (replies.len(), self.follower_reads.unanswered_count);
+        assert!(reply_count <= unanswered_count, "{reply_count} replies answer {unanswered_count} reads");
+        self.follower_reads.unanswered_count -= reply_count;
         for (address, reply) in replies {
             match reply {
                 Some(reply) => self.context.outbox.replies.push((address, reply)),

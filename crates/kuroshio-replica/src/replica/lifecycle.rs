@@ -100,6 +100,10 @@ impl Replica {
             self.drop_retired_identity();
             if self.should_leave_shard() {
                 tracing::info!(shard = %self.context.config.shard, "leaving the shard");
+                // Only an invalid membership entry from a peer can have made this id a voter.
+                if self.context.raft.state != raft::StateRole::Follower {
+                    self.become_follower(self.context.raft.term);
+                }
                 let has_stored_data = self.lifecycle.has_stored_data;
                 self.release_held_messages();
                 let removal = if has_stored_data { Removal::AwaitingStore } else { Removal::DeletingLog };

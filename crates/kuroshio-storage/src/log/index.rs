@@ -33,6 +33,13 @@ struct ShardIndex {
 
 impl ShardIndex {
     fn insert_entry(&mut self, index: u64, start: SegmentPosition, end_offset: u64) {
+        if let Some(span) = self.spans.back() {
+            assert!(
+                span.start <= start,
+                "entry {index} is at {start}, before the last span at {}",
+                span.start
+            );
+        }
         let is_append = self.last_index.checked_add(1) == Some(index);
         if !is_append && index > self.last_index {
             self.spans.clear();

@@ -157,6 +157,11 @@ impl Log {
         if self.end.offset >= self.options.get_segment_bytes(self.end.segment)
             && let Some(next_segment) = self.next_segment.take()
         {
+            assert_eq!(
+                next_segment.number,
+                self.end.segment + 1,
+                "the prepared segment must follow the active one"
+            );
             self.write_frame(&[], true)?;
             self.end = SegmentPosition::at_start(next_segment.number);
             self.open_segments.push_back(next_segment);
@@ -231,6 +236,7 @@ impl Log {
             self.first_needed_segment = job.first_needed_segment;
             self.open_segments.retain(|segment| segment.number >= job.end.segment);
         }
+        self.assert_invariants();
         Ok(())
     }
 
@@ -257,6 +263,7 @@ impl Log {
         self.last_file_segment = segment.max(self.last_file_segment + recycled_count);
         self.first_segment = self.first_needed_segment;
         self.segment_sizes.drain(..obsolete_count as usize);
+        self.assert_invariants();
         self.publish_segments();
         Some(MaintenanceJob {
             file_system: self.reader.file_system.clone(),
@@ -280,6 +287,7 @@ impl Log {
     }
 
     fn write_frame(&mut self, records: &[LogRecord], is_seal: bool) -> Result<(), StorageError> {
+        self.assert_invariants();
         let start = self.end;
         let codec = FrameCodec::new(self.reader.salt, start.segment);
         codec.encode_frame(start.offset, records, is_seal, self.durable_position, &mut self.buffer);
@@ -311,6 +319,27 @@ impl Log {
                 shared.first_unpinned_segment = self.first_segment + segment_index as u64;
             }
         }
+    }
+
+    /// Checks the order of the positions. None of them is read from a file without validation.
+    fn assert_invariants(&self) {
+        let Self { first_segment, first_needed_segment, durable_position, end, .. } = *self;
+        assert!(durable_position <= end, "durable_position is {durable_position}, beyond the end at {end}");
+        assert!(
+            (first_segment..=durable_position.segment).contains(&first_needed_segment),
+            "first_needed_segment is {first_needed_segment}, expected {first_segment}..={}",
+            durable_position.segment
+        );
+        assert_eq!(
+            self.segment_sizes.len() as u64,
+            end.segment - first_segment + 1,
+            "segment_sizes must cover the segments from {first_segment} to {end}"
+        );
+        assert_eq!(
+            self.open_segments.len() as u64,
+            end.segment - durable_position.segment + 1,
+            "open_segments must cover the bytes from {durable_position} to {end}"
+        );
     }
 
     fn check_failure(&self) -> Result<(), StorageError> {
