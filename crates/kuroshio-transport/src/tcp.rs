@@ -67,6 +67,9 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     options.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL),
     )?;
+    // BBR limits a connection to 4 packets per round trip for 200 ms of every 10 s, which would stall replication.
+    // An unprivileged process may always choose Reno, and a sandbox that refuses both keeps its default.
+    let _ = options.set_tcp_congestion(b"cubic").or_else(|_| options.set_tcp_congestion(b"reno"));
     options.set_tcp_user_timeout(Some(DEAD_CONNECTION_TIMEOUT))?;
     // Some sandboxed kernels lack the option.
     if let Err(error) = options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
