@@ -12,11 +12,13 @@
 /// The share of the time in which a loop should be busy.
 const TARGET_BUSY_PERCENT: u64 = 12;
 /// The interval at which the length is adjusted.
-const MEASUREMENT_INTERVAL_US: u64 = 50_000;
+const MEASUREMENT_INTERVAL_US: u64 = 100_000;
 /// A shorter tick saves less than the wake-up that ends it costs.
 const MIN_LENGTH_US: u64 = 200;
 /// The longest tick as a share of the sync time. It exceeds a half, so that a sync ends before the tick's timer.
 const MAX_SYNC_PERCENT: u64 = 62;
+/// Below this rate, few requests would share a packet, so that limit falls with the square of the rate.
+const FULL_LENGTH_REQUESTS_PER_S: u64 = 2_000;
 /// The bounds of that limit, for a fast or idle log and for a slow one.
 const MIN_LIMIT_US: u64 = 500;
 const MAX_LIMIT_US: u64 = 6_000;
@@ -37,11 +39,17 @@ pub struct Pause {
 pub struct TickPolicy {
     length_us: u64,
     measurement_start_us: u64,
-    /// The busy time since `measurement_start_us`.
+    /// The busy time and the requests since `measurement_start_us`.
     busy_us: u64,
+    request_count: u64,
 }
 
 impl TickPolicy {
+    /// Records requests that have reached the gateway or a replica.
+    pub fn record_requests(&mut self, request_count: usize) {
+        self.request_count += request_count as u64;
+    }
+
     /// Records that the loop ran out of work at `now_us`, after `busy_us` of it. `get_sync_us` returns the mean duration
     /// of the log's syncs, or 0 for an idle log.
     pub fn record_work(&mut self, now_us: u64, busy_us: u64, get_sync_us: impl FnOnce() -> u64) {
@@ -50,8 +58,12 @@ impl TickPolicy {
         if elapsed_us >= MEASUREMENT_INTERVAL_US {
             let target_us = elapsed_us * TARGET_BUSY_PERCENT / 100;
             let length_us = self.length_us.max(MIN_LENGTH_US) * self.busy_us.min(2 * target_us) / target_us;
-            let limit_us = (get_sync_us() * MAX_SYNC_PERCENT / 100).clamp(MIN_LIMIT_US, MAX_LIMIT_US);
-            *self = Self { length_us: length_us.min(limit_us), measurement_start_us: now_us, busy_us: 0 };
+            let rate = (self.request_count * 1_000_000 / elapsed_us).min(FULL_LENGTH_REQUESTS_PER_S);
+            let full_length_us = get_sync_us() * MAX_SYNC_PERCENT / 100;
+            let limit_us = (full_length_us * rate.pow(2) / FULL_LENGTH_REQUESTS_PER_S.pow(2))
+                .clamp(MIN_LIMIT_US, MAX_LIMIT_US);
+            *self =
+                Self { length_us: length_us.min(limit_us), measurement_start_us: now_us, ..Self::default() };
         }
     }
 
@@ -68,7 +80,7 @@ impl TickPolicy {
 mod tests {
     use super::*;
 
-    /// A loop for which a wake-up costs 100 µs, and an event 20 µs.
+    /// A loop for which a wake-up costs 100 µs, and a request 20 µs.
     #[derive(Default)]
     struct LoopModel {
         policy: TickPolicy,
@@ -76,11 +88,12 @@ mod tests {
     }
 
     impl LoopModel {
-        /// Returns the interval between wake-ups after 1 s with an event every `event_interval_us`.
+        /// Returns the interval between wake-ups after 2 s with a request every `event_interval_us`.
         fn measure_interval_us(&mut self, event_interval_us: u64, sync_us: u64) -> u64 {
-            let (end_us, mut interval_us) = (self.now_us + 1_000_000, event_interval_us);
+            let (end_us, mut interval_us) = (self.now_us + 2_000_000, event_interval_us);
             while self.now_us < end_us {
                 let (start_us, busy_us) = (self.now_us, 100 + 20 * interval_us / event_interval_us);
+                self.policy.record_requests(interval_us.div_ceil(event_interval_us) as usize);
                 self.policy.record_work(start_us + busy_us, busy_us, || sync_us);
                 let pause = self.policy.plan_pause(start_us + busy_us, start_us);
                 interval_us =
@@ -100,6 +113,16 @@ mod tests {
         assert!(interval_us.abs_diff(expected_us) < expected_us / 20, "interval_us is {interval_us}");
         model.measure_interval_us(5_000, 8_000);
         assert_eq!(model.policy.plan_pause(model.now_us, model.now_us), None);
+    }
+
+    #[test]
+    fn busy_loop_with_few_requests_has_a_short_tick() {
+        let mut policy = TickPolicy::default();
+        for now_us in (1..=10).map(|second| second * 1_000_000) {
+            policy.record_requests(FULL_LENGTH_REQUESTS_PER_S as usize / 2);
+            policy.record_work(now_us, 500_000, || 8_000);
+        }
+        assert_eq!(policy.plan_pause(0, 0).unwrap().latest_end_us, 80 * MAX_SYNC_PERCENT / 4);
     }
 
     #[test]

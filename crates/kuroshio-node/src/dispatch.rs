@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 
 use crate::node::Node;
 use crate::shard_task::run_shard_task;
+use crate::tick::record_requests;
 
 impl Node {
     /// Gives inputs to the core, and performs its outputs.
@@ -111,6 +112,7 @@ fn list_link_states(transport: &Transport) -> Vec<LinkState> {
 
 impl ClusterClient for Node {
     fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>) {
+        record_requests(submissions.len());
         self.update_core(|core, now, outputs| {
             core.submit_requests(now, submissions, timeout, &sink, outputs)
         });

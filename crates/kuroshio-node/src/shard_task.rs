@@ -5,13 +5,14 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kuroshio_core::ShardLoop;
+use kuroshio_core::{ShardInput, ShardLoop};
 use kuroshio_proto::ShardReply;
 use kuroshio_replica::ReplicaOutput;
 use tokio::runtime::Handle;
 
 use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
+use crate::tick::record_requests;
 
 /// Routing this many replies costs more than waking another thread.
 const MIN_OFFLOADED_REPLY_COUNT: usize = 64;
@@ -42,6 +43,11 @@ async fn run_turns(node: &Arc<Node>, shard_loop: &mut ShardLoop, mode: ThreadMod
     loop {
         node.ticker.wait_for_turn_phase().await;
         handle.take_inputs(&mut inputs);
+        for input in &inputs {
+            if let ShardInput::Requests(requests) = input {
+                record_requests(requests.len());
+            }
+        }
         let now = node.clock.read_now();
         if let Err(error) = shard_loop.run_turn(now, &mut inputs, &mut replica_outputs) {
             node.stop_on_storage_error(&error);

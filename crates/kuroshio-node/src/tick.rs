@@ -97,6 +97,11 @@ async fn requeue_task() {
     .await
 }
 
+/// Counts requests toward the tick length of the calling event loop.
+pub(crate) fn record_requests(request_count: usize) {
+    LOOP_STATE.with_borrow_mut(|state| state.policy.record_requests(request_count));
+}
+
 impl Ticker {
     pub fn new(loop_count: usize) -> Arc<Self> {
         Arc::new(Self {

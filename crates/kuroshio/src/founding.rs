@@ -84,9 +84,15 @@ impl NodeSettings {
             client_listen_address: SocketAddr::new(listen_ip, client_port),
             peer_listen_address: SocketAddr::new(listen_ip, peer_port),
             memory_mib,
-            worker_thread_count: core_count,
+            worker_thread_count: choose_event_loop_count(core_count),
         }
     }
+}
+
+/// Returns the default `worker_thread_count`. On two cores, a second event loop would cause more packets and wake-ups,
+/// and compete with the log, the store and the kernel's network work (`journal/tick.md`).
+pub fn choose_event_loop_count(core_count: usize) -> usize {
+    if core_count == 2 { 1 } else { core_count }
 }
 
 /// Accepts an IP address or a DNS name as the value of `field`.

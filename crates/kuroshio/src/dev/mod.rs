@@ -15,7 +15,8 @@ use kuroshio_node::files::{read_toml_file, write_private_file};
 use kuroshio_proto::{DiskId, NodeId, RegionId};
 
 use crate::founding::{
-    CLUSTER_FILE, CONFIG_FILE, DATA_DIRECTORY, Founding, NodeSettings, get_node_directory, merge_table,
+    CLUSTER_FILE, CONFIG_FILE, DATA_DIRECTORY, Founding, NodeSettings, choose_event_loop_count,
+    get_node_directory, merge_table,
 };
 use crate::region_matrix::RegionMatrix;
 
@@ -149,7 +150,7 @@ impl DevArguments {
             client_listen_address: build_address(peer_listen_address.port() - MAX_NODE_COUNT),
             peer_listen_address,
             memory_mib: memory_share_mib.clamp(MIN_MEMORY_MIB, MAX_DEFAULT_MEMORY_MIB),
-            worker_thread_count: node.core_count.min(MAX_DEFAULT_THREAD_COUNT),
+            worker_thread_count: choose_event_loop_count(node.core_count).min(MAX_DEFAULT_THREAD_COUNT),
         };
         let Self { fsync_delay_ms, loss_percent, loss_burst_ms, .. } = *self;
         let rtt_ms = founding.spec.regions[usize::from(node.id.get_region().0)].rtt_ms.clone();
