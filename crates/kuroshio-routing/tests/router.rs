@@ -17,10 +17,6 @@ const MEMBERS: [NodeId; 3] = [NodeId::new(HOME, 0), NodeId::new(HOME, 1), NodeId
 /// A node of the home region without a replica.
 const NON_MEMBER: NodeId = NodeId::new(HOME, 3);
 
-fn build_config() -> RouterConfig {
-    RouterConfig { prefers_leader: true, ..RouterConfig::default() }
-}
-
 fn deliver_message(router: &mut Router<u64>, now: Now, sender: NodeId, message: Bytes) {
     if let Ok(Message::Router(message)) = decode_message(message) {
         router.handle_message(now, sender, message);
@@ -181,19 +177,21 @@ impl Network {
 }
 
 #[test]
-fn first_request_takes_one_round_trip_and_later_ones_go_to_the_leader() {
-    let mut network = Network::new(build_config());
-    network.submit_request(GATEWAY, 1, false);
-    network.run_for_ms(200);
-    network.submit_request(GATEWAY, 2, false);
-    network.run_for_ms(200);
-    assert_eq!((network.get_completion_ms(1), network.get_completion_ms(2)), (152, 350));
-    assert_eq!(network.executed.len(), 2);
+fn requests_take_one_round_trip_and_later_ones_bypass_the_relay_only_with_prefers_leader() {
+    for (prefers_leader, expected_ms) in [(false, (152, 352)), (true, (152, 350))] {
+        let mut network = Network::new(RouterConfig { prefers_leader, ..RouterConfig::default() });
+        network.submit_request(GATEWAY, 1, false);
+        network.run_for_ms(200);
+        network.submit_request(GATEWAY, 2, false);
+        network.run_for_ms(200);
+        assert_eq!((network.get_completion_ms(1), network.get_completion_ms(2)), expected_ms);
+        assert_eq!(network.executed.len(), 2);
+    }
 }
 
 #[test]
 fn ingress_holds_requests_through_a_failover_and_keeps_their_order() {
-    let mut network = Network::new(build_config());
+    let mut network = Network::new(RouterConfig::default());
     network.elect_leader(2, None);
     for caller in 0..100 {
         network.submit_request(GATEWAY, caller, false);
@@ -254,7 +252,7 @@ fn new_ingress_is_used_only_after_it_has_answered_a_ping() {
 
 #[test]
 fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
-    let mut network = Network::new(build_config());
+    let mut network = Network::new(RouterConfig::default());
     network.submit_request(NON_MEMBER, 1, false);
     network.run_for_ms(100);
     network.silent_nodes.insert(MEMBERS[1]);
@@ -268,7 +266,7 @@ fn node_without_a_replica_finds_the_successor_of_a_silent_leader() {
 
 #[test]
 fn queries_back_off_only_during_a_long_outage() {
-    let mut network = Network::new(build_config());
+    let mut network = Network::new(RouterConfig::default());
     for (term, caller) in [(2, 1), (3, 2)] {
         network.elect_leader(term, None);
         network.submit_request(NON_MEMBER, caller, false);
@@ -285,7 +283,7 @@ fn queries_back_off_only_during_a_long_outage() {
 
 #[test]
 fn followers_hear_of_requests_only_if_the_leader_is_silent() {
-    let mut network = Network::new(build_config());
+    let mut network = Network::new(RouterConfig::default());
     network.submit_request(MEMBERS[0], 1, false);
     network.run_for_ms(500);
     assert_eq!(network.queried_nodes, [].into());
@@ -298,7 +296,7 @@ fn followers_hear_of_requests_only_if_the_leader_is_silent() {
 #[test]
 fn poll_of_a_system_database_causes_no_message_until_its_reply_is_overdue() {
     for node in [GATEWAY, NON_MEMBER] {
-        let mut network = Network::new(build_config());
+        let mut network = Network::new(RouterConfig::default());
         let router = network.get_router(node);
         let route = Route { shard: SHARD, database: DatabaseId::CATALOG };
         let request = ShardRequest { class: RequestClass::Feed, wait_ms: 3000, ..build_request(route, 1) };
@@ -314,7 +312,7 @@ fn poll_of_a_system_database_causes_no_message_until_its_reply_is_overdue() {
 
 #[test]
 fn without_a_leader_only_eventual_reads_succeed() {
-    let mut network = Network::new(build_config());
+    let mut network = Network::new(RouterConfig::default());
     network.silent_nodes.insert(MEMBERS[1]);
     network.elect_leader(2, None);
     network.submit_request(NON_MEMBER, 1, true);
@@ -327,7 +325,7 @@ fn without_a_leader_only_eventual_reads_succeed() {
 
 #[test]
 fn request_for_a_moved_database_is_forwarded() {
-    let mut network = Network::new(build_config());
+    let mut network = Network::new(RouterConfig::default());
     network.is_sealed = true;
     network.submit_request(NON_MEMBER, 1, false);
     network.run_for_ms(200);
@@ -336,21 +334,24 @@ fn request_for_a_moved_database_is_forwarded() {
 
 #[test]
 fn requests_over_the_memory_bound_or_whose_reply_has_a_congested_link_are_refused() {
-    let mut network = Network::new(RouterConfig { max_pending_bytes: 1, ..build_config() });
-    network.submit_request(GATEWAY, 1, false);
-    network.submit_request(GATEWAY, 2, false);
-    network.run_for_ms(200);
-    network.get_router(MEMBERS[1]).set_link_status(GATEWAY, RTT_US, true);
-    network.submit_request(GATEWAY, 3, false);
-    network.run_for_ms(200);
-    assert_eq!(network.executed, [codec::encode(&1u64)]);
-    assert_eq!(network.get_unknown_reason(2), UnknownReason::Overloaded);
-    assert_eq!(network.get_unknown_reason(3), UnknownReason::Overloaded);
+    for (prefers_leader, ingress) in [(false, MEMBERS[0]), (true, MEMBERS[1])] {
+        let mut network =
+            Network::new(RouterConfig { max_pending_bytes: 1, prefers_leader, ..RouterConfig::default() });
+        network.submit_request(GATEWAY, 1, false);
+        network.submit_request(GATEWAY, 2, false);
+        network.run_for_ms(200);
+        network.get_router(ingress).set_link_status(GATEWAY, RTT_US, true);
+        network.submit_request(GATEWAY, 3, false);
+        network.run_for_ms(200);
+        assert_eq!(network.executed, [codec::encode(&1u64)]);
+        assert_eq!(network.get_unknown_reason(2), UnknownReason::Overloaded);
+        assert_eq!(network.get_unknown_reason(3), UnknownReason::Overloaded);
+    }
 }
 
 #[test]
 fn overloaded_database_leaves_memory_for_another() {
-    let mut network = Network::new(RouterConfig { max_pending_bytes: 30_000, ..build_config() });
+    let mut network = Network::new(RouterConfig { max_pending_bytes: 30_000, ..RouterConfig::default() });
     (0..200).for_each(|caller| network.submit_request(GATEWAY, caller, false));
     let router = network.get_router(GATEWAY);
     let refused_count = router.get_metrics().refused_count;
@@ -383,7 +384,7 @@ fn requests_beyond_the_allowance_of_a_link_wait_for_it_until_their_deadline() {
 
 #[test]
 fn congested_link_gets_no_retransmission_until_it_recovers() {
-    let mut network = Network::new(build_config());
+    let mut network = Network::new(RouterConfig::default());
     network.submit_request(GATEWAY, 1, false);
     network.get_router(GATEWAY).take_outputs();
     network.get_router(GATEWAY).set_link_status(MEMBERS[0], RTT_US, true);
@@ -425,7 +426,7 @@ fn old_request_is_refused_and_not_retransmitted_only_on_an_overloaded_path() {
 
 #[test]
 fn large_result_of_a_replica_is_announced_and_defers_the_retransmission() {
-    let mut network = Network::new(build_config());
+    let mut network = Network::new(RouterConfig::default());
     let leader = MEMBERS[1];
     network.submit_request(MEMBERS[0], 1, false);
     let Some(RouterOutput::Send(_, message)) = network.get_router(MEMBERS[0]).take_outputs().pop() else {

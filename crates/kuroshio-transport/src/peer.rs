@@ -55,6 +55,8 @@ pub struct LinkStatus {
     pub lost_packet_count: u64,
     /// The number of connections established.
     pub connection_count: u64,
+    /// The number of those that have not closed.
+    pub open_connection_count: usize,
     /// The most recent failure, until the next connection is established.
     pub last_error: Option<Arc<str>>,
 }
@@ -179,6 +181,7 @@ impl Peer {
             is_warm: state.is_warm,
             queued_bytes: state.queues.iter().map(MessageQueue::get_size_bytes).sum(),
             dropped_message_count: state.queues.iter().map(MessageQueue::get_dropped_count).sum(),
+            open_connection_count: state.channels.iter().map(|channel| channel.connections.len()).sum(),
             ..state.status.clone()
         }
     }

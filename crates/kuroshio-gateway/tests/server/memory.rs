@@ -52,8 +52,10 @@ async fn large_read_runs_only_with_a_reservation_and_unread_results_keep_theirs(
     let count_large_reads = || cluster.count_operations(|operation| matches!(operation, Operation::Read(_)));
     stream.send_batch(build_stream_reads(KEY_COUNT, READ_COUNT));
     wait_until("the bulk part of the budget is full", async || count_large_reads() >= 5).await;
-    // The refusals are due after one second.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    // This read waits for memory behind those of the stream, so its refusal follows theirs.
+    let last_read = authorize_request(ADMIN_TOKEN, build_read("game", vec![key!["a"]; 4 * KEY_COUNT]));
+    let result = fixture.stub.read(last_read).await.map_err(|status| kuroshio_grpc::parse_status(&status));
+    assert_eq!(get_reason(&result), Some(UnknownReason::Overloaded));
     assert!((16 << 20..=25 << 20).contains(&memory.in_flight.get_reserved_bytes()), "{memory:?}");
     write_value(&fixture).await;
 

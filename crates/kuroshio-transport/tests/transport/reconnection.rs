@@ -101,7 +101,12 @@ async fn stays_connected_while_a_duplicate_connection_is_closed() {
     remote.add_peer(&local);
     local.transport.keep_link_warm(OTHER_REGION);
     remote.transport.keep_link_warm(LOCAL);
-    tokio::time::sleep(Duration::from_secs(13)).await;
+    wait_until("both nodes have closed one of their two connections", async || {
+        [local.get_status(OTHER_REGION), remote.get_status(LOCAL)]
+            .iter()
+            .all(|status| (status.connection_count, status.open_connection_count) == (2, 1))
+    })
+    .await;
     local.deliver_text(&remote, "request").await;
     remote.deliver_text(&local, "reply").await;
     assert_eq!(local.get_status(OTHER_REGION).connection_count, 2);
