@@ -74,18 +74,19 @@ export class Batcher {
 
   #sendCalls(calls: Call[]): void {
     const { pool } = this.#context;
-    const hedgedCalls = new Map<Gateway, Call[]>();
+    const assignedCalls = new Map<Gateway, Call[]>();
     const callsByPreference = new Map<Gateway | undefined, Call[]>();
     for (const call of calls) {
       if (call.state !== "queued") continue;
-      if (call.carriers.length > 0) {
-        appendToGroup(hedgedCalls, pool.chooseOtherGateway(call.carriers.map(({ gateway }) => gateway)), call);
+      if (call.creditGateway || call.carriers.length > 0) {
+        const gateway = call.creditGateway ?? pool.chooseOtherGateway(call.carriers.map(({ gateway }) => gateway));
+        appendToGroup(assignedCalls, gateway, call);
       } else {
         const database = call.attemptCount === 0 && call.request.database;
         appendToGroup(callsByPreference, database ? pool.findPreferredGateway(database) : undefined, call);
       }
     }
-    for (const [gateway, group] of hedgedCalls) {
+    for (const [gateway, group] of assignedCalls) {
       for (const batch of splitIntoBatches(group)) new HttpCarrier(this.#context, gateway, batch);
     }
     const otherCalls: Call[] = [];

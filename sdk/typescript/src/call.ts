@@ -19,6 +19,8 @@ export interface CallRequest extends HttpRequest {
   database?: string;
   /** The request as a line of a batch, unless it must be sent alone. */
   batchLine?: string;
+  /** With `batchLine`, names the database and the class whose calls share credits. */
+  throttleKey?: string;
 }
 
 export interface CallOptions {
@@ -40,17 +42,23 @@ export interface Carrier {
 export interface CallContext {
   readonly config: ResolvedConfig;
   readonly retryBudget: RetryBudget;
-  sendRetry(call: Call): void;
+  sendAttempt(call: Call): void;
+  /** Makes `call` wait for a credit, or returns false if this runtime cannot. */
+  throttleCall(call: Call, refusal: RequestError): boolean;
   removeCall(call: Call): void;
 }
 
 export class Call {
   /** `queued` until a carrier takes the next attempt, and `waiting` between a failure or timeout and the retry. */
-  state: "queued" | "sent" | "waiting" | "finished" = "queued";
+  state: "queued" | "sent" | "waiting" | "throttled" | "finished" = "queued";
   attemptCount = 0;
   /** The carriers of the unanswered attempts, oldest first. */
   carriers: readonly Carrier[] = [];
   readonly deadlineMs: number;
+  /** Set by its first wait for a credit. Later attempts use the batch route, whose replies carry credits. */
+  overloadDeadlineMs: number | undefined;
+  /** The gateway that granted the credit for the queued attempt. */
+  creditGateway: Gateway | undefined;
   /** The links of the `CallList`. */
   previous: Call | undefined;
   next: Call | undefined;
@@ -87,7 +95,12 @@ export class Call {
   }
 
   /** Handles the end of the attempt in `carrier`. The call must not be finished. */
-  handleResult(carrier: Carrier, result: { result: unknown } | RequestError, isFromNode: boolean): void {
+  handleResult(
+    carrier: Carrier,
+    result: { result: unknown } | RequestError,
+    isFromNode: boolean,
+    creditCount?: number,
+  ): void {
     carrier.gateway.isSuspected = !isFromNode;
     if (!(result instanceof RequestError)) {
       this.#context.retryBudget.recordAnswer(this.attemptCount > 1);
@@ -100,9 +113,33 @@ export class Call {
     this.carriers = this.carriers.filter((other) => other !== carrier);
     carrier.releaseCall();
     this.#lastError = result;
-    if (this.state === "queued") return;
-    if (hasUntriedGateway) this.#retryCall();
-    else this.#startBackoff();
+    if (this.state === "queued" || this.state === "throttled") return;
+    if (hasUntriedGateway) return this.#retryCall();
+    if (creditCount === 0 && this.carriers.length === 0) {
+      if (this.#context.throttleCall(this, result)) return;
+      if (this.#getRemainingOverloadMs() <= 0) return this.#failCall(result);
+    }
+    this.#startBackoff();
+  }
+
+  waitForCredit(refusal: RequestError): void {
+    this.state = "throttled";
+    this.#lastError = refusal;
+    this.#setTimer(Math.max(Math.ceil(this.#getRemainingOverloadMs()), 0));
+  }
+
+  /** The first use starts the overload timeout. */
+  #getRemainingOverloadMs(): number {
+    const nowMs = performance.now();
+    this.overloadDeadlineMs ??= nowMs + this.#context.config.overloadTimeoutMs;
+    return this.overloadDeadlineMs - nowMs;
+  }
+
+  queueAttempt(creditGateway?: Gateway): void {
+    this.state = "queued";
+    this.creditGateway = creditGateway;
+    clearTimeout(this.#timer);
+    this.#context.sendAttempt(this);
   }
 
   /** Sends the call to another gateway if its latest attempt waits for `gateway`. */
@@ -118,9 +155,7 @@ export class Call {
       return this.#setTimer(Infinity);
     }
     if (performance.now() >= this.deadlineMs || !retryBudget.takeToken()) return this.#startBackoff();
-    this.state = "queued";
-    clearTimeout(this.#timer);
-    this.#context.sendRetry(this);
+    this.queueAttempt();
   }
 
   #startBackoff(): void {
@@ -137,7 +172,7 @@ export class Call {
 
   #handleTimer(isDeadline: boolean): void {
     if (this.state === "sent") this.carriers.at(-1)!.gateway.isSuspected = true;
-    if (!isDeadline) return this.#retryCall();
+    if (!isDeadline && this.state !== "throttled") return this.#retryCall();
     const message = `no reply within ${this.#context.config.totalTimeoutMs + (this.options.waitMs ?? 0)} ms`;
     this.#failCall(this.#lastError ?? new RequestError("timeout", message, { retryable: true }));
   }

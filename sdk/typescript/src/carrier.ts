@@ -6,6 +6,7 @@ import type { Gateway, GatewayPool } from "./gateways.js";
 import type { Exchange, HttpResponse, StartExchange } from "./http.js";
 import { parseJson } from "./json.js";
 import { describeBatchFailure, interpretReply, interpretResponse } from "./response.js";
+import { UNLIMITED_CREDIT_COUNT } from "./throttle.js";
 
 /** Silence is counted in ticks of a timer, so that one pause of this process does not look like it. */
 const SILENCE_TICK_COUNT = 3;
@@ -15,6 +16,8 @@ export interface CarrierContext {
   readonly pool: GatewayPool;
   readonly startExchange: StartExchange;
   readonly silenceTimeoutMs: number;
+  /** Handles the credits in the reply of `gateway` to `call`. */
+  spendCredits(call: Call, creditCount: number, gateway: Gateway): void;
   /** Handles a `gateway` that has sent nothing for `silenceTimeoutMs`, although it got a batch with `calls`. */
   handleSilence(gateway: Gateway, calls: Call[]): void;
 }
@@ -23,11 +26,13 @@ interface ReplyLine {
   index: number;
   status_code: number;
   preferred_gateway?: number;
+  credit_count?: number;
   body: unknown;
 }
 
 export class HttpCarrier implements Carrier {
   readonly #context: CarrierContext;
+  readonly #isBatch: boolean;
   readonly #exchange: Exchange;
   /** An element is removed when its reply arrives. */
   readonly #calls: (Call | undefined)[];
@@ -46,7 +51,8 @@ export class HttpCarrier implements Carrier {
     this.#calls = calls;
     this.#unansweredCount = this.#waitingCount = calls.length;
     for (const call of calls) call.startAttempt(this);
-    this.#exchange = calls.length > 1 ? this.#startBatch(calls) : context.startExchange(gateway.url, calls[0]!.request);
+    this.#isBatch = calls.length > 1 || calls[0]!.overloadDeadlineMs !== undefined;
+    this.#exchange = this.#isBatch ? this.#startBatch(calls) : context.startExchange(gateway.url, calls[0]!.request);
     this.#exchange.response.then(
       (response) => this.#handleResponse(response),
       (error) => this.#handleNetworkError(error),
@@ -87,11 +93,11 @@ export class HttpCarrier implements Carrier {
     }
   }
 
-  #handleLine({ index, status_code, preferred_gateway, body }: ReplyLine): void {
+  #handleLine({ index, status_code, preferred_gateway, credit_count, body }: ReplyLine): void {
     const call = this.#calls[index];
     const result = call && interpretReply(this.#context.token, status_code, body, call.decodeReply);
     if (!result) throw new TypeError(`the reply with the index ${index} is invalid`);
-    this.#deliverResult(index, result, true, preferred_gateway);
+    this.#deliverResult(index, result, true, preferred_gateway, credit_count);
   }
 
   #handleResponse(response: HttpResponse): void {
@@ -99,10 +105,9 @@ export class HttpCarrier implements Carrier {
     gateway.receiptCount++;
     gateway.nodeId = response.gatewayId ?? gateway.nodeId;
     if (this.#waitingCount === 0) return;
-    const result =
-      this.#calls.length > 1
-        ? describeBatchFailure(gateway.url, token, response)
-        : interpretResponse(gateway.url, token, response, this.#calls[0]!.decodeReply);
+    const result = this.#isBatch
+      ? describeBatchFailure(gateway.url, token, response)
+      : interpretResponse(gateway.url, token, response, this.#calls[0]!.decodeReply);
     const isFromNode = !(result instanceof RequestError) || result.reason !== "unexpected_response";
     this.#calls.forEach((_, index) => this.#deliverResult(index, result, isFromNode, response.preferredGatewayId));
   }
@@ -114,7 +119,13 @@ export class HttpCarrier implements Carrier {
     this.#calls.forEach((_, index) => this.#deliverResult(index, failure, false));
   }
 
-  #deliverResult(index: number, result: { result: unknown } | RequestError, isFromNode: boolean, preferredId?: number) {
+  #deliverResult(
+    index: number,
+    result: { result: unknown } | RequestError,
+    isFromNode: boolean,
+    preferredId?: number,
+    creditCount?: number,
+  ) {
     const call = this.#calls[index];
     if (!call) return;
     this.#calls[index] = undefined;
@@ -122,6 +133,8 @@ export class HttpCarrier implements Carrier {
     if (call.state === "finished") return;
     const { database } = call.request;
     if (database && !(result instanceof RequestError)) this.#context.pool.recordPreference(database, preferredId);
-    call.handleResult(this, result, isFromNode);
+    call.handleResult(this, result, isFromNode, creditCount);
+    const isRefusal = result instanceof RequestError && result.retryable;
+    this.#context.spendCredits(call, creditCount ?? (isRefusal ? 0 : UNLIMITED_CREDIT_COUNT), this.gateway);
   }
 }

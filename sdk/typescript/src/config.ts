@@ -23,6 +23,11 @@ export interface ClientConfig {
   attemptTimeoutMs?: number;
   /** The time after which a call ends with `timeout`, or with its last refusal. The default is 30,000. */
   totalTimeoutMs?: number;
+  /**
+   * The time for which a call to an overloaded database waits for a credit before it fails with `overloaded`. The
+   * default is 500. A bulk load should raise it to `totalTimeoutMs`.
+   */
+  overloadTimeoutMs?: number;
   /** The retries per second that are permitted while no call succeeds. The default is 100. */
   minRetriesPerS?: number;
   /** The number of unfinished calls at which a new call fails with `overloaded`. The default is 20,000. */
@@ -77,6 +82,7 @@ const OPTIONAL_FIELDS = {
   allowPlaintext: allowUndefined(parseBoolean),
   attemptTimeoutMs: allowUndefined(parseQuantity),
   totalTimeoutMs: allowUndefined(parseQuantity),
+  overloadTimeoutMs: allowUndefined(parseQuantity),
   minRetriesPerS: allowUndefined(parseQuantity),
   maxPendingCallCount: allowUndefined(createCountParser(1n)),
   transactionCacheBytes: allowUndefined(createCountParser(0n)),
@@ -104,6 +110,7 @@ export function resolveConfig(config: ClientConfig) {
     token: fields.token,
     attemptTimeoutMs: fields.attemptTimeoutMs ?? 2000,
     totalTimeoutMs: fields.totalTimeoutMs ?? 30_000,
+    overloadTimeoutMs: fields.overloadTimeoutMs ?? 500,
     minRetriesPerS: fields.minRetriesPerS ?? 100,
     maxPendingCallCount: fields.maxPendingCallCount ?? 20_000,
     transactionCacheBytes: fields.transactionCacheBytes ?? 16 << 20,

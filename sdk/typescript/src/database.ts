@@ -49,6 +49,9 @@ const MAX_BATCHED_ENTRY_COUNT = 32;
 const MAX_BATCHED_BODY_LENGTH = 16_000;
 const MAX_WAIT_MS = 60_000n;
 
+/** The calls of one database and class share credits. */
+type RequestClass = "commit" | "cancel" | Consistency;
+
 export interface ListOptions {
   /** The most entries in total. The default is all. */
   limit?: number;
@@ -101,7 +104,7 @@ export class Database {
   ): Promise<CommitOutcome<Results>> {
     checkArgumentCount("commit", arguments.length, 2);
     if (!(bundle instanceof BundleBuilder)) throw describeMismatch("bundle", bundle, "a BundleBuilder");
-    const request = this.#buildRequest("commit", bundle.formatRequest(requestId));
+    const request = this.#buildRequest("commit", "commit", bundle.formatRequest(requestId));
     // An `await` would keep `bundle` alive during the round trip.
     return this.#requestOutcome(requestId, request, true) as Promise<CommitOutcome<Results>>;
   }
@@ -110,30 +113,39 @@ export class Database {
   async cancel(requestId: string): Promise<CommitOutcome> {
     checkArgumentCount("cancel", arguments.length, 1);
     const body = JSON.stringify({ request_id: parseString("requestId", requestId) });
-    const batchLine = this.#formatBatchLine("cancel", body);
-    return await this.#requestOutcome(
-      requestId,
-      { method: "POST", path: `${this.#path}/cancel`, body, batchLine },
-      false,
-    );
+    const request = {
+      method: "POST",
+      path: `${this.#path}/cancel`,
+      body,
+      ...this.#buildBatchForm("cancel", "cancel", body),
+    } as const;
+    return await this.#requestOutcome(requestId, request, false);
   }
 
   /** Returns the recorded outcome of `requestId`, or `unknown` with the reason `not_seen`. Changes nothing. */
   async lookup(requestId: string): Promise<CommitOutcome> {
     checkArgumentCount("lookup", arguments.length, 1);
     const path = `${this.#path}/requests/${encodeURIComponent(parsePathSegment("requestId", requestId))}`;
-    const batchLine = this.#formatBatchLine("lookup", JSON.stringify({ request_id: requestId }));
-    return await this.#requestOutcome(requestId, { method: "GET", path, batchLine }, false);
+    const batchForm = this.#buildBatchForm("lookup", "strong", JSON.stringify({ request_id: requestId }));
+    return await this.#requestOutcome(requestId, { method: "GET", path, ...batchForm }, false);
   }
 
-  #formatBatchLine(operation: string, body: string): string {
-    return `{"database":${this.#nameText},"${operation}":${body}}`;
+  #buildBatchForm(operation: string, requestClass: RequestClass, body: string) {
+    return {
+      batchLine: `{"database":${this.#nameText},"${operation}":${body}}`,
+      throttleKey: requestClass + this.#path,
+    };
   }
 
-  #buildRequest(operation: "commit" | "read", body: string, hasSmallReply = true): CallRequest {
+  #buildRequest(
+    operation: "commit" | "read",
+    requestClass: RequestClass,
+    body: string,
+    hasSmallReply = true,
+  ): CallRequest {
     const isBatchable = hasSmallReply && body.length <= MAX_BATCHED_BODY_LENGTH;
-    const batchLine = isBatchable ? this.#formatBatchLine(operation, body) : undefined;
-    return { method: "POST", path: `${this.#path}/${operation}`, body, batchLine, database: this.name };
+    const { batchLine, throttleKey } = isBatchable ? this.#buildBatchForm(operation, requestClass, body) : {};
+    return { method: "POST", path: `${this.#path}/${operation}`, body, batchLine, throttleKey, database: this.name };
   }
 
   #requestOutcome(requestId: string, request: CallRequest, isCommit: boolean): Promise<CommitOutcome> {
@@ -149,8 +161,8 @@ export class Database {
   /** Reads keys and one page of each range, from one snapshot. */
   async read(request: ReadRequest): Promise<ReadResult> {
     checkArgumentCount("read", arguments.length, 1);
-    const { body, maxEntryCount } = formatReadRequest(request);
-    const callRequest = this.#buildRequest("read", body, maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
+    const { body, maxEntryCount, consistency } = formatReadRequest(request);
+    const callRequest = this.#buildRequest("read", consistency, body, maxEntryCount <= MAX_BATCHED_ENTRY_COUNT);
     return await this.#dispatcher.sendRequest(callRequest, decodeReadResult);
   }
 

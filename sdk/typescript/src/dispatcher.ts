@@ -10,6 +10,7 @@ import { createSender } from "./http.js";
 import type { DecodeReply } from "./response.js";
 import { RetryBudget } from "./retry.js";
 import { HAS_SHARED_IO } from "./runtime.js";
+import { Throttle } from "./throttle.js";
 
 /** A gateway begins its response to a batch within 100 ms. */
 const MIN_SILENCE_TIMEOUT_MS = 300;
@@ -29,6 +30,7 @@ export class Dispatcher implements CallContext {
   readonly #pool: GatewayPool;
   readonly #batcher: Batcher;
   readonly #calls = new CallList();
+  readonly #throttles = new Map<string | undefined, Throttle>();
   #callCount = 0;
   #retryCount = 0;
 
@@ -41,6 +43,7 @@ export class Dispatcher implements CallContext {
       pool: this.#pool,
       startExchange,
       silenceTimeoutMs: Math.max(config.attemptTimeoutMs * SILENCE_TIMEOUT_RATIO, MIN_SILENCE_TIMEOUT_MS),
+      spendCredits: (call, creditCount, gateway) => this.#findThrottle(call)?.releaseCalls(creditCount, gateway),
       handleSilence: (gateway, calls) => this.#handleSilence(gateway, calls),
     });
   }
@@ -63,13 +66,31 @@ export class Dispatcher implements CallContext {
       this.#callCount++;
       this.#calls.addCall(call);
       if (request.batchLine) this.#batcher.pendingCount++;
-      this.#batcher.sendCall(call);
+      const throttle = this.#findThrottle(call);
+      if (throttle) throttle.addCall(call);
+      else this.sendAttempt(call);
     });
   }
 
-  sendRetry(call: Call): void {
-    this.#retryCount++;
+  sendAttempt(call: Call): void {
+    if (call.attemptCount > 0) this.#retryCount++;
     this.#batcher.sendCall(call);
+  }
+
+  throttleCall(call: Call, refusal: RequestError): boolean {
+    // A reply to one incoming request would send the calls of another.
+    if (!HAS_SHARED_IO) return false;
+    const key = call.request.throttleKey;
+    const throttle =
+      this.#throttles.get(key) ??
+      new Throttle(refusal, this.config.overloadTimeoutMs, () => this.#throttles.delete(key));
+    this.#throttles.set(key, throttle);
+    throttle.addCall(call);
+    return true;
+  }
+
+  #findThrottle(call: Call): Throttle | undefined {
+    return this.#throttles.size > 0 ? this.#throttles.get(call.request.throttleKey) : undefined;
   }
 
   removeCall(call: Call): void {

@@ -119,12 +119,12 @@ const READ_FIELDS = {
   consistency: parseConsistency,
 };
 
-/** Returns the body of `request`, and an upper bound of the entries in its result. */
-export function formatReadRequest(request: ReadRequest): { body: string; maxEntryCount: number } {
+/** Returns the body and the consistency of `request`, and an upper bound of the entries in its result. */
+export function formatReadRequest(request: ReadRequest) {
   const fields = parseFields("request", request, {}, READ_FIELDS);
   let maxEntryCount = fields.keys?.length ?? 0;
   for (const { count, limit } of fields.ranges ?? []) maxEntryCount += count ? 0 : Number(limit ?? Infinity);
-  return { body: JSON.stringify(fields), maxEntryCount };
+  return { body: JSON.stringify(fields), maxEntryCount, consistency: fields.consistency ?? "strong" };
 }
 
 export function decodeReadResult(reply: WireReadResult): ReadResult {

@@ -45,6 +45,14 @@ function answerRequest({ gatewayIndex, path, lines, response }: ReceivedRequest,
   }
 }
 
+function refuseBatch({ lines, response }: ReceivedRequest): void {
+  const [refusal, fields] = [
+    { ...REFUSAL, reason: "overloaded" },
+    { status_code: 429, credit_count: 0 },
+  ];
+  response.writeHead(200, LINES_HEADERS).end(lines.map((_, index) => formatReply(index, refusal, fields)).join(""));
+}
+
 for (const [senderName, sender] of [
   ["node:http", undefined],
   ["fetch", fetch],
@@ -163,6 +171,32 @@ for (const [senderName, sender] of [
     assert.deepEqual(requests[1]!.lines, requests[0]!.lines);
     assert.notEqual(requests[1]!.gatewayIndex, requests[0]!.gatewayIndex);
     await waitUntil("the abandoned batch is closed", () => requests[0]!.response.closed);
+  });
+
+  test(`${senderName}: the excess of an overloaded database waits in the client, and then fails`, async (context) => {
+    const { requests, client, startCommits } = await startGateways(context, 1, (request) =>
+      request.path.includes("other") ? answerRequest(request) : refuseBatch(request),
+    );
+    const outcomes = Promise.all(startCommits(200));
+    await waitUntil("the batch is refused", () => requests.length > 0);
+    requireCommitted(await client.getDatabase("other").commit(new BundleBuilder(), "1"));
+    for (const outcome of await outcomes) assert.equal(outcome.status === "unknown" && outcome.reason, "overloaded");
+    // One probe per 10 ms of the overload timeout, and some while the timers expire.
+    assert.ok(client.getMetrics().retryCount < 100, `retryCount is ${client.getMetrics().retryCount}`);
+  });
+
+  test(`${senderName}: credits release waiting calls to the gateway that granted them`, async (context) => {
+    const handleRequest = (request: ReceivedRequest, index: number) => {
+      if (index === 0) return refuseBatch(request);
+      const reply = formatReply(0, buildOutcome(request.lines[0]!), { credit_count: 100 });
+      if (index === 1) request.response.writeHead(200, LINES_HEADERS).end(reply);
+      else answerRequest(request);
+    };
+    const { requests, expectCommits } = await startGateways(context, 5, handleRequest, { overloadTimeoutMs: 30_000 });
+    await expectCommits(250);
+    assert.equal(requests[1]!.lines.length, 1);
+    const creditedRequest = requests.slice(2).find(({ lines }) => lines.length >= 100);
+    assert.equal(creditedRequest?.gatewayIndex, requests[1]!.gatewayIndex);
   });
 
   test(`${senderName}: calls follow a hint within the gateway's share, until a reply has none`, async (context) => {
