@@ -820,6 +820,7 @@ components:
         index: {type: integer, minimum: 0}
         status_code: {type: integer}
         preferred_gateway: {type: integer}
+        credit_count: {type: integer, minimum: 0}
         body:
           anyOf:
             - $ref: "#/components/schemas/Committed"

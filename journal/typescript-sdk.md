@@ -19,8 +19,7 @@ speaks HTTP/JSON. Both senders below were built and timed on Node.js 20, in the 
 The first remote runs had no warm-up, and gave 1.27 and 2.25 ms for `node:http` and 2.22 and 2.55 ms for `fetch`: 52 commits
 are probably too few for V8 to compile the path. The timer now warms up first, and the page states the cold cost too.
 
-One process reaches 4,700 to 6,200 commits/s, against 18,000 to 41,000 for the Rust SDK. A batch endpoint would narrow that;
-it was not built.
+One process reaches 4,700 to 6,200 commits/s, against 18,000 to 41,000 for the Rust SDK. [Batches](typescript-batching.md) came later.
 
 ## The worst gap: 10,000 feed subscribers
 

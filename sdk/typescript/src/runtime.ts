@@ -13,7 +13,7 @@ const runtimeName = navigator?.userAgent?.split("/")[0] ?? (process?.versions?.n
  * Whether timers and connections belong to the process. In an edge runtime they belong to the incoming request that
  * created them: they end with it, and no other request may use them. An unknown runtime is treated like that.
  */
-export const HAS_SHARED_IO = ["Node.js", "Deno", "Bun"].includes(runtimeName);
+export const HAS_SHARED_IO = ["Node.js", "Deno"].includes(runtimeName);
 
 /** Returns a module of Node.js 20.16 or later, without an import that a bundler would have to resolve. */
 export function loadNodeModule<Module>(name: string): Module | undefined {
