@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply};
+use kuroshio_proto::{IncomingRequest, NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply};
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
     Delivery, Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
@@ -27,6 +27,9 @@ use crate::{CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput}
 
 /// The replies that are routed under one hold of a router's lock.
 const MAX_ROUTED_REPLY_COUNT: usize = 512;
+/// The size of a shard's requests from which the thread that has received them also decodes them. For less, the cache
+/// misses on the decoded form would outweigh what the shard's loop saves.
+const MIN_DECODED_AHEAD_BYTES: usize = 1024;
 
 /// The state that all threads of a node share. See the crate documentation.
 pub struct NodeCore {
@@ -241,7 +244,11 @@ impl NodeCore {
             match output {
                 RouterOutput::Send(peer, message) => self.send_by_size(peer, message, outputs),
                 RouterOutput::Request(address, request) => {
-                    requests.push_item(request.route.shard, (address, request), ShardId::eq);
+                    requests.push_item(
+                        request.route.shard,
+                        (address, IncomingRequest::from(request)),
+                        ShardId::eq,
+                    );
                 }
                 RouterOutput::LeaderQuery(shard) => {
                     self.send_shard_input(
@@ -261,7 +268,11 @@ impl NodeCore {
                 }
             }
         }
-        for (shard, requests) in requests.0 {
+        for (shard, mut requests) in requests.0 {
+            let size_bytes: usize = requests.iter().map(|(_, request)| request.operation.len()).sum();
+            if self.config.has_several_cores() && size_bytes >= MIN_DECODED_AHEAD_BYTES {
+                requests.iter_mut().for_each(|(_, request)| request.decode_ahead());
+            }
             self.send_shard_input(shard, ShardInput::Requests(requests), outputs);
         }
     }

@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
-use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardId, ShardRequest};
+use kuroshio_proto::{IncomingRequest, NodeId, Now, ReplyAddress, ShardId};
 use kuroshio_replica::{JobResult, Replica, ReplicaMetrics, ReplicaStatus};
 use parking_lot::Mutex;
 
@@ -17,7 +17,7 @@ pub type ReplicaCall = Box<dyn FnOnce(&mut Replica, Now) + Send>;
 /// An event for a [`ShardLoop`](crate::ShardLoop).
 pub enum ShardInput {
     /// Requests, each with the address for its reply.
-    Requests(Vec<(ReplyAddress, ShardRequest)>),
+    Requests(Vec<(ReplyAddress, IncomingRequest)>),
     /// A message from the shard's replica on the node.
     Message(NodeId, Bytes),
     /// The connection to the node was reset or refused.

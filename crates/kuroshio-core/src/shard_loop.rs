@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kuroshio_control::DatabaseSample;
 use kuroshio_pipeline::DatabaseLoad;
-use kuroshio_proto::{Now, ReplyAddress, ShardRequest};
+use kuroshio_proto::{IncomingRequest, Now, ReplyAddress};
 use kuroshio_replica::{Replica, ReplicaOutput};
 use kuroshio_storage::{LogRecord, StorageError};
 
@@ -22,7 +22,7 @@ pub struct ShardLoop {
     handle: Arc<ShardHandle>,
     replica: Replica,
     /// The requests that arrived before `next_release_us`.
-    held_requests: Vec<(ReplyAddress, ShardRequest)>,
+    held_requests: Vec<(ReplyAddress, IncomingRequest)>,
     next_release_us: u64,
     request_interval_us: u64,
     max_request_interval_us: u64,
@@ -113,7 +113,7 @@ impl ShardLoop {
         self.next_release_us = now.monotonic_us + self.request_interval_us;
         let mut requests = self.held_requests.drain(..);
         while let Some((address, request)) = requests.next() {
-            if let Some((_, later)) = requests.as_slice().get(ShardRequest::PREFETCH_DISTANCE) {
+            if let Some((_, later)) = requests.as_slice().get(IncomingRequest::PREFETCH_DISTANCE) {
                 later.prefetch_operation();
             }
             self.replica.handle_request(now, address, request);

@@ -25,8 +25,6 @@ pub struct PipelineConfig {
     /// The number of bundles from which a job encodes an entry, or frees applied values, while the event loop resolves
     /// later batches. A host without a second core sets `usize::MAX`. See `journal/serial-section.md`.
     pub parallel_bundle_count: usize,
-    /// Unused.
-    pub parallel_job_count: usize,
 }
 
 impl Default for PipelineConfig {
@@ -43,7 +41,6 @@ impl Default for PipelineConfig {
             slice_row_count: 2048,
             max_small_row_count: 16_384,
             parallel_bundle_count: 64,
-            parallel_job_count: 4,
         }
     }
 }

@@ -24,12 +24,18 @@ pub struct Bundle {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BundleHash(pub [u8; 16]);
 
+impl BundleHash {
+    pub(crate) fn from_encoding(encoded_bundle: &[u8]) -> Self {
+        Self(xxh3_128(encoded_bundle).to_le_bytes())
+    }
+}
+
 impl Bundle {
     /// Returns a hash that is independent of the API through which the bundle arrived.
     pub fn compute_hash(&self) -> BundleHash {
         let mut encoding = Vec::with_capacity(TYPICAL_BUNDLE_BYTES);
         codec::encode_into(self, &mut encoding);
-        BundleHash(xxh3_128(&encoding).to_le_bytes())
+        BundleHash::from_encoding(&encoding)
     }
 }
 

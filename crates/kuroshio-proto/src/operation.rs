@@ -16,8 +16,9 @@ pub enum Operation {
     Commit {
         /// The identity of the bundle.
         request_id: RequestId,
-        /// The result of `bundle.compute_hash()`.
-        bundle_hash: BundleHash,
+        /// The result of `bundle.compute_hash()`, if [`Operation::decode_request`] has taken it from the encoding.
+        #[serde(skip)]
+        bundle_hash: Option<BundleHash>,
         /// The transaction.
         bundle: Bundle,
     },
@@ -72,7 +73,18 @@ pub enum Operation {
 impl Operation {
     /// Builds a commit of `bundle`, which the caller has validated.
     pub fn new_commit(request_id: RequestId, bundle: Bundle) -> Self {
-        Self::Commit { request_id, bundle_hash: bundle.compute_hash(), bundle }
+        Self::Commit { request_id, bundle_hash: None, bundle }
+    }
+
+    /// Decodes the operation of a [`ShardRequest`] for the leader. Its keys and values are slices of `encoding`.
+    pub fn decode_request(encoding: &Bytes) -> Result<Self, codec::DecodeError> {
+        let mut operation = codec::decode_shared(encoding)?;
+        if let Self::Commit { request_id, bundle_hash, .. } = &mut operation {
+            // The bundle follows the variant's index and the id.
+            *bundle_hash =
+                Some(BundleHash::from_encoding(&encoding[1 + codec::measure_encoding(request_id)..]));
+        }
+        Ok(operation)
     }
 }
 
@@ -237,19 +249,6 @@ pub struct ShardRequest {
 }
 
 impl ShardRequest {
-    /// The number of requests by which a loop should call [`Self::prefetch_operation`] ahead of decoding.
-    pub const PREFETCH_DISTANCE: usize = 4;
-
-    /// Starts to load the first 512 bytes of the operation, which another core wrote, into the CPU cache.
-    pub fn prefetch_operation(&self) {
-        #[cfg(target_arch = "x86_64")]
-        for cache_line in self.operation.chunks(64).take(8) {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            // SAFETY: every x86-64 processor has the instruction, and it does not fault.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(cache_line.as_ptr().cast()) };
-        }
-    }
-
     /// Encodes `operation` for the database at `route`.
     pub fn new(route: impl Into<FencedRoute>, operation: &Operation) -> Self {
         let FencedRoute { route, max_revision } = route.into();

@@ -258,7 +258,6 @@ fn draw_pipeline_config(random: &mut Random) -> PipelineConfig {
         max_database_job_count: random.choose_value(&[1, 8]),
         job_read_count: random.choose_value(&[1, 4, 32]),
         parallel_bundle_count: random.choose_value(&[2, usize::MAX]),
-        parallel_job_count: random.random_range(2..=4),
         slice_row_count: random.choose_value(&[1, 8, 2048]),
         ..PipelineConfig::default()
     }

@@ -34,6 +34,7 @@ impl Database {
         let is_small_only = matches!(operation, Operation::SmallRead(_) | Operation::SmallChanges(_));
         let kind = match operation {
             Operation::Commit { request_id, bundle_hash, bundle } => {
+                let bundle_hash = bundle_hash.unwrap_or_else(|| bundle.compute_hash());
                 let work = Work::Bundle(bundle);
                 return self.admit_work(waiter, request_id, Some(bundle_hash), work, cost_bytes, context);
             }

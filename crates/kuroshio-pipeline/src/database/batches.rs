@@ -24,8 +24,8 @@ use crate::resolved_batch::{ResolvedBatch, append_deadline_writes};
 use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
 use crate::writer::EncodedBatch;
 
-/// The bundles, writes and range keys that a database evaluates before the other databases get a turn.
-const TURN_OPERATION_COUNT: usize = 8192;
+/// The bundles, writes and range keys that a database evaluates before the others get a turn: about 1 ms.
+const TURN_OPERATION_COUNT: usize = 4096;
 /// The operations that a row of a range counts, because it also changes ordered indexes.
 const RANGE_ROW_OPERATION_COUNT: usize = 4;
 

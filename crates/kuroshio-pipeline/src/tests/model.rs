@@ -88,7 +88,6 @@ impl Simulation {
             slice_row_count: generator.choose_value(&[1, 4, 2048]),
             max_small_row_count: generator.choose_value(&[0, 0, 8, 1000]),
             parallel_bundle_count: generator.choose_value(&[2, usize::MAX]),
-            parallel_job_count: 3,
         };
         let not_cached_probability = generator.choose_value(&[0.0, 0.2, 1.0]);
         let store = MemoryStore::with_options(MemoryStoreOptions {
@@ -510,7 +509,7 @@ impl Model {
     /// Returns whether the reply is valid only after a read barrier.
     fn check_reply(&mut self, pending: &Pending, result: &OperationResult, time_ms: u64) -> bool {
         let (id, hash) = match &pending.operation {
-            Operation::Commit { request_id, bundle_hash, .. } => (Some(request_id), Some(*bundle_hash)),
+            Operation::Commit { request_id, bundle, .. } => (Some(request_id), Some(bundle.compute_hash())),
             Operation::Cancel(id) | Operation::Lookup(id) => (Some(id), None),
             _ => (None, None),
         };

@@ -3,7 +3,8 @@
 use std::sync::LazyLock;
 
 use kuroshio_proto::{
-    Flow, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply, ShardRequest, UnknownReason, codec,
+    Flow, IncomingRequest, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply, ShardRequest,
+    UnknownReason,
 };
 use kuroshio_scheduler::{FairQueue, TARGET_DELAY_US, Terms, Verdict};
 
@@ -22,7 +23,7 @@ const BYTES_PER_US: usize = 128;
 pub(super) struct Requests {
     /// The requests that wait for a later iteration, for the result of an election or a transfer, or for the
     /// pipeline to start.
-    held: FairQueue<Flow, (ReplyAddress, ShardRequest)>,
+    held: FairQueue<Flow, (ReplyAddress, IncomingRequest)>,
     /// The cost of the requests that entered the pipeline since the last call of `poll_outputs`.
     turn_cost_us: u32,
 }
@@ -51,13 +52,14 @@ static REFUSAL: LazyLock<ShardReply> = LazyLock::new(|| {
 
 impl Replica {
     /// Accepts a request. Its reply appears in a later `ReplicaOutput::Replies`.
-    pub fn handle_request(&mut self, now: Now, address: ReplyAddress, request: ShardRequest) {
+    pub fn handle_request(&mut self, now: Now, address: ReplyAddress, request: impl Into<IncomingRequest>) {
+        let request = request.into();
         self.context.update_time(now);
         // Half of a turn is left to the queue, so that a database need not wait behind the burst of another.
         let may_bypass_queue =
             self.requests.held.is_empty() && self.requests.turn_cost_us < MAX_TURN_COST_US / 2;
         if may_bypass_queue && self.is_serving() && is_flow_ready(self.role.as_leader(), request.get_flow()) {
-            self.serve_request(address, &request);
+            self.serve_request(address, request);
         } else if self.should_hold_requests() {
             self.hold_request(address, request);
         } else {
@@ -79,16 +81,16 @@ impl Replica {
         self.role.is_leader() || (self.role.is_candidate() && !self.context.is_storage_stalled())
     }
 
-    fn serve_request(&mut self, address: ReplyAddress, request: &ShardRequest) {
+    fn serve_request(&mut self, address: ReplyAddress, request: IncomingRequest) {
         let leader = self.role.as_leader_mut().expect("only a leader serves requests");
-        self.requests.turn_cost_us += estimate_cost_us(request);
-        match codec::decode_shared(&request.operation) {
+        self.requests.turn_cost_us += estimate_cost_us(&request);
+        let ShardRequest { route, max_revision, timeout_ms, .. } = *request;
+        match request.into_operation() {
             Ok(Operation::Shard(operation)) => {
                 leader.handle_shard_operation(&mut self.context, address, operation)
             }
             Ok(operation) => {
                 let pipeline = leader.get_pipeline_mut().expect("a serving replica has a pipeline");
-                let ShardRequest { route, max_revision, timeout_ms, .. } = *request;
                 pipeline.handle_fenced_request(
                     self.context.clock.now,
                     address,
@@ -106,7 +108,7 @@ impl Replica {
         }
     }
 
-    fn hold_request(&mut self, address: ReplyAddress, request: ShardRequest) {
+    fn hold_request(&mut self, address: ReplyAddress, request: IncomingRequest) {
         let (flow, max_bytes) = (request.get_flow(), self.context.config.max_request_queue_bytes);
         if !self.requests.held.check_capacity(flow, max_bytes) {
             let reason =
@@ -116,7 +118,7 @@ impl Replica {
         }
         let terms = Terms {
             cost_us: estimate_cost_us(&request),
-            size_bytes: measure_request_bytes(&request),
+            size_bytes: measure_request_bytes(&request) + request.measure_decoded_bytes(),
             deadline_us: self.context.clock.time_us + u64::from(request.timeout_ms) * 1000,
             is_refusable: flow.class != RequestClass::Control,
         };
@@ -129,7 +131,7 @@ impl Replica {
         }
 
         for ((address, request), verdict) in self.requests.held.sweep_items(self.context.clock.time_us) {
-            self.apply_verdict(address, &request, verdict);
+            self.apply_verdict(address, request, verdict);
         }
         while self.is_serving()
             && self.requests.turn_cost_us < MAX_TURN_COST_US
@@ -138,14 +140,14 @@ impl Replica {
                 .held
                 .pop_item(self.context.clock.time_us, |flow| is_flow_ready(self.role.as_leader(), flow))
         {
-            if let Some((_, later)) = self.requests.held.peek_item(ShardRequest::PREFETCH_DISTANCE) {
+            if let Some((_, later)) = self.requests.held.peek_item(IncomingRequest::PREFETCH_DISTANCE) {
                 later.prefetch_operation();
             }
-            self.apply_verdict(address, &request, verdict);
+            self.apply_verdict(address, request, verdict);
         }
     }
 
-    fn apply_verdict(&mut self, address: ReplyAddress, request: &ShardRequest, verdict: Verdict) {
+    fn apply_verdict(&mut self, address: ReplyAddress, request: IncomingRequest, verdict: Verdict) {
         let reply = match verdict {
             Verdict::Serve => return self.serve_request(address, request),
             Verdict::Refuse => REFUSAL.clone(),
