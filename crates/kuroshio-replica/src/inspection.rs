@@ -16,6 +16,8 @@ pub enum EntryContent {
     Membership {
         /// The nodes of the voters.
         voters: Vec<NodeId>,
+        /// The nodes of the learners.
+        learners: Vec<NodeId>,
         /// The nodes that should be voters.
         target: Vec<NodeId>,
     },
@@ -27,6 +29,7 @@ pub fn decode_log_entry(payload: Bytes) -> Option<(u64, EntryContent)> {
     let content = match entry.decode_membership() {
         Some(membership) => EntryContent::Membership {
             voters: membership.voters.iter().map(|voter| voter.node).collect(),
+            learners: membership.learners.iter().map(|learner| learner.node).collect(),
             target: membership.target,
         },
         None => entry.get_data().map_or(EntryContent::Empty, EntryContent::Data),

@@ -22,12 +22,14 @@ struct Proposal {
     term: u64,
     index: u64,
     voters: Vec<NodeId>,
+    learners: Vec<NodeId>,
 }
 
 pub(crate) struct ShardAudit {
     shard: ShardId,
-    /// The voters and the target of the last committed membership.
+    /// The voters, the learners and the target of the last committed membership.
     pub voters: Vec<NodeId>,
+    learners: Vec<NodeId>,
     pub target: Vec<NodeId>,
     /// The nodes that have ever been the only voter.
     pub sole_voters: Vec<NodeId>,
@@ -55,6 +57,7 @@ impl ShardAudit {
             shard,
             sole_voters: if founders.len() == 1 { founders.clone() } else { Vec::new() },
             voters: founders.clone(),
+            learners: Vec::new(),
             target: founders,
             proposals: Vec::new(),
             committed_entries: vec![CommittedEntry { payload: Bytes::new(), checksum: 0 }],
@@ -75,6 +78,13 @@ impl ShardAudit {
         self.proposals.iter().map(|proposal| &proposal.voters[..]).chain([&self.voters[..]])
     }
 
+    /// Returns whether the committed membership, or a proposal that may still commit, has two voters and `node` as a learner.
+    pub fn is_learner_of_two_voters(&self, node: NodeId) -> bool {
+        let proposals = self.proposals.iter().map(|proposal| (&proposal.voters, &proposal.learners));
+        let mut memberships = proposals.chain([(&self.voters, &self.learners)]);
+        memberships.any(|(voters, learners)| voters.len() == 2 && learners.contains(&node))
+    }
+
     /// Records an entry that `process` has queued for its log. The first to do so is its author.
     pub fn record_appended_entry(&mut self, process: ProcessId, index: u64, payload: Bytes) {
         match decode_entry(index, payload) {
@@ -87,11 +97,11 @@ impl ShardAudit {
                 );
                 *last_index = index.max(*last_index);
             }
-            (term, EntryContent::Membership { voters, .. }) if index > self.get_commit_index() => {
+            (term, EntryContent::Membership { voters, learners, .. }) if index > self.get_commit_index() => {
                 if voters.len() == 1 {
                     self.sole_voters.push(voters[0]);
                 }
-                self.proposals.push(Proposal { term, index, voters });
+                self.proposals.push(Proposal { term, index, voters, learners });
             }
             _ => {}
         }
@@ -135,7 +145,9 @@ impl ShardAudit {
 
         match content {
             EntryContent::Empty => {}
-            EntryContent::Membership { voters, target } => (self.voters, self.target) = (voters, target),
+            EntryContent::Membership { voters, learners, target } => {
+                (self.voters, self.learners, self.target) = (voters, learners, target);
+            }
             EntryContent::Data(data) => {
                 self.reference
                     .apply_entry(term, data.clone())

@@ -56,8 +56,11 @@ impl FaultModel {
     }
 
     /// Records that `process` has no replica of `shard`. A leader may still promote the lost replica of a target.
+    /// The survivor of two voters needs each learner's replica, so that loss lasts until its removal is committed.
     pub fn record_absence(&mut self, shard: ShardId, process: ProcessId, audit: &ShardAudit) {
-        if self.iter_targets(shard, audit).all(|target| !target.contains(&process.node)) {
+        if self.iter_targets(shard, audit).all(|target| !target.contains(&process.node))
+            && !audit.is_learner_of_two_voters(process.node)
+        {
             self.record_non_voter(shard, process, audit);
         }
     }
