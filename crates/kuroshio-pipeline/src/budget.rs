@@ -147,6 +147,16 @@ impl Drop for BudgetShare {
     }
 }
 
+/// Subtracts `size_bytes` from a counter to which they were added. A counter that wrapped would refuse every request.
+#[track_caller]
+pub(crate) fn release_bytes(charged_bytes: &mut usize, size_bytes: usize) {
+    assert!(
+        size_bytes <= *charged_bytes,
+        "{size_bytes} bytes are released, but only {charged_bytes} are charged"
+    );
+    *charged_bytes -= size_bytes;
+}
+
 /// Estimates the memory that `operation` occupies until it is answered and applied.
 pub(crate) fn estimate_cost_bytes(operation: &Operation) -> usize {
     let get_range_bytes = |range: &KeyRange| range.start.len() + range.end.len();

@@ -20,6 +20,7 @@ use std::ops::Bound::{Excluded, Included};
 use itertools::Either;
 use kuroshio_proto::{Entry, Key, KeyRange, RangeRead, Value};
 
+use crate::budget::release_bytes;
 use crate::coverage::Coverage;
 use crate::evaluator::{RowIterator, RowSource};
 use crate::format::descriptor::Header;
@@ -123,6 +124,15 @@ impl Overlay {
         self.slots.prefetch_entries(keys.map(|key| &key[..]));
     }
 
+    /// Checks the eviction rule for a fetch whose snapshot includes `snapshot_sequence`, or whose keys are pinned beyond it.
+    pub fn assert_versions_retained(&self, snapshot_sequence: u64) {
+        assert!(
+            self.evictable_sequence <= snapshot_sequence,
+            "evictable_sequence is {}, but a fetch needs the versions after {snapshot_sequence}",
+            self.evictable_sequence
+        );
+    }
+
     /// Adds the stored `row` of `key`, unless a newer version is in memory, and pins it until `sequence`.
     /// Returns whether the key now has a row.
     pub fn insert_fetched_row(&mut self, key: &Key, row: Option<Row>, sequence: u64) -> bool {
@@ -201,9 +211,15 @@ impl Overlay {
         let written_row = row.as_mut().filter(|_| !is_cached).and_then(Row::omit_large_value);
         row.iter_mut().for_each(Row::detach_value);
         let previous = slot.version.take().unwrap_or_default();
+        assert!(
+            previous.sequence <= sequence && self.evictable_sequence < batch_sequence,
+            "bundle {sequence} of batch {batch_sequence} writes after bundle {}, with evictable_sequence {}",
+            previous.sequence,
+            self.evictable_sequence
+        );
         let previous_deadline_ms = previous.row.as_ref().and_then(|row| row.expires_at_ms);
         self.slot_bytes += get_loaded_bytes(row.as_ref());
-        self.slot_bytes -= get_loaded_bytes(previous.row.as_ref());
+        release_bytes(&mut self.slot_bytes, get_loaded_bytes(previous.row.as_ref()));
         // A row with a deadline may be hidden.
         if row.is_some() != previous.row.is_some() || previous_deadline_ms.is_some() {
             self.coverage.update_key(key, row.is_some());
@@ -325,7 +341,10 @@ impl Overlay {
             let is_retained =
                 slot.pinned_sequence > self.evictable_sequence || std::mem::take(&mut slot.is_referenced);
             if !is_retained {
-                self.slot_bytes -= SLOT_OVERHEAD_BYTES + key.len() + get_loaded_bytes(slot.get_row());
+                release_bytes(
+                    &mut self.slot_bytes,
+                    SLOT_OVERHEAD_BYTES + key.len() + get_loaded_bytes(slot.get_row()),
+                );
                 if slot.get_row().is_some() {
                     self.coverage.uncover_key(key);
                 }

@@ -77,6 +77,7 @@ impl Request {
     /// Publishes the `record` of a batch that has just committed. That commit confirms the leadership for the
     /// first copy, which arrived before the batch was proposed.
     pub fn publish_commit(&mut self, database: DatabaseId, record: RequestRecord, gate: &mut Gate) {
+        assert!(self.record.is_none(), "request_id {} is committed although it has a record", self.id);
         let (waiter, bundle_hash) = self.waiters.remove(0);
         gate.send_reply(waiter, select_reply(&self.id, &record, bundle_hash));
         self.publish_record(database, record, gate);

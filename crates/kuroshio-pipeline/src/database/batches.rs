@@ -9,6 +9,7 @@ use kuroshio_proto::{Outcome, RejectionReason, RequestId, Response, Versionstamp
 use kuroshio_storage::StorageError;
 
 use super::Database;
+use crate::budget::release_bytes;
 use crate::context::Context;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
 use crate::export::LoggedBatch;
@@ -424,6 +425,14 @@ impl Database {
     /// Releases the outputs of the oldest uncommitted batch, which is now durable.
     pub fn handle_batch_committed(&mut self, context: &mut Context) {
         let batch = &mut self.evaluated_batches[self.committed_batch_count];
+        if batch.bundle_count > 0 {
+            assert_eq!(
+                batch.descriptor.header.sequence,
+                self.committed.header.sequence + batch.bundle_count,
+                "the {} bundles that pass the output gate must directly follow the committed ones",
+                batch.bundle_count
+            );
+        }
         self.committed_batch_count += 1;
         self.progress.record_commit(context.now.monotonic_us, batch.size_bytes);
         self.committed = batch.descriptor.clone();
@@ -451,12 +460,17 @@ impl Database {
 
     /// Forgets the `batch_count` oldest batches, which are now visible in store snapshots.
     pub fn handle_batches_applied(&mut self, batch_count: usize, context: &mut Context) {
+        assert!(
+            batch_count <= self.committed_batch_count,
+            "{batch_count} batches are applied, but only {} are committed",
+            self.committed_batch_count
+        );
         self.committed_batch_count -= batch_count;
         self.encoded_batch_count -= batch_count;
         for _ in 0..batch_count {
             let batch = self.evaluated_batches.pop_front().expect("an applied batch was evaluated");
-            self.unapplied_bytes -= batch.size_bytes;
-            self.fetched_bytes -= batch.fetched_bytes;
+            release_bytes(&mut self.unapplied_bytes, batch.size_bytes);
+            release_bytes(&mut self.fetched_bytes, batch.fetched_bytes);
             self.release_memory(batch.size_bytes + batch.fetched_bytes, context);
             self.requests.prefetch_requests(&batch.requests);
             for index in batch.requests {
@@ -475,6 +489,7 @@ impl Database {
             self.applied = batch.descriptor;
         }
         if self.evaluated_batches.is_empty() {
+            assert_eq!(self.unapplied_bytes, 0, "unapplied_bytes must be zero once every batch is applied");
             self.evaluated_batches.shrink_to(2);
             self.unresolved_batches.shrink_to(1);
             self.range_fetches.shrink_to_fit();

@@ -89,6 +89,7 @@ impl Database {
 
     fn insert_fetch(&mut self, batch_number: u64, fetch: Fetch, context: &mut Context) -> usize {
         let batch = &mut self.unresolved_batches[(batch_number - self.resolved_batch_count) as usize];
+        self.overlay.assert_versions_retained(batch.snapshot_sequence.unwrap_or(batch.pinned_sequence - 1));
         let fetched_key_count = fetch.count_fetched_keys();
         let written_key_count =
             fetch.insert_rows(&mut self.overlay, batch.pinned_sequence, context.config.slice_row_count);
