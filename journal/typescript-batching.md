@@ -54,3 +54,16 @@ each of its discarded hash tables points to the next, so that one in the old gen
 
 What remains is flat: garbage collection, `JSON.parse`, the socket write, and on Deno the timers (8%). Base64 in JavaScript takes
 9 to 16 µs per KiB of a `Uint8Array`, and was left alone.
+
+## Runs under faults and overload
+
+`kuroshio verify --rate 12000 --typescript-sdk sdk/typescript -- --regions 2 --rtt-ms 50`, on a busy machine. Neither run found a violation.
+
+| Nodes per region | Duration | Faults, of 16 kinds | Answered calls of the SDK | Its attempts in batches; its other requests |
+|---|---|---|---|---|
+| 3, before gateways returned credits | 240 s | 39 | 114,595 | 330,266; 171,653 |
+| 4, with credits and preferred gateways | 200 s | 36 | 72,617 | 197,088; 99,612 |
+
+In one run on that machine, a Node.js process started 8,000 counts of 10,000 keys per second for 6 s, many times the capacity. The 37,559 calls caused 7,947 retries.
+Calls of the first second waited for up to 5.7 s, and few of the next four seconds succeeded; the cause was not examined. In the sixth second, refused calls
+ended within 0.6 s. No call was refused after the load fell.
