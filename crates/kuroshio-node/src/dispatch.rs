@@ -93,7 +93,8 @@ impl Node {
 
 fn convert_priority(priority: MessagePriority) -> Priority {
     match priority {
-        MessagePriority::Urgent => Priority::Control,
+        MessagePriority::Control => Priority::Control,
+        MessagePriority::Replication => Priority::Replication,
         MessagePriority::Normal => Priority::Normal,
         MessagePriority::Large => Priority::Large,
         MessagePriority::Bulk => Priority::Bulk,

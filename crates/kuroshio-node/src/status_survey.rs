@@ -86,6 +86,6 @@ impl Node {
     fn send_survey_message(&self, peer: NodeId, message: &SurveyMessage) {
         let payload = serde_json::to_vec(message).expect("every map key is a string");
         let message = encode_status_message(&payload);
-        self.get_transport().send_messages(peer, Priority::Normal, vec![message]);
+        self.get_transport().send_messages(peer, Priority::Replication, vec![message]);
     }
 }

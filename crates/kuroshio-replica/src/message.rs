@@ -23,8 +23,6 @@ pub(crate) struct Header {
     /// Zero if the message is for whichever replica the node hosts.
     pub recipient: ReplicaId,
     pub term: u64,
-    /// Whether the sender's peer was late, so that the message and its reply bypass the normal queues.
-    pub is_urgent: bool,
     /// The sender's wall clock, from which the leader derives the quorum time.
     pub wall_ms: u64,
 }

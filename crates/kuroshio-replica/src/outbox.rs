@@ -1,7 +1,5 @@
 //! The outputs that accumulate until the next `Replica::poll_outputs`.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use kuroshio_proto::{MoveAssignment, NodeId, ReplyAddress, ShardReply, Unknown, UnknownReason};
 use kuroshio_storage::{LogRecord, StorageError};
@@ -10,15 +8,14 @@ use crate::job::{Completion, Job, JobKind};
 use crate::membership::{Address, ReplicaId};
 use crate::message::{Body, Header, encode_message};
 
-/// The time for which messages to a node stay urgent after it was last late.
-const URGENT_DURATION_US: u64 = 10_000_000;
-
 /// How the host schedules a message among its other traffic to the same node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MessagePriority {
-    /// A small message that must not wait behind other traffic. It is used only while the node is late.
-    Urgent,
-    /// Any other message.
+    /// A small message whose delay looks like a failure: a heartbeat, a vote or an acknowledgment.
+    Control,
+    /// Log entries, or records of the catalog.
+    Replication,
+    /// A request or a result.
     Normal,
     /// A large request or result, which smaller messages may overtake.
     Large,
@@ -78,30 +75,11 @@ pub(crate) struct Outbox {
     pub outputs: Vec<ReplicaOutput>,
     pub replies: Vec<(ReplyAddress, ShardReply)>,
     pub sent_message_count: u64,
-    /// The nodes to which small messages are urgent, each with the time at which that ends.
-    urgent_nodes: BTreeMap<NodeId, u64>,
 }
 
 impl Outbox {
     pub fn new(instance: u64, sender: ReplicaId, wall_ms: u64) -> Self {
-        Self {
-            instance,
-            sender,
-            wall_ms,
-            outputs: Vec::new(),
-            replies: Vec::new(),
-            sent_message_count: 0,
-            urgent_nodes: BTreeMap::new(),
-        }
-    }
-
-    /// Lets small messages to `node` bypass the appends, requests and replies that are queued for it.
-    pub fn mark_urgent(&mut self, node: NodeId, age_us: u64) {
-        self.urgent_nodes.insert(node, age_us + URGENT_DURATION_US);
-    }
-
-    pub fn expire_urgent_nodes(&mut self, age_us: u64) {
-        self.urgent_nodes.retain(|_, end_us| age_us < *end_us);
+        Self { instance, sender, wall_ms, outputs: Vec::new(), replies: Vec::new(), sent_message_count: 0 }
     }
 
     pub fn send_message(&mut self, to: Address, term: u64, body: &Body) {
@@ -116,12 +94,10 @@ impl Outbox {
     pub fn send_message_as(&mut self, sender: ReplicaId, to: Address, term: u64, body: &Body) {
         let priority = match body {
             Body::Snapshot(_) => MessagePriority::Bulk,
-            Body::Append(_) => MessagePriority::Normal,
-            _ if self.urgent_nodes.contains_key(&to.node) => MessagePriority::Urgent,
-            _ => MessagePriority::Normal,
+            Body::Append(_) => MessagePriority::Replication,
+            _ => MessagePriority::Control,
         };
-        let is_urgent = priority == MessagePriority::Urgent;
-        let header = Header { sender, recipient: to.id, term, is_urgent, wall_ms: self.wall_ms };
+        let header = Header { sender, recipient: to.id, term, wall_ms: self.wall_ms };
         self.sent_message_count += 1;
         self.outputs.push(ReplicaOutput::Send {
             to: to.node,

@@ -103,10 +103,6 @@ impl Replica {
         {
             self.context.detector.record_message(from, &self.context.clock);
         }
-        // Only a request extends the urgency, so that two replicas do not keep each other in it.
-        if header.is_urgent && matches!(body, Body::Heartbeat(_) | Body::VoteRequest { .. }) {
-            self.context.outbox.mark_urgent(from, self.context.clock.age_us);
-        }
         match body {
             Body::Recover(request) => self.handle_recover(sender, request),
             Body::RecoverReply(reply) => self.handle_recover_reply(sender, header.term, reply),
@@ -221,7 +217,6 @@ impl Replica {
     /// inputs, and at `get_next_deadline_us`. An error is a failure of the local storage.
     pub fn poll_outputs(&mut self, now: Now, outputs: &mut Vec<ReplicaOutput>) -> Result<(), StorageError> {
         self.context.update_time(now);
-        self.context.outbox.expire_urgent_nodes(self.context.clock.age_us);
         self.advance_lifecycle();
         if !self.role.is_removing() {
             self.advance_recovery();

@@ -1,5 +1,6 @@
 //! The virtual network. A message takes half the round trip between its regions, plus a random delay, and may be
-//! lost, duplicated or held. A node with a capped link also queues its messages, by receiver and priority.
+//! lost, duplicated or held. A node with a capped link also queues its messages, by receiver and priority. The priorities
+//! that share a connection share its rate, and a message waits only for those of its own and of higher priorities.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +11,7 @@ use kuroshio_proto::NodeId;
 use kuroshio_replica::MessagePriority;
 use rand::Rng;
 
+use crate::RarePath;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::random::Draw;
@@ -22,6 +24,10 @@ const MAX_QUEUE_US: u64 = 3_000_000;
 /// The time to send a queue at which a link's allowance is used up, and at which the link is congested.
 const TARGET_BACKLOG_US: u64 = 40_000;
 const CONGESTED_BACKLOG_US: u64 = 120_000;
+
+/// The priorities that share a connection.
+const PRIMARY_PRIORITIES: [MessagePriority; 3] =
+    [MessagePriority::Control, MessagePriority::Replication, MessagePriority::Normal];
 
 /// The quality of every link.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -48,7 +54,7 @@ pub enum LinkFault {
 /// The connections from a node whose rate is limited.
 struct CappedLink {
     bytes_per_s: u64,
-    /// The time at which each connection has sent its queue.
+    /// The time at which each queue has been sent.
     idle_times_us: BTreeMap<(NodeId, MessagePriority), u64>,
 }
 
@@ -129,8 +135,16 @@ impl Environment {
             if *idle_us > self.time_us + MAX_QUEUE_US {
                 return;
             }
-            *idle_us = self.time_us.max(*idle_us) + message.len() as u64 * 1_000_000 / link.bytes_per_s;
+            let transfer_us = message.len() as u64 * 1_000_000 / link.bytes_per_s;
+            *idle_us = self.time_us.max(*idle_us) + transfer_us;
             queue_us = *idle_us - self.time_us;
+            for lower_priority in PRIMARY_PRIORITIES.into_iter().filter(|&other| other > priority) {
+                let idle_us = link.idle_times_us.entry((to, lower_priority)).or_default();
+                *idle_us = self.time_us.max(*idle_us) + transfer_us;
+                if *idle_us > self.time_us + queue_us {
+                    self.coverage.record_path(RarePath::BacklogOvertaken);
+                }
+            }
         }
         if self.random.random_bool(self.network.conditions.duplication_probability) {
             self.transmit_copy(from, to, queue_us, message.clone());

@@ -37,11 +37,7 @@ impl Leader {
         let absent_index =
             context.membership.iter_absent_nodes().next().map(|_| context.store.replicated_index);
         context.store.replicated_index = matched_indexes.chain(absent_index).fold(commit_index, u64::min);
-        let late_us = timing.heartbeat_interval_us + timing.retransmit_timeout_us;
         for peer in self.peers.values() {
-            if time_us - peer.contact_us >= late_us {
-                context.outbox.mark_urgent(peer.address.node, context.clock.age_us);
-            }
             let heartbeat = Heartbeat {
                 round: self.round,
                 commit_index: commit_index.min(context.get_matched_index(peer.address.id)),

@@ -101,11 +101,6 @@ impl Replica {
             if self.context.is_storage_stalled() { 4 } else { 2 * u64::from(self.handover.is_some()) };
         let should_defer = self.get_leaderless_us() < timeout_count * timing.election_timeout_us;
         if !should_defer && !self.context.writes.is_holding_vote() {
-            if self.election.pre_vote_count > 0 {
-                for voter in &self.context.membership.voters {
-                    self.context.outbox.mark_urgent(voter.node, self.context.clock.age_us);
-                }
-            }
             self.election.pre_vote_count = self.election.pre_vote_count.saturating_add(1);
             self.start_campaign(raft::CAMPAIGN_PRE_ELECTION);
         }

@@ -28,7 +28,9 @@ fn backlog_in_either_direction_causes_no_election() {
         let term = get_term(&cluster);
         for (from, to) in links {
             let idle_us = cluster.time_us + 5 * SECOND;
-            cluster.nodes[from].link_idle_times_us.insert((to, MessagePriority::Normal), idle_us);
+            for priority in [MessagePriority::Replication, MessagePriority::Normal] {
+                cluster.nodes[from].link_idle_times_us.insert((to, priority), idle_us);
+            }
         }
         cluster.commit_once();
         cluster.run_for(6 * SECOND);
@@ -37,19 +39,14 @@ fn backlog_in_either_direction_causes_no_election() {
 }
 
 #[test]
-fn messages_are_urgent_only_while_a_peer_is_late() {
+fn backlog_of_requests_delays_no_commit() {
     let mut cluster = Cluster::start(3, |_| {});
-    let count_urgent_links = |cluster: &Cluster| {
-        let links = cluster.nodes.iter().flat_map(|node| node.link_idle_times_us.keys());
-        links.filter(|(_, priority)| *priority == MessagePriority::Urgent).count()
-    };
-    cluster.nodes[1].paused_until_us = cluster.time_us + SECOND;
-    cluster.run_for(2 * SECOND);
-    assert_eq!(count_urgent_links(&cluster), 2);
-    cluster.run_for(20 * SECOND);
-    cluster.nodes.iter_mut().for_each(|node| node.link_idle_times_us.clear());
-    cluster.commit_many(100);
-    assert_eq!(count_urgent_links(&cluster), 0);
+    let idle_us = cluster.time_us + 5 * SECOND;
+    for node in &mut cluster.nodes {
+        node.link_idle_times_us.extend((0..3).map(|to| ((to, MessagePriority::Normal), idle_us)));
+    }
+    let (_, latency_us) = cluster.commit_once();
+    assert!(latency_us < 20 * MS, "latency_us is {latency_us}");
 }
 
 /// Sends 12 MB of commits, and returns the time until all are acknowledged and the longest queue on a connection.
@@ -61,7 +58,7 @@ fn measure_burst_us(cluster: &mut Cluster) -> (u64, u64) {
     while cluster.get_last_sequence() < 200 {
         assert!(cluster.time_us - start_us < 60 * SECOND, "the commits are not acknowledged");
         cluster.run_for(MS);
-        let idle_us = cluster.nodes[0].link_idle_times_us[&(1, MessagePriority::Normal)];
+        let idle_us = cluster.nodes[0].link_idle_times_us[&(1, MessagePriority::Replication)];
         max_queue_us = max_queue_us.max(idle_us.saturating_sub(cluster.time_us));
     }
     (cluster.time_us - start_us, max_queue_us)

@@ -1,6 +1,6 @@
 //! The threads of a process, and the tasks that wait for them.
 //!
-//! A node has one event loop and one job thread per core. Like the server's runtime, the event loops run the ready tasks
+//! A node has one event loop per core, and one thread per job. Like the server's runtime, the event loops run the ready tasks
 //! in FIFO order, each on one thread at a time and without preemption. One run of a task is a *slice*: its inputs take
 //! effect at its start, and its outputs at its end. While more threads than cores are busy, new slices take longer.
 
@@ -59,7 +59,7 @@ impl Cpu {
             self.running_task_count += 1;
             return Some(task);
         }
-        (self.running_job_count < self.core_count && !self.jobs.is_empty()).then(|| {
+        (!self.jobs.is_empty()).then(|| {
             self.running_job_count += 1;
             TaskId::JobPool
         })

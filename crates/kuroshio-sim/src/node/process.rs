@@ -36,8 +36,6 @@ use crate::{RarePath, SimulationConfig};
 const MAINTENANCE_INTERVAL_US: u64 = 500_000;
 /// The shortest delay of a timer, which keeps a deadline in the past from stopping the virtual clock.
 const MIN_TIMER_DELAY_US: u64 = 5;
-/// The nominal CPU time after which a task that has further inputs yields its thread.
-const MAX_SLICE_COST_NS: u64 = 50_000;
 
 /// A node, and the number of times that it has started.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -232,11 +230,8 @@ impl Process {
         let (mut outputs, mut end) = (Outputs::default(), None);
         while let Some(input) = self.cpu.pop_input(task) {
             end = self.apply_input(now, input, &mut outputs, environment)?;
+            // As in the server, a replica yields after each turn, and a connection reads until its socket is empty.
             if matches!(task, TaskId::Shard(_) | TaskId::JobPool) {
-                break;
-            }
-            if self.meter.get_cost_ns() >= MAX_SLICE_COST_NS {
-                environment.coverage.record_path(RarePath::TaskYielded);
                 break;
             }
         }
@@ -248,6 +243,7 @@ impl Process {
         }
         self.meter.record_work(Work::SystemCall, 1);
         let duration_us = self.cpu.convert_cost(self.meter.take_cost_ns() * cpu_slowdown);
+        tracing::trace!(?task, duration_us, "running a slice");
         environment.schedule_input(duration_us, self.id, ProcessInput::FinishSlice(task, outputs, end));
         Ok(())
     }

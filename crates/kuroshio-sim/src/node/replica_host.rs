@@ -149,9 +149,6 @@ impl ReplicaHost {
                 ReplicaOutput::AppendLog { records, .. } => {
                     self.log_audit.record_writes(records, self.process, audit, &mut environment.coverage);
                 }
-                ReplicaOutput::Send { priority: MessagePriority::Urgent, .. } => {
-                    environment.coverage.record_path(RarePath::UrgentMessageSent);
-                }
                 ReplicaOutput::Send { priority: MessagePriority::Bulk, .. }
                     if self.status.role != Role::Leader =>
                 {

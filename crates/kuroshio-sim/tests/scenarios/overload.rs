@@ -3,19 +3,22 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use kuroshio_proto::{DatabaseId, DatabaseSettings, Route};
+use kuroshio_proto::{DatabaseId, DatabaseSettings, Mutation, Operation, ReadRequest, Route, Value, key};
 use kuroshio_sim::{DatabaseClient, FixedRateLoad, FixedRateOptions, LoadStatistics, OperationKind};
 
 use crate::scenario::*;
 
 const CPU_SLOWDOWN: u64 = 10;
 
+/// The slowdown is a fault, so it ends before the history check, which cancels all refused commits at once.
 fn start_scenario() -> Scenario {
-    Scenario::start(|setup| {
-        let config = &mut setup.config;
-        (config.core_count, config.cpu_slowdown, config.not_cached_probability) = (1, CPU_SLOWDOWN, 0.0);
-        config.log.segment_bytes = 1 << 20;
-    })
+    let mut scenario = Scenario::start(|Setup { config, .. }| {
+        (config.core_count, config.not_cached_probability, config.log.segment_bytes) = (1, 0.0, 1 << 20);
+    });
+    for node in scenario.simulation.list_nodes() {
+        scenario.simulation.set_cpu_slowdown(node, CPU_SLOWDOWN);
+    }
+    scenario
 }
 
 fn build_options(kind: OperationKind, operations_per_s: u64, duration_s: u32) -> FixedRateOptions {
@@ -93,5 +96,58 @@ fn slow_leader_keeps_committing_and_recovers() {
     assert!(during.p99_success_us > 5 * before.p99_success_us, "the leader was not slow: {during:?}");
     assert!(during.success_count > 1_000 && during.error_count == 0, "{during:?}");
     assert_recovery(&before, &after);
+    scenario.finish();
+}
+
+#[test]
+fn retry_storm_ends_after_its_cause() {
+    let mut scenario = start_scenario();
+    let (start_us, simulation) = (scenario.simulation.get_time_us(), &mut scenario.simulation);
+    // The first attempts take about a third of the leader's CPU. A repeated read costs as much as the first.
+    let options = build_options(OperationKind::Commit, 500, 1);
+    FixedRateLoad::start(simulation, scenario.client.clone(), Duration::ZERO, options);
+    let options = FixedRateOptions {
+        timeout: 100 * MILLISECOND,
+        max_attempt_count: 20,
+        ..build_options(OperationKind::Scan, 250, 12)
+    };
+    let load = FixedRateLoad::start(simulation, scenario.client.clone(), Duration::ZERO, options);
+    simulation.run_for(2 * SECOND);
+    for cpu_slowdown in [10 * CPU_SLOWDOWN, CPU_SLOWDOWN] {
+        [A, B, C].into_iter().for_each(|node| simulation.set_cpu_slowdown(node, cpu_slowdown));
+        simulation.run_for(3 * SECOND);
+    }
+    load.wait_until_finished(simulation);
+
+    let [before, during, after] =
+        [0..1, 2..5, 7..12].map(|seconds| compute_statistics(&load, start_us, seconds));
+    assert!(during.retry_count > 5 * 750, "there was no storm: {during:?}");
+    assert_recovery(&before, &after);
+    scenario.finish();
+}
+
+#[test]
+fn results_that_fill_the_links_to_the_followers_delay_no_commit() {
+    let mut scenario = start_scenario();
+    let value = Value::Bytes(vec![7; 16 << 10].into());
+    scenario.commit_mutations(vec![Mutation::Set { key: key!["large"], value, expiry: None }]);
+    scenario.simulation.set_link_rate(A, Some(1 << 20));
+    let read = Operation::Read(ReadRequest { keys: vec![key!["large"]], ..ReadRequest::default() });
+    let reads: Vec<_> = [B, C]
+        .repeat(128)
+        .into_iter()
+        .map(|gateway| scenario.send_operation(gateway, &read, 20 * SECOND))
+        .collect();
+    scenario.simulation.run_for(200 * MILLISECOND);
+
+    let (start_us, term) = (scenario.simulation.get_time_us(), scenario.get_status(A).term);
+    scenario.commit_increments(10);
+    let commit_us = (scenario.simulation.get_time_us() - start_us) / 10;
+    assert!(commit_us < 20_000, "commit_us is {commit_us}");
+    for task in reads {
+        expect_read(scenario.simulation.wait_for_task(task));
+    }
+    assert!(scenario.simulation.get_time_us() > start_us + 1_000_000, "the results formed no backlog");
+    assert_eq!(scenario.get_status(A).term, term);
     scenario.finish();
 }
