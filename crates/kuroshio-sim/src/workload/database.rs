@@ -9,6 +9,7 @@ use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, chec
 use kuroshio_proto::{
     DatabaseSettings, NodeId, Operation, OperationResult, RequestError, Route, ShardId, UnknownReason,
 };
+use kuroshio_replica::Timing;
 
 use crate::node::{NOMINAL_RATE, START_WALL_MS};
 use crate::random::{Draw, Random};
@@ -16,8 +17,6 @@ use crate::{ClusterHandle, Simulation};
 
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_RETRY_DELAY_US: u64 = 400_000;
-/// A leader with a fast clock overestimates the age of a follower's clock reading by at most this much.
-const MAX_READING_AGE_MS: u64 = 2_000;
 
 struct Recorder {
     /// The location after each completed move, beginning with the first one.
@@ -183,18 +182,23 @@ impl DatabaseClient {
 
 /// One fast clock must not advance the commit time, unless its node was the only voter.
 fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockBounds {
-    let (mut leads_us, mut has_fast_clock) = (vec![0], false);
+    let (mut leads_us, mut max_rate) = (vec![0], NOMINAL_RATE);
     for node in simulation.nodes.values() {
         let mut clock = node.clock.lock();
         clock.move_base(simulation.environment.time_us);
-        has_fast_clock |= clock.max_rate > NOMINAL_RATE;
+        max_rate = max_rate.max(clock.max_rate);
         let auditor = &mut simulation.environment.auditor;
         let was_sole_voter =
             routes.iter().any(|route| auditor.get_shard(route.shard).sole_voters.contains(&node.id));
         leads_us.extend(std::iter::repeat_n(clock.max_lead_us, 1 + usize::from(was_sole_voter)));
     }
     leads_us.sort_unstable();
-    let max_lead_ms =
-        leads_us[leads_us.len() - 2].div_ceil(1000) + if has_fast_clock { MAX_READING_AGE_MS } else { 0 };
+    // A leader extrapolates a follower's reading by up to `max_age_us` of its own clock, of which only a part has passed.
+    let rtts_ms = simulation.environment.spec.regions.iter().flat_map(|region| &region.rtt_ms);
+    let timing =
+        Timing::for_round_trip(Duration::from_secs_f64(rtts_ms.copied().fold(0.0, f64::max) / 1000.0));
+    let max_age_us = 2 * timing.election_timeout_us + timing.quiescent_interval_us;
+    let excess_us = max_age_us - max_age_us * NOMINAL_RATE / max_rate;
+    let max_lead_ms = (leads_us[leads_us.len() - 2] + excess_us).div_ceil(1000);
     ClockBounds { origin_unix_ms: START_WALL_MS, max_lead_ms, max_lag_ms: None }
 }
