@@ -76,7 +76,7 @@ impl NodeCore {
         let get_index =
             |submission: &Submission| self.routers.get_shard_index(submission.request.route.shard);
         for (index, submissions) in group_by_index(submissions, get_index) {
-            self.update_router(now, index, outputs, |router| {
+            self.update_router(now, index, outputs, |router, now| {
                 for Submission { tag, request } in submissions {
                     let commit_start = (request.class == RequestClass::Commit)
                         .then_some((request.route.shard.get_region(), now.monotonic_us));
@@ -119,7 +119,7 @@ impl NodeCore {
             }
         }
         for (index, messages) in groups.0 {
-            self.update_router(now, index, outputs, |router| {
+            self.update_router(now, index, outputs, |router, now| {
                 messages.into_iter().for_each(|message| router.handle_message(now, sender, message));
             });
         }
@@ -133,7 +133,7 @@ impl NodeCore {
     /// Handles the reset, the refusal or the timeout of the connection to `peer`.
     pub fn handle_disconnect(&self, now: Now, peer: NodeId, outputs: &mut Outputs) {
         self.broadcast_shard_input(|| ShardInput::PeerDisconnected(peer), outputs);
-        self.update_all_routers(now, outputs, |router| router.handle_peer_disconnected(now, peer));
+        self.update_all_routers(now, outputs, |router, now| router.handle_peer_disconnected(now, peer));
     }
 
     /// Calls `list_links` if the routers' copy of the links' state is old. The host calls this before each input.
@@ -149,7 +149,7 @@ impl NodeCore {
     /// Runs the routers' timers that are due.
     pub fn handle_router_timeout(&self, now: Now, outputs: &mut Outputs) {
         if self.routers.take_deadline(now) {
-            self.update_all_routers(now, outputs, |router| router.handle_timeout(now));
+            self.update_all_routers(now, outputs, |router, now| router.handle_timeout(now));
         }
     }
 
@@ -184,7 +184,7 @@ impl NodeCore {
                 ReplicaOutput::Replies(replies) => self.route_replies(now, replies, outputs),
                 ReplicaOutput::RunJob(job) => outputs.actions.push(NodeOutput::RunJob(handle.clone(), job)),
                 ReplicaOutput::GroupChanged { term, leader, members } => {
-                    self.update_all_routers(now, outputs, |router| {
+                    self.update_all_routers(now, outputs, |router, now| {
                         router.set_local_group(now, shard, term, leader, members.clone());
                     })
                 }
@@ -214,7 +214,7 @@ impl NodeCore {
         {
             let mut replies = replies.into_iter();
             while replies.len() > 0 {
-                self.update_router(now, index, outputs, |router| {
+                self.update_router(now, index, outputs, |router, now| {
                     for (address, reply) in replies.by_ref().take(MAX_ROUTED_REPLY_COUNT) {
                         router.handle_local_reply(now, address.token, reply);
                     }
@@ -227,7 +227,7 @@ impl NodeCore {
         &self,
         now: Now,
         outputs: &mut Outputs,
-        mut update: impl FnMut(&mut Router<Caller>),
+        mut update: impl FnMut(&mut Router<Caller>, Now),
     ) {
         self.routers.iter_indexes().for_each(|index| self.update_router(now, index, outputs, &mut update));
     }
@@ -237,10 +237,10 @@ impl NodeCore {
         now: Now,
         index: usize,
         outputs: &mut Outputs,
-        update: impl FnOnce(&mut Router<Caller>),
+        update: impl FnOnce(&mut Router<Caller>, Now),
     ) {
         let mut requests = Groups::default();
-        for output in self.routers.update_router(index, outputs, update) {
+        for output in self.routers.update_router(now, index, outputs, update) {
             match output {
                 RouterOutput::Send(peer, message) => self.send_by_size(peer, message, outputs),
                 RouterOutput::Request(address, request) => {

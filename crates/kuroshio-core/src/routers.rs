@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use arc_swap::ArcSwap;
 use kuroshio_proto::{NodeId, Now, RegionId, ShardId};
 use kuroshio_routing::{ResultSink, Router, RouterMetrics, RouterOutput};
 use parking_lot::Mutex;
@@ -41,9 +42,17 @@ pub(crate) struct Caller {
     pub commit_start: Option<(RegionId, u64)>,
 }
 
+struct RouterState {
+    router: Router<Caller>,
+    /// The time of the last input. Threads read the clock before they wait for the lock, so theirs may be earlier.
+    time_us: u64,
+    /// The report of the links that the router has received.
+    links: Arc<Vec<LinkState>>,
+}
+
 #[repr(align(128))]
 struct Partition {
-    router: Mutex<Router<Caller>>,
+    state: Mutex<RouterState>,
     /// The router's pending bytes after its last input.
     pending_bytes: AtomicUsize,
 }
@@ -54,6 +63,7 @@ pub(crate) struct Routers {
     max_pending_bytes: usize,
     /// At or before the deadline of every router.
     deadline_us: AtomicU64,
+    links: ArcSwap<Vec<LinkState>>,
     next_link_poll_us: AtomicU64,
 }
 
@@ -64,13 +74,15 @@ impl Routers {
             let first_token = u64::from(index) << TOKEN_INDEX_SHIFT | config.seed >> (65 - TOKEN_INDEX_SHIFT);
             let mut router = Router::new(config.node, config.router.clone(), first_token);
             router.set_knows_removed_nodes(false);
-            Partition { router: Mutex::new(router), pending_bytes: AtomicUsize::new(0) }
+            let state = RouterState { router, time_us: 0, links: Arc::default() };
+            Partition { state: Mutex::new(state), pending_bytes: AtomicUsize::new(0) }
         };
         Self {
             region: config.node.get_region(),
             partitions: (0..config.router_count.get()).map(create_partition).collect(),
             max_pending_bytes: config.router.max_pending_bytes,
             deadline_us: AtomicU64::new(u64::MAX),
+            links: ArcSwap::default(),
             next_link_poll_us: AtomicU64::new(0),
         }
     }
@@ -90,19 +102,29 @@ impl Routers {
         ((token >> TOKEN_INDEX_SHIFT) as usize).min(self.partitions.len() - 1)
     }
 
-    /// Gives inputs to one router. The caller performs the returned outputs, outside the lock.
+    /// Gives inputs to one router, with a time that never decreases. The caller performs the returned outputs, outside
+    /// the lock.
     pub fn update_router(
         &self,
+        now: Now,
         index: usize,
         outputs: &mut Outputs,
-        update: impl FnOnce(&mut Router<Caller>),
+        update: impl FnOnce(&mut Router<Caller>, Now),
     ) -> Vec<RouterOutput<Caller>> {
         let others = self.partitions.iter().enumerate().filter(|&(other_index, _)| other_index != index);
         let other_bytes: usize = others.map(|(_, other)| other.pending_bytes.load(Relaxed)).sum();
         let partition = &self.partitions[index];
-        let mut router = partition.router.lock();
+        let RouterState { router, time_us, links } = &mut *partition.state.lock();
+        *time_us = now.monotonic_us.max(*time_us);
+        if !Arc::ptr_eq(links, &self.links.load()) {
+            *links = self.links.load_full();
+            for link in links.iter() {
+                router.set_link_status(link.peer, link.rtt_us, link.is_congested);
+                router.set_link_allowance(link.peer, link.allowance_bytes);
+            }
+        }
         router.set_max_pending_bytes(self.max_pending_bytes.saturating_sub(other_bytes));
-        update(&mut router);
+        update(router, Now { monotonic_us: *time_us, ..now });
         partition.pending_bytes.store(router.get_pending_bytes(), Relaxed);
         if let Some(deadline_us) = router.get_next_deadline_us()
             && deadline_us < self.get_deadline_us()
@@ -123,6 +145,7 @@ impl Routers {
         self.deadline_us.fetch_update(SeqCst, SeqCst, clear_deadline).is_ok()
     }
 
+    /// Takes no router's lock, because the threads of the log and of the replicas call it too.
     pub fn refresh_links(&self, now: Now, list_links: impl FnOnce() -> Vec<LinkState>) {
         if now.monotonic_us < self.next_link_poll_us.load(Relaxed) {
             return;
@@ -131,16 +154,10 @@ impl Routers {
         let has_bottleneck = links.iter().any(|link| link.allowance_bytes.is_some());
         let interval_us = if has_bottleneck { FAST_LINK_POLL_INTERVAL_US } else { LINK_POLL_INTERVAL_US };
         self.next_link_poll_us.store(now.monotonic_us + interval_us, Relaxed);
-        for partition in &self.partitions {
-            let mut router = partition.router.lock();
-            for link in &links {
-                router.set_link_status(link.peer, link.rtt_us, link.is_congested);
-                router.set_link_allowance(link.peer, link.allowance_bytes);
-            }
-        }
+        self.links.store(Arc::new(links));
     }
 
     pub fn sum_metrics(&self) -> RouterMetrics {
-        self.partitions.iter().map(|partition| partition.router.lock().get_metrics()).sum()
+        self.partitions.iter().map(|partition| partition.state.lock().router.get_metrics()).sum()
     }
 }

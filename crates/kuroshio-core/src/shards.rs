@@ -61,7 +61,7 @@ impl NodeCore {
         *self.view.lock() = view.clone();
         let TopologyView { topology, is_from_catalog } = view;
         let mut warm_peers = BTreeSet::new();
-        self.update_all_routers(now, outputs, |router| {
+        self.update_all_routers(now, outputs, |router, _| {
             router.set_knows_removed_nodes(is_from_catalog);
             warm_peers = topology.configure_router(self.config.node, router);
         });
@@ -103,7 +103,7 @@ impl NodeCore {
     pub fn close_shard(&self, now: Now, shard_loop: ShardLoop, outputs: &mut Outputs) {
         let shard = shard_loop.get_handle().shard;
         drop(shard_loop);
-        self.update_all_routers(now, outputs, |router| router.remove_local_group(shard));
+        self.update_all_routers(now, outputs, |router, _| router.remove_local_group(shard));
         let _view = self.view.lock();
         self.change_shards(outputs, |shards| drop(shards.remove(&shard)));
     }

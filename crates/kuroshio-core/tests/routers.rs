@@ -127,3 +127,12 @@ fn routers_share_one_memory_limit() {
     assert!((1..300).contains(&count_admitted(1)));
     assert_eq!(count_admitted(3), count_admitted(1));
 }
+
+#[test]
+fn router_time_does_not_decrease_for_a_thread_that_waited_for_the_lock() {
+    let (core, mut outputs) = (create_core(), Outputs::default());
+    let later = Now { monotonic_us: 5_000_000, wall_ms: 0 };
+    core.handle_disconnect(later, NodeId(1), &mut outputs);
+    submit_request(&core, 1, DatabaseId::FIRST_TENANT, &Operation::Describe, &mut outputs);
+    assert!((later.monotonic_us..u64::MAX).contains(&core.get_router_deadline_us()));
+}
