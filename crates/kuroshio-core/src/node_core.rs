@@ -14,8 +14,8 @@ use kuroshio_proto::{IncomingRequest, NodeId, Now, ReplyAddress, RequestClass, S
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
     Delivery, Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
-    encode_control_message, encode_replica_message, encode_reply, is_bulk_request, is_ok_result,
-    is_result_message,
+    encode_control_message, encode_replica_message, encode_reply, is_bulk_request, is_catalog_request,
+    is_ok_result, is_result_message,
 };
 use kuroshio_storage::{LogReader, StateStore};
 use parking_lot::Mutex;
@@ -127,7 +127,7 @@ impl NodeCore {
 
     /// Sends `message` to the catalog of `peer`.
     pub fn send_control_message(&self, peer: NodeId, message: &[u8], outputs: &mut Outputs) {
-        self.send_by_size(peer, encode_control_message(message), outputs);
+        outputs.send_message(peer, MessagePriority::Replication, encode_control_message(message));
     }
 
     /// Handles the reset, the refusal or the timeout of the connection to `peer`.
@@ -181,7 +181,7 @@ impl NodeCore {
                     let waiter = needs_sync.then(|| (handle.clone(), write_id));
                     outputs.actions.push(NodeOutput::AppendLog { records, waiter });
                 }
-                ReplicaOutput::Replies(replies) => self.route_replies(now, replies, outputs),
+                ReplicaOutput::Replies(replies) => self.route_replies(now, shard, replies, outputs),
                 ReplicaOutput::RunJob(job) => outputs.actions.push(NodeOutput::RunJob(handle.clone(), job)),
                 ReplicaOutput::GroupChanged { term, leader, members } => {
                     self.update_all_routers(now, outputs, |router, now| {
@@ -197,16 +197,17 @@ impl NodeCore {
         flow
     }
 
-    /// Returns a replica's `replies` to the routers of their requests, on this node and on others.
+    /// Returns the `replies` of `shard` to the routers of their requests, on this node and on others.
     pub fn route_replies(
         &self,
         now: Now,
+        shard: ShardId,
         mut replies: Vec<(ReplyAddress, ShardReply)>,
         outputs: &mut Outputs,
     ) {
         for (address, reply) in replies.extract_if(.., |(address, _)| address.node != self.config.node) {
             for message in encode_reply(address.token, &reply) {
-                self.send_by_size(address.node, message, outputs);
+                self.send_router_message(address.node, shard == ShardId::CATALOG, message, outputs);
             }
         }
         for (index, replies) in
@@ -242,7 +243,9 @@ impl NodeCore {
         let mut requests = Groups::default();
         for output in self.routers.update_router(now, index, outputs, update) {
             match output {
-                RouterOutput::Send(peer, message) => self.send_by_size(peer, message, outputs),
+                RouterOutput::Send(peer, message) => {
+                    self.send_router_message(peer, is_catalog_request(&message), message, outputs)
+                }
                 RouterOutput::Request(address, request) => {
                     requests.push_item(
                         request.route.shard,
@@ -277,8 +280,8 @@ impl NodeCore {
         }
     }
 
-    /// Keeps large requests and results from delaying replication, the control plane and small requests.
-    fn send_by_size(&self, peer: NodeId, mut message: Bytes, outputs: &mut Outputs) {
+    /// Keeps large requests and results from delaying small ones, and those of tenants from delaying the catalog's.
+    fn send_router_message(&self, peer: NodeId, is_catalog: bool, mut message: Bytes, outputs: &mut Outputs) {
         if message.len() > UNRESERVED_RESULT_BYTES && is_result_message(&message) {
             // The result counts toward the peer's share until it is sent, so that reads are refused before they run,
             // and not dropped from a full send queue.
@@ -289,6 +292,7 @@ impl NodeCore {
         let priority = match message.len() > SMALL_RESULT_BYTES {
             _ if is_bulk_request(&message) => MessagePriority::Bulk,
             true => MessagePriority::Large,
+            false if is_catalog => MessagePriority::Replication,
             false => MessagePriority::Normal,
         };
         outputs.send_message(peer, priority, message);

@@ -4,9 +4,11 @@ use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kuroshio_control::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
 use kuroshio_core::*;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::*;
+use kuroshio_replica::MessagePriority;
 use kuroshio_routing::{Delivery, ResultSink, Submission, decode_result, encode_reply};
 use kuroshio_storage::{Log, LogOptions, MemoryFileSystem, MemoryStore};
 
@@ -135,4 +137,41 @@ fn router_time_does_not_decrease_for_a_thread_that_waited_for_the_lock() {
     core.handle_disconnect(later, NodeId(1), &mut outputs);
     submit_request(&core, 1, DatabaseId::FIRST_TENANT, &Operation::Describe, &mut outputs);
     assert!((later.monotonic_us..u64::MAX).contains(&core.get_router_deadline_us()));
+}
+
+#[test]
+fn requests_and_replies_of_the_catalog_precede_those_of_tenants() {
+    let tenant_shard = ShardId::new(RegionId(0), 1);
+    for (shard, expected) in
+        [(ShardId::CATALOG, MessagePriority::Replication), (tenant_shard, MessagePriority::Normal)]
+    {
+        let (core, now, mut outputs) = (create_core(), Now::default(), Outputs::default());
+        let record = ShardRecord {
+            id: shard,
+            survive: Survive::Zone,
+            purpose: ShardPurpose::Shared,
+            state: ShardState::Stable,
+            founders: Vec::new(),
+            members: vec![NodeId(1)],
+            departing_nodes: Vec::new(),
+            revision: 0,
+        };
+        let topology = Arc::new(Topology { shards: [(shard, record)].into(), ..Topology::default() });
+        core.apply_topology(now, TopologyView { topology, is_from_catalog: true }, &mut outputs);
+        let request = ShardRequest::new(Route { shard, database: DatabaseId::CATALOG }, &Operation::Describe);
+        core.submit_requests(
+            now,
+            vec![Submission { tag: 0, request }],
+            Duration::from_secs(1),
+            &(Arc::new(UnusedSink) as _),
+            &mut outputs,
+        );
+        let reply = (ReplyAddress { node: NodeId(2), token: 0 }, ShardReply::NotLeader(None));
+        core.route_replies(now, shard, vec![reply], &mut outputs);
+        let sends = outputs.into_outputs().filter_map(|output| match output {
+            NodeOutput::Send(peer, priority, _) => Some((peer, priority)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(sends), [(NodeId(1), expected), (NodeId(2), expected)]);
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kuroshio_core::{ShardInput, ShardLoop};
-use kuroshio_proto::ShardReply;
+use kuroshio_proto::{ShardId, ShardReply};
 use kuroshio_replica::ReplicaOutput;
 use tokio::runtime::Handle;
 
@@ -53,7 +53,7 @@ async fn run_turns(node: &Arc<Node>, shard_loop: &mut ShardLoop, mode: ThreadMod
             node.stop_on_storage_error(&error);
         }
         if mode == ThreadMode::Dedicated {
-            offload_replies(node, &mut replica_outputs);
+            offload_replies(node, handle.shard, &mut replica_outputs);
         }
         node.update_core(|core, now, outputs| {
             core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
@@ -84,7 +84,7 @@ async fn run_turns(node: &Arc<Node>, shard_loop: &mut ShardLoop, mode: ThreadMod
 }
 
 /// Leaves the routing of many results to another thread. Redirects stay in order.
-fn offload_replies(node: &Arc<Node>, replica_outputs: &mut [ReplicaOutput]) {
+fn offload_replies(node: &Arc<Node>, shard: ShardId, replica_outputs: &mut [ReplicaOutput]) {
     for output in replica_outputs {
         if let ReplicaOutput::Replies(replies) = output
             && replies.len() >= MIN_OFFLOADED_REPLY_COUNT
@@ -92,7 +92,7 @@ fn offload_replies(node: &Arc<Node>, replica_outputs: &mut [ReplicaOutput]) {
         {
             let (node, replies) = (node.clone(), std::mem::take(replies));
             tokio::spawn(async move {
-                node.update_core(|core, now, outputs| core.route_replies(now, replies, outputs))
+                node.update_core(|core, now, outputs| core.route_replies(now, shard, replies, outputs))
             });
         }
     }

@@ -178,6 +178,11 @@ pub fn is_bulk_request(message: &[u8]) -> bool {
         && matches!(codec::decode_prefix(message), Ok((Header::Request { wait_ms: 1.., .. }, _)))
 }
 
+/// Returns whether a router's `message` is a request to the catalog's shard.
+pub fn is_catalog_request(message: &[u8]) -> bool {
+    matches!(codec::decode_prefix(message), Ok((Header::Request { route, .. }, _)) if route.shard == ShardId::CATALOG)
+}
+
 /// Returns whether a router's `message` carries the result of a request.
 pub fn is_result_message(message: &[u8]) -> bool {
     matches!(codec::decode_prefix(message), Ok((Header::Done { .. }, _)))
