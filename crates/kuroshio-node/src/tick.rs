@@ -26,9 +26,10 @@ use tokio::sync::Notify;
 
 /// The passes over the run queue in which a client's request gets from its socket, through its stream, to a shard.
 const INPUT_PASS_COUNT: usize = 3;
-/// A loop that has not run out of tasks for this long is saturated. It batches without phases, which would only make
-/// its shards and sockets wait for further passes over a long run queue.
-const MAX_PHASED_DURATION_US: u64 = 10_000;
+/// After phases that took this long, the run queue is so long that the loop batches without them. They are then
+/// suspended, because they would only make the shards and the sockets wait for further passes over it.
+const MAX_PHASES_DURATION_US: u64 = 30_000;
+const SUSPENSION_DURATION_US: u64 = 100_000;
 /// The task polls after which the runtime polls its sockets within a tick.
 const MAX_POLL_COUNT: u32 = 127;
 /// A log that has started no sync for this long does not pace the ticks.
@@ -70,7 +71,7 @@ pub(crate) struct Ticker {
     loop_count: usize,
     origin: Instant,
     log_writer: OnceLock<Arc<LogWriter>>,
-    unpark_us: AtomicU64,
+    suspension_end_us: AtomicU64,
     deferred_work: Mutex<DeferredWork>,
     work_deferred: Notify,
     pause: Mutex<PauseState>,
@@ -108,7 +109,7 @@ impl Ticker {
             loop_count,
             origin: Instant::now(),
             log_writer: OnceLock::new(),
-            unpark_us: AtomicU64::new(0),
+            suspension_end_us: AtomicU64::new(0),
             deferred_work: Mutex::default(),
             work_deferred: Notify::new(),
             pause: Mutex::default(),
@@ -148,7 +149,6 @@ impl Ticker {
             }
         });
         if self.loop_count == 1 {
-            self.unpark_us.store(now_us, Ordering::Relaxed);
             self.pause.lock().has_job_results = false;
         }
     }
@@ -214,8 +214,8 @@ impl Ticker {
 
     /// Returns `None` if work should not wait for its phase.
     fn lock_deferred_work(&self) -> Option<MutexGuard<'_, DeferredWork>> {
-        let has_phases = self.loop_count == 1
-            && self.read_time_us() < self.unpark_us.load(Ordering::Relaxed) + MAX_PHASED_DURATION_US;
+        let has_phases =
+            self.loop_count == 1 && self.read_time_us() >= self.suspension_end_us.load(Ordering::Relaxed);
         let work = has_phases.then(|| self.deferred_work.lock())?;
         self.work_deferred.notify_one();
         Some(work)
@@ -248,6 +248,7 @@ impl Ticker {
         log_writer.set_sync_listener(move || ticker.handle_sync_end());
         loop {
             self.work_deferred.notified().await;
+            let start_us = self.read_time_us();
             for _ in 0..INPUT_PASS_COUNT {
                 requeue_task().await;
             }
@@ -258,6 +259,10 @@ impl Ticker {
             let results = std::mem::take(&mut self.deferred_work.lock().results);
             results.into_iter().for_each(|(sink, results)| sink.deliver_results(results));
             log_writer.set_held(false);
+            let end_us = self.read_time_us();
+            if end_us - start_us >= MAX_PHASES_DURATION_US {
+                self.suspension_end_us.store(end_us + SUSPENSION_DURATION_US, Ordering::Relaxed);
+            }
         }
     }
 }
@@ -268,7 +273,7 @@ mod tests {
 
     use super::*;
 
-    /// Returns a ticker whose clock stays at 0, so that no pause of it times out and it is never saturated.
+    /// Returns a ticker whose clock stays at 0, so that no pause of it times out and its phases are never suspended.
     fn create_ticker() -> (Arc<Ticker>, Arc<LogWriter>) {
         let mut ticker = Ticker::new(1);
         Arc::get_mut(&mut ticker).unwrap().origin += Duration::from_secs(60);
