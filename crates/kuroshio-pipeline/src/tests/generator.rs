@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use kuroshio_proto::{
     Bounds, Bundle, Check, Consistency, CounterOperation, DatabaseSettings, Expiry, Key, KeyRange, Mutation,
-    RangeRead, ReadRequest, RequestId, Value, key,
+    RangeRead, RangeToken, ReadRequest, RequestId, Value, key,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::oracle::{State, TokenContents};
+use super::oracle::State;
 
 pub struct Generator {
     pub random: StdRng,
@@ -93,7 +93,7 @@ impl Generator {
     }
 
     /// Derives versionstamps and values from `state`, so that checks often pass.
-    pub fn generate_bundle(&mut self, state: &State, tokens: &TokenContents) -> Bundle {
+    pub fn generate_bundle(&mut self, state: &State, tokens: &[RangeToken]) -> Bundle {
         let max_check_count = self.choose_value(&[0, 1, 3]);
         Bundle {
             checks: self.generate_list(max_check_count, |generator| generator.generate_check(state, tokens)),
@@ -101,10 +101,10 @@ impl Generator {
         }
     }
 
-    fn generate_check(&mut self, state: &State, tokens: &TokenContents) -> Check {
+    fn generate_check(&mut self, state: &State, tokens: &[RangeToken]) -> Check {
         if self.random.random_bool(self.range_probability) {
             return match tokens.iter().rev().nth(self.random.random_range(0..8)) {
-                Some((token, _)) if self.random.random() => Check::RangeUnchanged(token.clone()),
+                Some(token) if self.random.random() => Check::RangeUnchanged(token.clone()),
                 _ => Check::CountAtMost {
                     range: self.generate_range(),
                     count: self.choose_value(&[0, 3, 10, 100]),
@@ -112,7 +112,7 @@ impl Generator {
             };
         }
         let key = self.generate_key();
-        let entry = state.get_entry(&key);
+        let entry = state.get_entry(&key).cloned();
         match self.random.random_range(0..3) {
             0 => Check::Versionstamp { key, expected: entry.map(|entry| entry.versionstamp) },
             1 => Check::Equals { key, expected: entry.map_or(Value::Int(0), |entry| entry.value) },

@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 
 use super::generator::Generator;
 use super::host::{Host, Record, Replica, SHARD, START_MS};
-use super::oracle::{State, TokenContents};
+use super::oracle::{State, compute_size_bytes, execute_within_quota};
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
@@ -43,7 +43,7 @@ struct Model {
     expired_ids: BTreeSet<RequestId>,
     /// The last step at which the database was not active.
     inactive_step: u64,
-    tokens: TokenContents,
+    tokens: Vec<RangeToken>,
     sent_commits: Vec<(RequestId, Bundle)>,
     revision: u64,
 }
@@ -178,7 +178,8 @@ impl Simulation {
             assert_eq!(self.host.replica.list_records(table), self.follower.list_records(table), "{table:?}");
         }
         let stored_rows = self.follower.list_records(Table::Data);
-        let entries: Vec<&Entry> = self.models.values().flat_map(|model| model.state.rows.values()).collect();
+        let entries: Vec<&Entry> =
+            self.models.values().flat_map(|model| model.state.entries.values()).collect();
         assert_eq!(stored_rows.len(), entries.len());
         for ((key, record), entry) in stored_rows.iter().zip(entries) {
             assert_eq!((&key[13..], Row::decode_record(record).unwrap()), (&entry.key[..], entry.into()));
@@ -428,7 +429,8 @@ impl Model {
         if old.is_active() != new.is_active() {
             sequence =
                 if new.is_active() { sequence.max(new.settings.initial_sequence) } else { sequence + 1 };
-            self.state = State { rows: BTreeMap::new(), time_ms: new.time_ms };
+            self.state.entries.clear();
+            self.state.time_ms = new.time_ms;
             self.states.insert(sequence, self.state.clone());
             self.permanent_record_bytes = 0;
             self.inactive_step = step;
@@ -437,7 +439,10 @@ impl Model {
             self.deleted_records.extend(records.map(|(id, (hash, outcome, _))| (step, id, hash, outcome)));
         }
         assert_eq!((new.sequence, new.time_ms), (sequence, self.state.time_ms));
-        assert_eq!(descriptor.contents.size_bytes, self.state.get_size_bytes() + self.permanent_record_bytes);
+        assert_eq!(
+            descriptor.contents.size_bytes,
+            compute_size_bytes(&self.state) + self.permanent_record_bytes
+        );
         for (_, _, trim_time_ms) in self.records.values_mut().filter(|_| new.settings != old.settings) {
             // The retention that applies to a record is the one at the time of trimming.
             *trim_time_ms = trim_time_ms.saturating_sub(
@@ -458,8 +463,7 @@ impl Model {
         let mut bundles = self.sent_commits.iter().filter(|sent| sent.0 == *id).map(|sent| &sent.1);
         let bundle = hash.map(|hash| bundles.find(|bundle| bundle.compute_hash() == hash).unwrap());
         let max_size_bytes = settings.max_size_bytes.saturating_sub(self.permanent_record_bytes);
-        let (expected, changes) =
-            self.state.evaluate_bundle(bundle, versionstamp, max_size_bytes, &self.tokens);
+        let (expected, changes) = execute_within_quota(&mut self.state, bundle, versionstamp, max_size_bytes);
         assert_eq!(*outcome, expected, "{bundle:?}");
         let trim_time_ms = id
             .get_time_ms()
@@ -502,7 +506,7 @@ impl Model {
 
     fn remove_overdue_key(&mut self, key: Key) -> Change {
         assert_eq!(self.state.get_entry(&key), None, "a system bundle removed a live key");
-        self.state.rows.remove(&key).expect("a system bundle removes only stored keys");
+        self.state.entries.remove(&key).expect("a system bundle removes only stored keys");
         Change { key, value: None, expires_at_ms: None }
     }
 
@@ -586,11 +590,14 @@ impl Model {
     fn check_read(&mut self, request: &ReadRequest, response: &ReadResponse) {
         let state = &self.states[&response.sequence];
         assert_eq!(response.time_ms, state.time_ms);
-        assert_eq!(response.entries, request.keys.iter().map(|key| state.get_entry(key)).collect::<Vec<_>>());
+        assert_eq!(
+            response.entries,
+            request.keys.iter().map(|key| state.get_entry(key).cloned()).collect::<Vec<_>>()
+        );
         assert_eq!(response.ranges.len(), request.ranges.len());
         for (read, result) in request.ranges.iter().zip(&response.ranges) {
             let list_in_direction = |range| {
-                let entries = state.list_entries(range);
+                let entries: Vec<_> = state.list_entries(range).into_iter().cloned().collect();
                 if read.reverse { entries.into_iter().rev().collect() } else { entries }
             };
             let entries = list_in_direction(&read.range);
@@ -603,7 +610,10 @@ impl Model {
             );
             assert_eq!(list_in_direction(&result.token.range), page);
             assert!(result.remainder.is_some() || result.token.range == read.range);
-            self.tokens.push((result.token.clone(), state.list_versions(&result.token.range)));
+            let token = &result.token;
+            let is_consistent = self.state.register_token(token, state.compute_content_hash(&token.range));
+            assert!(is_consistent, "{token:?} was also returned for other keys or versionstamps");
+            self.tokens.push(token.clone());
         }
     }
 
