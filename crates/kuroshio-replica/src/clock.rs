@@ -1,4 +1,4 @@
-//! The replica's timer clock and random numbers.
+//! The replica's timer clock.
 //!
 //! Timers run on a clock that advances by at most `max_step_us` between two inputs, and the replica asks to be
 //! woken at least that often. A process that was descheduled therefore does not count the pause against its
@@ -6,7 +6,6 @@
 //! suspends the clock, and needs no wake-up until the suspension ends.
 
 use kuroshio_proto::Now;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The timer clock does not pass `limit_us` until the monotonic time has passed `end_us`.
 #[derive(Clone, Copy)]
@@ -64,27 +63,5 @@ impl Clock {
             _ => (self.now.monotonic_us, self.time_us),
         };
         monotonic_us + deadline_us.saturating_sub(time_us).min(self.max_step_us)
-    }
-}
-
-/// A deterministic sequence of random numbers.
-pub(crate) struct Random {
-    seed: u64,
-    draw_count: u64,
-}
-
-impl Random {
-    pub fn new(seed: u64) -> Self {
-        Self { seed, draw_count: 0 }
-    }
-
-    pub fn draw_number(&mut self) -> u64 {
-        self.draw_count += 1;
-        xxh3_64_with_seed(&self.draw_count.to_le_bytes(), self.seed)
-    }
-
-    /// Returns a number in `0..=max`.
-    pub fn draw_up_to(&mut self, max: u64) -> u64 {
-        self.draw_number() % (max + 1)
     }
 }

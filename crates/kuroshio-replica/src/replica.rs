@@ -22,6 +22,7 @@ mod truncation;
 use bytes::Bytes;
 use kuroshio_proto::{NodeId, Now};
 use kuroshio_storage::{LogReader, StorageError};
+use rand::rngs::SmallRng;
 
 use self::apply::Apply;
 use self::consensus::StateVersion;
@@ -35,7 +36,6 @@ use self::requests::Requests;
 use self::snapshot_receiver::IncomingSnapshot;
 pub use self::status::{ReplicaMetrics, ReplicaStatus, Role};
 use self::truncation::Truncation;
-use crate::clock::Random;
 use crate::context::Context;
 use crate::entry_log::EntryPosition;
 use crate::job::{Completion, JobResult};
@@ -52,7 +52,7 @@ pub struct Replica {
     role: RoleState,
     /// The only part of the replica that a role can reach.
     context: Context,
-    random: Random,
+    random: SmallRng,
     log_reader: LogReader,
 
     /// Its `id` is that of `raft`.

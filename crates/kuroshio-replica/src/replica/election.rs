@@ -6,6 +6,7 @@
 use kuroshio_proto::NodeId;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
+use rand::Rng;
 
 use crate::Replica;
 use crate::entry_log::EntryPosition;
@@ -59,7 +60,7 @@ impl Replica {
         let timing = self.context.config.timing;
         let timeout_us = timing.election_timeout_us << self.election.candidacy_count.saturating_sub(1).min(4);
         let timeout_us = timeout_us.max(self.context.detector.timeout_us);
-        let jitter_us = self.random.draw_up_to(timing.election_stagger_us / 4);
+        let jitter_us = self.random.random_range(0..=timing.election_stagger_us / 4);
         self.election.campaign_us = self.context.clock.time_us
             + timeout_us
             + self.get_election_rank() * timing.election_stagger_us
@@ -94,7 +95,7 @@ impl Replica {
         self.context.raft.leader_id = raft::INVALID_ID;
         let backoff_us = timing.election_stagger_us << (self.election.pre_vote_count / 4).min(3);
         self.election.campaign_us =
-            self.context.clock.time_us + backoff_us + self.random.draw_up_to(backoff_us / 2);
+            self.context.clock.time_us + backoff_us + self.random.random_range(0..=backoff_us / 2);
         // A replica with a stalled disk lets the others win, and campaigns only if none of them does.
         // So does one that is stopping: its log may be the only one that can win, and remove a dead member.
         let timeout_count =

@@ -8,6 +8,7 @@
 
 use kuroshio_proto::NodeId;
 use kuroshio_storage::{LogRecord, Table, WriteBatch};
+use rand::Rng;
 
 use crate::Replica;
 use crate::job::{Completion, JobKind};
@@ -84,7 +85,7 @@ impl Replica {
     /// Continues as a replica that has never voted or acknowledged, and so needs no recovery.
     pub(super) fn replace_identity(&mut self, first_version: Option<u64>) {
         self.become_follower(self.context.raft.term);
-        self.identity = Identity::from_random(self.random.draw_number(), first_version);
+        self.identity = Identity::from_random(self.random.random(), first_version);
         tracing::info!(shard = %self.context.config.shard, identity = ?self.identity, "replaced the replica id");
         (self.context.raft.id, self.context.outbox.sender) = (self.identity.id, self.identity.id);
         self.context.raft.vote = raft::INVALID_ID;

@@ -17,6 +17,7 @@ mod survivor;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kuroshio_proto::{NodeId, Now};
+use rand::Rng;
 
 use crate::Replica;
 use crate::entry_log::EntryPosition;
@@ -91,7 +92,7 @@ impl Replica {
         if self.find_other_voter().is_some() {
             self.recovery.waived_nodes.clear();
         }
-        let nonce = self.random.draw_number();
+        let nonce = self.random.random();
         let (answers, request_times_us, requesters) = Default::default();
         self.recovery.round = Some(Round { nonce, answers, request_times_us, lost_voter, requesters });
     }

@@ -16,11 +16,13 @@ use kuroshio_storage::{
     StoreSnapshot, Table,
 };
 use raft::Raft;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::flush::{Flush, read_durable_index};
 use super::lifecycle::Lifecycle;
 use crate::bulk_sender::BulkSender;
-use crate::clock::{Clock, Random};
+use crate::clock::Clock;
 use crate::context::Context;
 use crate::entry_log::{Entry, EntryLog, EntryPosition};
 use crate::failure_detector::FailureDetector;
@@ -99,13 +101,13 @@ impl Replica {
         let state: Option<HardState> = decode_record(state)?;
         let has_stored_data = state.is_some() || store_state.is_some() || !entries.is_empty();
 
-        let mut random = Random::new(config.seed);
+        let mut random = SmallRng::seed_from_u64(config.seed);
         let identity = match &state {
             Some(state) => state.identity,
             None if tombstone.is_none() && founders.contains(&(config.node, config.disk)) => {
                 Identity::for_founder(config.node)
             }
-            None => Identity::from_random(random.draw_number(), None),
+            None => Identity::from_random(random.random(), None),
         };
         let is_installing = matches!(store_state, Some(StoreState::Installing));
         let applied = match store_state {
@@ -140,7 +142,7 @@ impl Replica {
         let flush = Flush::new(applied.position.index, durable_index, config.flush_interval_us);
         let context = Context {
             clock: Clock::new(now, config.timing.heartbeat_interval_us * 4 / 3),
-            outbox: Outbox::new(random.draw_number(), identity.id, now.wall_ms),
+            outbox: Outbox::new(random.random(), identity.id, now.wall_ms),
             store: Store::new(store, applied.position, is_installing),
             detector: FailureDetector::new(config.timing),
             outages: Outages::new(config.timing),
