@@ -21,6 +21,7 @@ use self::batches::{EvaluatedBatch, UnresolvedBatch};
 use self::moves::MoveState;
 use self::reads::WaitingReads;
 use crate::DatabaseLoad;
+use crate::budget::release_bytes;
 use crate::context::{Context, PollKey};
 use crate::fetch::Fetch;
 use crate::format::descriptor::{Descriptor, Header};
@@ -218,7 +219,7 @@ impl Database {
             && self.evaluated_batches.is_empty()
             && !self.has_queued_work();
         if is_unused {
-            context.budget.cache.own_bytes -= self.accounted_cache_bytes;
+            release_bytes(&mut context.budget.cache.own_bytes, self.accounted_cache_bytes);
         }
         is_unused
     }
@@ -345,14 +346,17 @@ impl Database {
     }
 
     fn release_memory(&mut self, size_bytes: usize, context: &mut Context) {
-        self.in_flight_bytes -= size_bytes;
-        context.budget.in_flight.own_bytes -= size_bytes;
+        release_bytes(&mut self.in_flight_bytes, size_bytes);
+        release_bytes(&mut context.budget.in_flight.own_bytes, size_bytes);
     }
 
     fn account_cache(&mut self, context: &mut Context) {
         let size_bytes =
             DATABASE_OVERHEAD_BYTES + self.overlay.get_memory_bytes() + self.recent_ids.get_memory_bytes();
         context.budget.cache.own_bytes += size_bytes;
-        context.budget.cache.own_bytes -= std::mem::replace(&mut self.accounted_cache_bytes, size_bytes);
+        release_bytes(
+            &mut context.budget.cache.own_bytes,
+            std::mem::replace(&mut self.accounted_cache_bytes, size_bytes),
+        );
     }
 }
