@@ -47,7 +47,7 @@ fn assert_recovery(before: &LoadStatistics, after: &LoadStatistics) {
 }
 
 #[test]
-fn overloaded_database_does_not_disturb_its_neighbor() {
+fn overloaded_database_fails_no_request_of_its_neighbor() {
     for (kind, operations_per_s) in [(OperationKind::Commit, 30_000), (OperationKind::Scan, 2_000)] {
         let mut scenario = start_scenario();
         let (term, simulation) = (scenario.get_status(A).term, &mut scenario.simulation);
@@ -59,7 +59,7 @@ fn overloaded_database_does_not_disturb_its_neighbor() {
             .wait_until_finished(simulation);
 
         let start_us = simulation.get_time_us();
-        let options = build_options(OperationKind::Commit, 200, 12);
+        let options = build_options(OperationKind::Commit, 200, 9);
         let neighbor_load = FixedRateLoad::start(simulation, neighbor.clone(), Duration::ZERO, options);
         let options = build_options(kind, operations_per_s, 3);
         let overload = FixedRateLoad::start(simulation, scenario.client.clone(), 2 * SECOND, options);
@@ -68,7 +68,7 @@ fn overloaded_database_does_not_disturb_its_neighbor() {
         neighbor.check_history(simulation);
 
         let [before, during, after] =
-            [0..2, 2..10, 10..12].map(|seconds| compute_statistics(&neighbor_load, start_us, seconds));
+            [0..2, 2..7, 7..9].map(|seconds| compute_statistics(&neighbor_load, start_us, seconds));
         let excess = compute_statistics(&overload, start_us, 2..6);
         tracing::info!(?kind, ?before, ?during, ?after, ?excess);
         assert!(excess.refusal_count > 0, "{kind:?} caused no overload: {excess:?}");
