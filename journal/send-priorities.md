@@ -19,6 +19,9 @@ to its followers, ten successive commits took 295 ms on average. They now take l
 
 The urgent connection, its flag in the replicas' header and its timers are deleted.
 
+Three nodes and their clients on one loopback interface, capped at 400 Mbit/s, were offered 500 commits/s of 64 KiB for 12 s. Neither this design
+nor the previous one had an election (one run each, on a loaded machine). They completed 86/s in a debug build and 105/s in a release build.
+
 ## What remains
 
 - The receiver's socket buffer is first in, first out. Limiting it would switch off the kernel's tuning. A slow reader is left to the

@@ -23,6 +23,8 @@ All figures are in virtual time, on cores 10 times slower than nominal.
 
 - **A retry storm that did not end.** Scans with a timeout of 100 ms and no backoff kept the goodput near 1% after their cause was gone.
   Expiry capped the backlog, so it did not grow, and the scheduler saw no overload. Expiry now counts as growth.
+- **Jobs displace the event loop.** With 8 scan jobs of one database on one core, its neighbor's p99 was 468 ms. An earlier version of the model,
+  with one job thread, gave about 50 ms.
 - **Refusals are not free.** 70,000 callers that each retried a single cancellation about every 200 ms, ignoring credits, did not finish in 120 s.
   Our estimate is that the refusals alone need 3.5 cores of each gateway. The scenarios therefore check their histories at nominal speed.
 - **A check that was too narrow.** It allowed a fast clock to advance the commit time by 2 s, although the documented limit is 2.6 s. A paused leader
