@@ -140,6 +140,24 @@ fn router_time_does_not_decrease_for_a_thread_that_waited_for_the_lock() {
 }
 
 #[test]
+fn requests_with_unordered_submission_times_all_get_results() {
+    let (core, mut outputs) = (create_core(), Outputs::default());
+    let route = Route { shard: ShardId::new(RegionId(1), 1), database: DatabaseId::FIRST_TENANT };
+    let sink = Arc::new(UnusedSink) as _;
+    let commit = Operation::new_commit("id".parse().unwrap(), Bundle::default());
+    // The times alternate between two rounds of the router's request window.
+    for (tag, monotonic_us) in (0..).zip([1_000_000, 999_999, 1_000_001]) {
+        let submissions = vec![Submission { tag, request: ShardRequest::new(route, &commit) }];
+        let now = Now { monotonic_us, wall_ms: 0 };
+        core.submit_requests(now, submissions, Duration::from_secs(1), &sink, &mut outputs);
+    }
+    core.handle_router_timeout(Now { monotonic_us: 3_000_000, wall_ms: 0 }, &mut outputs);
+    let mut tags = Vec::from_iter(list_failures(outputs).into_iter().map(|(tag, _)| tag));
+    tags.sort_unstable();
+    assert_eq!(tags, [0, 1, 2]);
+}
+
+#[test]
 fn requests_and_replies_of_the_catalog_precede_those_of_tenants() {
     let tenant_shard = ShardId::new(RegionId(0), 1);
     for (shard, expected) in

@@ -25,10 +25,13 @@ const MAX_JOB_THREAD_COUNT: usize = 64;
 /// The file descriptors that client connections cannot take.
 const RESERVED_FILE_COUNT: u64 = 3072;
 
-/// Runs the node that the file at `config_path` configures, and ends the process after SIGINT or SIGTERM.
+/// Runs the node that the file at `config_path` configures, and ends the process after SIGINT, SIGTERM or a panic.
 /// It returns only if the node cannot start. `release_freed_memory` makes the allocator return its free memory to the
 /// operating system.
 pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infallible> {
+    if cfg!(panic = "unwind") {
+        install_panic_hook();
+    }
     let config = NodeConfig::load_file(config_path)?;
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
@@ -44,6 +47,16 @@ pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infall
     runtime.shutdown_background();
     result?;
     exit_process(0)
+}
+
+/// Makes a panic end the process, as `panic = "abort"` does. Tokio would otherwise end only the task, and the node would
+/// keep accepting requests that its shard loop or its router timer no longer answers.
+fn install_panic_hook() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        exit_process(1)
+    }));
 }
 
 async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memory: fn()) -> Result<()> {
@@ -129,4 +142,28 @@ fn spawn_task<F: Future<Output = ()> + Send + 'static>(
     build_task: impl FnOnce(Arc<Node>) -> F,
 ) {
     tokio::spawn(build_task(node.clone()));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::{env, thread};
+
+    use super::*;
+
+    #[test]
+    fn panic_of_one_thread_ends_the_process() {
+        const CHILD_VARIABLE: &str = "KUROSHIO_TEST_IS_CHILD";
+        if env::var_os(CHILD_VARIABLE).is_some() {
+            // The hook outlives a failed start. Without it, this process passes the test and exits with 0.
+            run_node(Path::new("absent.toml"), || {}).unwrap_err();
+            thread::spawn(|| panic!("injected panic")).join().unwrap_err();
+            return;
+        }
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["--nocapture", "panic_of_one_thread_ends_the_process"]).env(CHILD_VARIABLE, "1");
+        let output = command.output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("injected panic"), "{output:?}");
+    }
 }

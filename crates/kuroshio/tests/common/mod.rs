@@ -69,7 +69,8 @@ pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
-/// A running `kuroshio dev`. Dropping it stops every node, and prints their logs if the test failed.
+/// A running `kuroshio dev`. Dropping it stops every node, prints their logs if the test failed, and fails the test if
+/// a node panicked.
 pub struct TestCluster {
     pub file: ClusterFile,
     pub http: reqwest::Client,
@@ -249,5 +250,20 @@ impl Drop for TestCluster {
             eprintln!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(30)..].join("\n"));
         }
         self.stop_processes();
+        // The other replicas hide the end of one node from most tests.
+        let mut panicked_nodes = Vec::new();
+        for ClusterNode { name, .. } in &self.file.nodes {
+            let log = std::fs::read_to_string(self.get_log_path(name)).unwrap_or_default();
+            let lines: Vec<_> =
+                log.lines().skip_while(|line| !line.contains(" panicked at ")).take(40).collect();
+            if !lines.is_empty() {
+                eprintln!("--- the first panic of {name}\n{}", lines.join("\n"));
+                panicked_nodes.push(name);
+            }
+        }
+        assert!(
+            panicked_nodes.is_empty() || std::thread::panicking(),
+            "the nodes {panicked_nodes:?} panicked"
+        );
     }
 }
