@@ -27,3 +27,10 @@ Only the last was built, so the others have reasons and no figures.
 - A removed replica leaves the shard table only after its last records are in the log's queue. Otherwise a successor could write before them.
 
 The fixed seeds and all scenarios passed on the shared core at the first attempt: the drift had hidden no fault that they reach.
+
+## What failed
+
+The old wiring read the clock under the router's lock. The core takes the time as a parameter, so a thread that had waited for the lock
+passed an earlier time than its predecessor, and a difference underflowed. No host with one thread can show that; a review and a run of
+`kuroshio verify` on a loaded machine both found it. In a debug build the panic ended only one shard's task, whose last report said that it
+was ready. A router's time now never decreases, and a panic ends the node in every build.
