@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use kuroshio_control::DatabaseSample;
 use kuroshio_pipeline::DatabaseLoad;
+use kuroshio_placement::DatabaseSample;
 use kuroshio_proto::{IncomingRequest, Now, ReplyAddress};
 use kuroshio_replica::{Replica, ReplicaOutput};
 use kuroshio_storage::{LogRecord, StorageError};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_control::{Catalog, ReplicaAction, ShardState, Topology};
+use kuroshio_catalog::{Catalog, ReplicaAction, ShardState, Topology};
 use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{Replica, ReplicaConfig, Timing, should_open_replica};
 use kuroshio_storage::{RecoveredShard, StorageError};

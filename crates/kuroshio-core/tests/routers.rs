@@ -4,7 +4,7 @@ use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_control::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
+use kuroshio_catalog::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
 use kuroshio_core::*;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::*;

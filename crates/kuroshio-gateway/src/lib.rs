@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use axum::http::HeaderName;
 use kuroshio_budget::ByteBudget;
-use kuroshio_control::Catalog;
+use kuroshio_catalog::Catalog;
 use kuroshio_routing::ClusterClient;
 use tokio::net::TcpListener;
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use kuroshio_control::DatabaseSample;
+use kuroshio_placement::DatabaseSample;
 use kuroshio_proto::RegionId;
 use kuroshio_replica::{Job, JobKind, JobResult};
 use parking_lot::Mutex;

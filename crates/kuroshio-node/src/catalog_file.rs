@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use bytes::{Buf, BufMut, Bytes};
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, FutureExt};
-use kuroshio_control::ControlStorage;
+use kuroshio_catalog::ControlStorage;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A [`ControlStorage`] in one file. Writes run on a thread of their own, so they never block an event loop.

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_control::PlacementConfig;
 use kuroshio_gateway::KvWritePolicy;
+use kuroshio_placement::PlacementConfig;
 use kuroshio_routing::RouterConfig;
 use kuroshio_transport::{Emulation, RedundancyConfig};
 use serde::{Deserialize, Serialize};

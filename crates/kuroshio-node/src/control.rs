@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{self, BoxFuture};
-use kuroshio_control::{NodeSample, PlacementHost, ShardSample};
 use kuroshio_core::{ShardInput, TopologyView, sample_databases};
+use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
 use kuroshio_proto::ShardId;
 use kuroshio_replica::Role;
 use tokio::sync::oneshot;

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use kuroshio_control::ClusterSpec;
+use kuroshio_catalog::ClusterSpec;
 use kuroshio_transport::NodeCredentials;
 use parking_lot::{Mutex, RwLock};
 use rustls::crypto::CryptoProvider;

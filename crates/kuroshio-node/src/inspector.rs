@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use kuroshio_control::{DeficitReport, Topology};
+use kuroshio_catalog::{DeficitReport, Topology};
 use kuroshio_gateway::NodeInspector;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::{ReplicaStatus, Role};

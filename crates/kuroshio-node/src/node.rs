@@ -6,9 +6,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 
 use anyhow::{Context, Result};
-use kuroshio_control::{Catalog, ClusterSpec, MoveConfig, MoveDriver, Topology};
+use kuroshio_catalog::{Catalog, ClusterSpec, Topology};
 use kuroshio_core::{CoreConfig, NodeCore};
 use kuroshio_gateway::GatewayMemory;
+use kuroshio_moves::{MoveConfig, MoveDriver};
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 use kuroshio_replica::Replica;

@@ -96,7 +96,13 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     spawn_task(&node, |node| async move { node.run_router_timer().await });
     spawn_task(&node, |node| async move { node.get_catalog().run_replication().await });
     spawn_task(&node, |node| async move {
-        node.get_catalog().run_placement(node.id, node.config.placement.clone(), node.clone()).await
+        kuroshio_placement::run_placement(
+            node.get_catalog(),
+            node.id,
+            node.config.placement.clone(),
+            node.clone(),
+        )
+        .await
     });
     spawn_task(&node, |node| async move { node.follow_topology().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });

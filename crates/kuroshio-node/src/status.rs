@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_control::{
+use kuroshio_catalog::{
     DeficitReport, RegionSpec, describe_domain_deficits, describe_region_limit, get_control_shard,
 };
 use kuroshio_proto::{RegionId, ShardId};

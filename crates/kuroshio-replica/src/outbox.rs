@@ -57,7 +57,7 @@ pub enum ReplicaOutput {
         /// The nodes of the voters and learners.
         members: Vec<NodeId>,
     },
-    /// Starts a task on this node that drives a move (`MoveDriver::drive_move` of `kuroshio-control`).
+    /// Starts a task on this node that drives a move (`MoveDriver::drive_move` of `kuroshio-moves`).
     DriveMove(MoveAssignment),
     /// The replica is no member and holds no data. The host drops it.
     Removed,

@@ -4,10 +4,10 @@
 use std::num::NonZeroU8;
 use std::time::Duration;
 
-use kuroshio_control::{
-    ClusterSpec, MoveConfig, NodeSpec, PlacementConfig, RegionSpec, ShardSpec, Survive, TokenHash,
-};
+use kuroshio_catalog::{ClusterSpec, NodeSpec, RegionSpec, ShardSpec, Survive, TokenHash};
+use kuroshio_moves::MoveConfig;
 use kuroshio_pipeline::PipelineConfig;
+use kuroshio_placement::PlacementConfig;
 use kuroshio_proto::{DiskId, NodeId, RegionId, ShardId};
 use kuroshio_replica::ReplicaConfig;
 use kuroshio_routing::RouterConfig;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kuroshio_control::{ClusterSpec, Topology};
+use kuroshio_catalog::{ClusterSpec, Topology};
 use kuroshio_proto::{NodeId, ShardId};
 use rand::{Rng, SeedableRng};
 

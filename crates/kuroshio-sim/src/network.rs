@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kuroshio_control::RegionSpec;
+use kuroshio_catalog::RegionSpec;
 use kuroshio_core::LinkState;
 use kuroshio_proto::NodeId;
 use kuroshio_replica::MessagePriority;

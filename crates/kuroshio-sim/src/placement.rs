@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_checker::Summary;
-use kuroshio_control::{
-    Catalog, ClusterSpec, DatabaseDefinition, DomainDeficit, MembershipChange, NodeDefinition,
-    PlacementConfig, RegionSpec, ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
+use kuroshio_catalog::{
+    Catalog, ClusterSpec, DatabaseDefinition, DomainDeficit, MembershipChange, NodeDefinition, RegionSpec,
+    ShardPurpose, ShardRecord, ShardState, Survive, Topology, get_control_shard,
 };
+use kuroshio_checker::Summary;
+use kuroshio_placement::PlacementConfig;
 use kuroshio_proto::{DiskId, NodeId, RegionId, RequestError, Route, ShardId};
 use rand::Rng;
 

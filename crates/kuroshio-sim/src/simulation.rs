@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kuroshio_control::Catalog;
+use kuroshio_catalog::Catalog;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::{ReplicaMetrics, ReplicaStatus, Role};
 use kuroshio_storage::StateStore;

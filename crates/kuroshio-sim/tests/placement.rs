@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use kuroshio_control::{
-    DatabaseDefinition, MembershipChange, PlacementConfig, ShardState, Survive, get_control_shard,
-};
+use kuroshio_catalog::{DatabaseDefinition, MembershipChange, ShardState, Survive, get_control_shard};
+use kuroshio_placement::PlacementConfig;
 use kuroshio_proto::{NodeId, RegionId, ShardId};
 use kuroshio_sim::{
     LinkFault, Load, LoadOptions, RarePath, Simulation, SimulationConfig, build_fast_placement, enable_trace,

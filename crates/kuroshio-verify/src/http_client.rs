@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kuroshio_catalog::Topology;
 use kuroshio_client::ClusterFile;
-use kuroshio_control::Topology;
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, Operation, OperationResult, Response, Unknown, UnknownReason,

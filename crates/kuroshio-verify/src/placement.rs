@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kuroshio_control::{ShardPurpose, ShardRecord, Topology};
+use kuroshio_catalog::{ShardPurpose, ShardRecord, Topology};
 
 use crate::run::Run;
 

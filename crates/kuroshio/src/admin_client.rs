@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{StreamExt, stream};
+use kuroshio_catalog::RegionSpec;
 use kuroshio_client::{ClusterFile, ClusterNode};
-use kuroshio_control::RegionSpec;
 use kuroshio_node::{ClusterStatus, NodeAnswer, NodeStatus};
 use reqwest::{Certificate, ClientBuilder, RequestBuilder};
 use serde::Deserialize;

@@ -13,8 +13,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use kuroshio_catalog::{ClusterSpec, NodeSpec, RegionSpec, TokenHash, Topology};
 use kuroshio_client::{ClusterFile, ClusterNode, is_remote_plaintext_url};
-use kuroshio_control::{ClusterSpec, NodeSpec, RegionSpec, TokenHash, Topology};
 use kuroshio_node::files::{read_text_file, read_versioned_file, write_private_file, write_versioned_file};
 use kuroshio_node::{DataDirectory, DiskOwner, NodeConfig, compute_credentials_digest};
 use kuroshio_transport::ClusterAuthority;

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_control::{NodeSpec, describe_region_limit};
+use kuroshio_catalog::{NodeSpec, describe_region_limit};
 use kuroshio_node::files::{read_text_file, read_toml_file, write_json_file, write_private_file};
 use kuroshio_proto::{DiskId, NodeId, RegionId};
 use serde::Deserialize;

@@ -1,7 +1,7 @@
 //! Region names with the round-trip times between them, in the form of `regions.toml`.
 
 use anyhow::{Result, ensure};
-use kuroshio_control::RegionSpec;
+use kuroshio_catalog::RegionSpec;
 use serde::Deserialize;
 
 #[derive(Deserialize)]

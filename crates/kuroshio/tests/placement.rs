@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use common::{PROGRAM, TestCluster, expect_commit, reserve_base_port, wait_until};
+use kuroshio_catalog::{ShardPurpose, ShardState, Survive, Topology};
 use kuroshio_client::{
     Bundle, BundleBuilder, ClusterFile, CommitOutcome, Database, DatabaseDefinition, Mutation,
     MutationResult, ReadRequest, Value, key,
 };
-use kuroshio_control::{ShardPurpose, ShardState, Survive, Topology};
 use kuroshio_node::NodeStatus;
 use kuroshio_proto::{RegionId, ShardId};
 use serde_json::json;

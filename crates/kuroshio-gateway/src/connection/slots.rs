@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use axum::http::Extensions;
 use futures::future::{AbortHandle, Abortable};
-use kuroshio_control::Grant;
+use kuroshio_catalog::Grant;
 use parking_lot::Mutex;
 
 /// One in this many connections is never protected, so that a new connection has time to authenticate.

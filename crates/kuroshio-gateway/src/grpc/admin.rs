@@ -1,7 +1,7 @@
 //! Conversions between the administrative messages and the catalog's types. They are not in `kuroshio-grpc`
 //! because the SDK, which shares that crate, does not depend on the control plane.
 
-use kuroshio_control::{
+use kuroshio_catalog::{
     Access, Catalog, DatabaseDefinition, DatabaseDescription, DatabaseRecord, IssuedToken, SettingsUpdate,
     Survive, TokenDefinition, TokenRecord,
 };

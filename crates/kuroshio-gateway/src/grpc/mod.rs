@@ -11,7 +11,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::middleware::{Next, from_fn_with_state};
 use futures::stream::{self, StreamExt};
-use kuroshio_control::Access;
+use kuroshio_catalog::Access;
 use kuroshio_grpc::{
     DatabaseOperation, Kuroshio, KuroshioServer, MAX_REQUEST_MESSAGE_BYTES, RequestBatch, convert_to_status,
     v1,

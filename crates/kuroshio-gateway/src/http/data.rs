@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
-use kuroshio_control::Access;
+use kuroshio_catalog::Access;
 use kuroshio_json::{CommitRequest, Element, FromJson, ReadReply, format_json};
 use kuroshio_proto::{FencedRoute, InvalidRequest, Operation, ReadRequest, RequestId};
 

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use kuroshio_control::{DatabaseDefinition, MAX_BULK_DATABASE_COUNT, SettingsUpdate, Survive};
+use kuroshio_catalog::{DatabaseDefinition, MAX_BULK_DATABASE_COUNT, SettingsUpdate, Survive};
 use kuroshio_json::{Element, FromJson, Object, ObjectWriter, write_array, write_object};
 use kuroshio_proto::{DatabaseSettings, InvalidRequest};
 use serde::Deserialize;

@@ -18,7 +18,7 @@ use axum::http::{Method, Uri};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
-use kuroshio_control::Access;
+use kuroshio_catalog::Access;
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::{Unknown, UnknownReason};
 

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use kuroshio_control::{Access, IssuedToken, MAX_TOKEN_SCOPE_COUNT, TokenDefinition, TokenRecord};
+use kuroshio_catalog::{Access, IssuedToken, MAX_TOKEN_SCOPE_COUNT, TokenDefinition, TokenRecord};
 use kuroshio_json::{Element, ErrorReply, FromJson, ObjectWriter, parse_json, write_array, write_object};
 use kuroshio_proto::InvalidRequest;
 

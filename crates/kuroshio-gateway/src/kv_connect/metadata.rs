@@ -11,7 +11,7 @@ use axum::extract::{Path, State};
 use axum::http::{Extensions, HeaderMap};
 use chrono::DateTime;
 use denokv_proto::{DatabaseMetadata, EndpointInfo, MetadataExchangeRequest};
-use kuroshio_control::Access;
+use kuroshio_catalog::Access;
 use kuroshio_proto::InvalidRequest;
 
 use super::KvError;

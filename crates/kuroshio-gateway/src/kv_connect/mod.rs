@@ -22,7 +22,7 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use denokv_proto::datapath::{KvEntry, ValueEncoding};
-use kuroshio_control::{Access, AuthorizedDatabase};
+use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_json::ErrorReply;
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_MUTATION_COUNT};
 use kuroshio_proto::{Consistency, Entry, InvalidRequest, RequestError, Value};

@@ -7,7 +7,7 @@ use axum::response::Response;
 use denokv_proto::datapath::{
     ReadRange, ReadRangeOutput, SnapshotRead, SnapshotReadOutput, SnapshotReadStatus,
 };
-use kuroshio_control::Access;
+use kuroshio_catalog::Access;
 use kuroshio_proto::{Consistency, InvalidRequest, Key, KeyRange, RangeRead, ReadRequest};
 use prost::Message;
 

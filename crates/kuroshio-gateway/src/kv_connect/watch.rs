@@ -18,7 +18,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use denokv_proto::datapath::{KvEntry, SnapshotReadStatus, Watch, WatchKeyOutput, WatchOutput};
 use futures::{StreamExt, stream};
-use kuroshio_control::{Access, AuthorizedDatabase};
+use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_proto::{Entry, FeedEvent, InvalidRequest, Key, ReadRequest, RequestError};
 use prost::Message;
 use tokio::time::Instant;

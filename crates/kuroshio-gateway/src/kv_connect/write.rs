@@ -22,7 +22,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use denokv_proto::datapath::{AtomicWrite, AtomicWriteOutput, AtomicWriteStatus};
 use futures::stream;
-use kuroshio_control::{Access, AuthorizedDatabase};
+use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
 };

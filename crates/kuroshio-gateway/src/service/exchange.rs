@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
-use kuroshio_control::Access;
+use kuroshio_catalog::Access;
 use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
 use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kuroshio_budget::{ByteBudget, Reservation};
-use kuroshio_control::{AuthorizedDatabase, Incarnation};
+use kuroshio_catalog::{AuthorizedDatabase, Incarnation};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, FeedEvent, FencedRoute};
 use parking_lot::Mutex;

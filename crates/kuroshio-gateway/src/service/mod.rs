@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
-use kuroshio_control::{Access, AuthorizedDatabase, Catalog, Grant};
+use kuroshio_catalog::{Access, AuthorizedDatabase, Catalog, Grant};
 use kuroshio_proto::{
     Bundle, FencedRoute, Operation, Outcome, RequestError, RequestId, Response, Unknown, UnknownReason,
 };

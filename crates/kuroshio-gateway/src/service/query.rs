@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_budget::Reservation;
-use kuroshio_control::AuthorizedDatabase;
+use kuroshio_catalog::AuthorizedDatabase;
 use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, FencedRoute, Operation, OperationResult, ReadRequest, ReadResponse,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{Extensions, HeaderMap};
-use kuroshio_control::{Access, AuthorizedDatabase, DatabaseRecord, Grant};
+use kuroshio_catalog::{Access, AuthorizedDatabase, DatabaseRecord, Grant};
 use kuroshio_proto::{Unknown, UnknownReason};
 
 use super::Service;

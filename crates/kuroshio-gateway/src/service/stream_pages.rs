@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use kuroshio_budget::{ByteBudget, Reservation};
-use kuroshio_control::AuthorizedDatabase;
+use kuroshio_catalog::AuthorizedDatabase;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, Operation, RequestError, Response};
 

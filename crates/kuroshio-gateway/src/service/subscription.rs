@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_control::Access;
+use kuroshio_catalog::Access;
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, RequestError};
 use tokio::sync::watch;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use kuroshio_control::{
+use kuroshio_catalog::{
     Catalog, ClusterSpec, DatabaseDefinition, MemoryControlStorage, NodeSpec, RegionSpec,
 };
 use kuroshio_gateway::{GatewayContext, GatewayLimits, KvWritePolicy, NodeInspector, serve_clients};

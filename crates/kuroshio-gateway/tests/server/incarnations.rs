@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use kuroshio_catalog::{Catalog, DatabaseDefinition, MemoryControlStorage};
 use kuroshio_client::{BundleBuilder, Client, ClientConfig, generate_request_id, key};
-use kuroshio_control::{Catalog, DatabaseDefinition, MemoryControlStorage};
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_grpc::v1::{self, stream_request::Operation};
 use kuroshio_proto::UnknownReason;

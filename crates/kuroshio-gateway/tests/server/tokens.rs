@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kuroshio_control::{Catalog, MemoryControlStorage};
+use kuroshio_catalog::{Catalog, MemoryControlStorage};
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_proto::UnknownReason;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_control::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
+use kuroshio_catalog::{ShardPurpose, ShardRecord, ShardState, Survive, Topology};
 use kuroshio_core::*;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::*;

@@ -17,7 +17,7 @@ mod shard;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_control::{ClusterSpec, ShardRecord, ShardState};
+use kuroshio_catalog::{ClusterSpec, ShardRecord, ShardState};
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 
 pub(crate) use self::log::LogAudit;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_control::{ControlStorage, MemoryControlStorage};
+use kuroshio_catalog::{ControlStorage, MemoryControlStorage};
 use kuroshio_proto::DiskId;
 use kuroshio_storage::{
     FileSystemImage, MemoryFileSystem, MemoryStore, MemoryStoreImage, MemoryStoreOptions, ScanLimits,

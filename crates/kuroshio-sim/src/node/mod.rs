@@ -12,7 +12,7 @@ mod work;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kuroshio_control::NodeSpec;
+use kuroshio_catalog::NodeSpec;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 use kuroshio_storage::StorageError;
 use parking_lot::Mutex;

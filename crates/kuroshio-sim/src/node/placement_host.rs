@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, FutureExt};
-use kuroshio_control::{NodeSample, PlacementHost};
+use kuroshio_placement::{NodeSample, PlacementHost};
 use kuroshio_proto::ShardId;
 use parking_lot::Mutex;
 

@@ -7,12 +7,14 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
-use kuroshio_control::{Catalog, MoveDriver, NodeSample, ReplicaAction, ShardRecord, ShardSample};
+use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
 use kuroshio_core::{
     CoreConfig, NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput, ShardOpening, TopologyView,
     sample_databases,
 };
+use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
+use kuroshio_placement::{NodeSample, ShardSample};
 use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Role, Timing};
 use kuroshio_routing::ClusterClient;
@@ -563,7 +565,8 @@ impl Process {
         environment.executor.spawn_task(Some(id.node), follow_topology.boxed_local());
         if let Some(config) = environment.config.placement.clone() {
             let (catalog, host) = (catalog.clone(), self.placement_host.clone());
-            let placement = async move { catalog.run_placement(id.node, config, host).await };
+            let placement =
+                async move { kuroshio_placement::run_placement(&catalog, id.node, config, host).await };
             environment.executor.spawn_task(Some(id.node), placement.boxed_local());
         }
         environment

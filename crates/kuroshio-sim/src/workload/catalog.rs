@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_control::{Catalog, DatabaseDefinition};
+use kuroshio_catalog::{Catalog, DatabaseDefinition};
 use kuroshio_proto::{NodeId, Operation, Route, ShardId, UnknownReason};
 use rand::Rng;
 

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kuroshio_control::{
+use kuroshio_catalog::{
     Access, AuthorizedDatabase, Catalog, DatabaseDefinition, DatabaseScope, TokenDefinition,
 };
 use kuroshio_proto::{

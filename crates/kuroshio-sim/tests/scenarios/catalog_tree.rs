@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future;
-use kuroshio_control::{Access, DatabaseDefinition, DatabaseScope, IssuedToken, TokenDefinition};
+use kuroshio_catalog::{Access, DatabaseDefinition, DatabaseScope, IssuedToken, TokenDefinition};
 use kuroshio_proto::{DatabaseId, NodeId, RegionId, RequestError, UnknownReason};
 use kuroshio_sim::{LinkFault, Simulation, SimulationConfig};
 

@@ -1,6 +1,6 @@
 //! Moves under load, with a fault at every step, and with delayed copies of their messages.
 
-use kuroshio_control::DatabaseDefinition;
+use kuroshio_catalog::DatabaseDefinition;
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, RarePath, Simulation, SimulationConfig};
 

@@ -4,7 +4,7 @@
 //! interrupted command can be repeated, and no two directories ever carry the same disk id.
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_control::{MembershipChange, NodeDefinition};
+use kuroshio_catalog::{MembershipChange, NodeDefinition};
 use kuroshio_node::DataDirectory;
 use kuroshio_node::files::{read_toml_file, write_private_file};
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_control::{MembershipChange, RegionSpec, ShardPurpose, Topology};
+use kuroshio_catalog::{MembershipChange, RegionSpec, ShardPurpose, Topology};
 use kuroshio_proto::NodeId;
 
 use crate::admin_client::block_on;

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use kuroshio_catalog::MembershipChange;
 use kuroshio_client::{Client, DatabaseRecord, Survive};
-use kuroshio_control::MembershipChange;
 
 use super::session::Session;
 

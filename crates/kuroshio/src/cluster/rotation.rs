@@ -4,7 +4,7 @@
 //! them and sends SIGHUP. A step that relies on the previous one first checks that every node has loaded it.
 
 use anyhow::{Result, ensure};
-use kuroshio_control::Topology;
+use kuroshio_catalog::Topology;
 
 use super::session::Session;
 use crate::admin_client::AdminClient;

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use kuroshio_catalog::{MembershipChange, Topology};
 use kuroshio_client::ClusterFile;
-use kuroshio_control::{MembershipChange, Topology};
 use kuroshio_node::files::write_json_file;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;

@@ -8,8 +8,8 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use kuroshio_catalog::{NodeSpec, RegionSpec};
 use kuroshio_client::{ClusterFile, ClusterNode};
-use kuroshio_control::{NodeSpec, RegionSpec};
 use kuroshio_node::MIN_MEMORY_MIB;
 use kuroshio_node::files::{read_toml_file, write_private_file};
 use kuroshio_proto::{DiskId, NodeId, RegionId};

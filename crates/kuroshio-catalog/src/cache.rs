@@ -1,0 +1,336 @@
+//! A node's copy of the catalog in memory.
+//!
+//! The change feed moves the copy from one exact state of the catalog to a later one. Strong reads and this
+//! node's own writes can be ahead of the feed, and the feed must not undo them:
+//! - A database record is never removed and carries an increasing version, so the higher version wins.
+//! - A token with a later change is suspended until the feed reaches that change. So a token is never newer than the
+//!   database records beside it, and cannot reach a database that was deleted before the token was issued.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use dashmap::DashMap;
+use futures::channel::mpsc;
+use kuroshio_proto::{DatabaseId, Key};
+use parking_lot::{Mutex, RwLock};
+
+use crate::record::{CatalogUpdate, Record, RecordChange, Table};
+use crate::{DatabaseRecord, TokenRecord, Topology};
+
+pub(crate) struct CatalogCache {
+    /// Includes tombstones. Its iteration order is random, so every iteration sorts its result.
+    databases: DashMap<Box<str>, Arc<DatabaseRecord>, foldhash::fast::RandomState>,
+    state: RwLock<CacheState>,
+    token_revision: AtomicU64,
+    topology_subscribers: Mutex<Vec<mpsc::Sender<()>>>,
+}
+
+struct CacheState {
+    /// The sequence number of `records`, or `None` before the first snapshot.
+    sequence: Option<u64>,
+    /// Every record except those of databases.
+    records: BTreeMap<Key, Record>,
+    /// The tokens that are known to change after `sequence`, each with the number of that change.
+    suspended_tokens: BTreeMap<Key, u64>,
+    /// The revisions of the database records that are pending at `sequence`.
+    pending_revisions: BTreeMap<String, u64>,
+    /// The database records with an unfinished move at `sequence`.
+    moving_databases: BTreeMap<DatabaseId, Arc<DatabaseRecord>>,
+    topology: Arc<Topology>,
+}
+
+impl CatalogCache {
+    /// Creates an empty copy that reports `founding_topology` until the first snapshot.
+    pub(crate) fn new(founding_topology: Topology) -> Self {
+        Self {
+            databases: DashMap::default(),
+            state: RwLock::new(CacheState {
+                sequence: None,
+                records: BTreeMap::new(),
+                suspended_tokens: BTreeMap::new(),
+                pending_revisions: BTreeMap::new(),
+                moving_databases: BTreeMap::new(),
+                topology: Arc::new(founding_topology),
+            }),
+            token_revision: AtomicU64::new(0),
+            topology_subscribers: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn get_sequence(&self) -> Option<u64> {
+        self.state.read().sequence
+    }
+
+    pub(crate) fn get_visible_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
+        self.databases.get(name).filter(|record| record.state.is_visible()).map(|record| record.clone())
+    }
+
+    pub(crate) fn find_database_names(&self, ids: &[DatabaseId]) -> BTreeMap<DatabaseId, String> {
+        let records = self.databases.iter().filter(|record| ids.contains(&record.route.database));
+        records.take(ids.len()).map(|record| (record.route.database, record.name.clone())).collect()
+    }
+
+    /// Calls `visit` for every database and tombstone, in random order.
+    pub(crate) fn visit_databases(&self, mut visit: impl FnMut(&Arc<DatabaseRecord>)) {
+        self.databases.iter().for_each(|record| visit(&record));
+    }
+
+    /// Stores `record` unless a later version of it is known.
+    pub(crate) fn merge_database(&self, record: &Arc<DatabaseRecord>) {
+        let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(|| record.clone());
+        if current.get_version() < record.get_version() {
+            *current = record.clone();
+        }
+    }
+
+    pub(crate) fn get_pending_revisions(&self) -> BTreeMap<String, u64> {
+        self.state.read().pending_revisions.clone()
+    }
+
+    pub(crate) fn get_moving_database(&self, id: DatabaseId) -> Option<Arc<DatabaseRecord>> {
+        self.state.read().moving_databases.get(&id).cloned()
+    }
+
+    pub(crate) fn list_moving_names(&self) -> Vec<String> {
+        self.state.read().moving_databases.values().map(|record| record.name.clone()).collect()
+    }
+
+    pub(crate) fn get_token(&self, id: &str) -> Option<Arc<TokenRecord>> {
+        let key = Table::Token.build_key(id);
+        let state = self.state.read();
+        state.records.get(&key).filter(|_| !state.suspended_tokens.contains_key(&key))?.clone().into_token()
+    }
+
+    /// Hides the token until the copy has reached its change at `sequence`.
+    pub(crate) fn suspend_token(&self, id: &str, sequence: u64) {
+        let key = Table::Token.build_key(id);
+        let mut state = self.state.write();
+        if state.suspended_tokens.get(&key).copied().or(state.sequence) < Some(sequence) {
+            state.suspended_tokens.insert(key, sequence);
+            self.advance_token_revision();
+        }
+    }
+
+    pub(crate) fn advance_token_revision(&self) {
+        self.token_revision.fetch_add(1, Ordering::Release);
+    }
+
+    pub(crate) fn get_token_revision(&self) -> u64 {
+        self.token_revision.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn get_topology(&self) -> Arc<Topology> {
+        self.state.read().topology.clone()
+    }
+
+    /// Returns a channel that holds one notification whenever the topology has changed since the last one. The first
+    /// copy counts as a change.
+    pub(crate) fn subscribe_topology_changes(&self) -> mpsc::Receiver<()> {
+        let (sender, receiver) = mpsc::channel(0);
+        self.topology_subscribers.lock().push(sender);
+        receiver
+    }
+
+    pub(crate) fn apply_update(&self, update: CatalogUpdate) {
+        // Databases are merged before the lock is taken, so that a large update does not delay authentication.
+        for change in &update.changes {
+            if let RecordChange::Put(Record::Database(record)) = change {
+                self.merge_database(record);
+            }
+        }
+
+        let mut state = self.state.write();
+        let (mut has_token_change, mut has_topology_change) = (update.is_snapshot, update.is_snapshot);
+        if update.is_snapshot {
+            state.records.clear();
+            state.pending_revisions.clear();
+            state.moving_databases.clear();
+        }
+        for change in update.changes {
+            let key = match change {
+                RecordChange::Put(Record::Database(record)) => {
+                    if record.move_target.is_some() {
+                        state.moving_databases.insert(record.route.database, record.clone());
+                    } else {
+                        state.moving_databases.remove(&record.route.database);
+                    }
+                    if record.state.is_pending() {
+                        state.pending_revisions.insert(record.name.clone(), record.revision);
+                    } else {
+                        state.pending_revisions.remove(&record.name);
+                    }
+                    continue;
+                }
+                RecordChange::Put(record) => {
+                    let key = record.build_key();
+                    state.records.insert(key.clone(), record);
+                    key
+                }
+                RecordChange::Remove(key) => {
+                    state.records.remove(&key);
+                    key
+                }
+            };
+            let is_token = Table::Token.get_range().contains_key(&key);
+            has_token_change |= is_token;
+            has_topology_change |= !is_token;
+        }
+        let is_first_update = state.sequence.replace(update.sequence).is_none();
+        state.suspended_tokens.retain(|_, sequence| *sequence > update.sequence);
+
+        if has_token_change {
+            self.advance_token_revision();
+        }
+        if has_topology_change {
+            let topology = Topology::from_records(state.records.values());
+            if is_first_update || topology != *state.topology {
+                state.topology = Arc::new(topology);
+                self.topology_subscribers
+                    .lock()
+                    .retain_mut(|sender| !sender.try_send(()).is_err_and(|error| error.is_disconnected()));
+            }
+        }
+    }
+
+    /// Returns the whole copy as one update in key order, or `None` before the first snapshot.
+    pub(crate) fn export_snapshot(&self) -> Option<CatalogUpdate> {
+        let (sequence, mut records) = {
+            let state = self.state.read();
+            (state.sequence?, state.records.values().cloned().collect::<Vec<_>>())
+        };
+        let mut databases: Vec<_> = self.databases.iter().map(|record| record.clone()).collect();
+        databases.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        let index = records.partition_point(|record| record.build_key() < Table::Database.get_range().start);
+        records.splice(index..index, databases.into_iter().map(Record::Database));
+        let changes = records.into_iter().map(RecordChange::Put).collect();
+        Some(CatalogUpdate { sequence, is_snapshot: true, changes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::{RegionId, codec};
+
+    use super::*;
+    use crate::DatabaseState::{self, *};
+    use crate::RegionSpec;
+    use crate::fixtures::build_record;
+    use crate::token::tests::{TOKEN_ID, issue_token};
+
+    fn apply_changes(cache: &CatalogCache, sequence: u64, changes: Vec<RecordChange>) {
+        cache.apply_update(CatalogUpdate { sequence, is_snapshot: false, changes });
+    }
+
+    fn build_database_change(revision: u64, state: DatabaseState) -> RecordChange {
+        RecordChange::Put(Record::Database(Arc::new(build_record(revision, state))))
+    }
+
+    fn build_token_change(secret_byte: u8) -> RecordChange {
+        RecordChange::Put(Record::Token(issue_token(secret_byte).record))
+    }
+
+    fn build_region_change(index: u16) -> RecordChange {
+        RecordChange::Put(Record::Region(
+            RegionId(index),
+            RegionSpec { name: index.to_string(), rtt_ms: vec![] },
+        ))
+    }
+
+    #[test]
+    fn later_database_version_wins_in_either_order() {
+        let history = [
+            (1, Creating),
+            (1, Active),
+            (2, Updating),
+            (2, Active),
+            (3, Deleting),
+            (3, Deleted),
+            (4, Creating),
+            (4, Active),
+        ];
+        for (read_index, &(read_revision, read_state)) in history.iter().enumerate() {
+            let cache = CatalogCache::new(Topology::default());
+            cache.merge_database(&Arc::new(build_record(read_revision, read_state)));
+            for (feed_index, &(revision, state)) in history.iter().enumerate() {
+                apply_changes(&cache, feed_index as u64, vec![build_database_change(revision, state)]);
+                let (latest_revision, latest_state) = history[read_index.max(feed_index)];
+                let expected = matches!(latest_state, Active | Updating)
+                    .then(|| build_record(latest_revision, latest_state));
+                assert_eq!(cache.get_visible_database("game").as_deref(), expected.as_ref());
+                let expected_pending = matches!(state, Creating | Updating | Deleting).then_some(&revision);
+                assert_eq!(cache.get_pending_revisions().get("game"), expected_pending);
+            }
+        }
+    }
+
+    #[test]
+    fn delayed_feed_or_read_does_not_revive_a_revoked_token() {
+        let cache = CatalogCache::new(Topology::default());
+        cache.suspend_token(TOKEN_ID, 5);
+        cache.suspend_token(TOKEN_ID, 7);
+        apply_changes(&cache, 5, vec![build_token_change(1)]);
+        cache.suspend_token(TOKEN_ID, 5);
+        assert_eq!(cache.get_token(TOKEN_ID), None);
+
+        apply_changes(&cache, 7, vec![RecordChange::Remove(Table::Token.build_key(TOKEN_ID))]);
+        cache.suspend_token(TOKEN_ID, 5);
+        assert_eq!(cache.get_token(TOKEN_ID), None);
+        assert!(cache.state.read().suspended_tokens.is_empty());
+    }
+
+    #[test]
+    fn token_revision_changes_with_tokens_only() {
+        let cache = CatalogCache::new(Topology::default());
+        apply_changes(&cache, 1, vec![build_database_change(1, Active), build_region_change(0)]);
+        assert_eq!(cache.get_token_revision(), 0);
+        cache.suspend_token(TOKEN_ID, 2);
+        assert_eq!(cache.get_token_revision(), 1);
+        apply_changes(&cache, 3, vec![build_token_change(2)]);
+        assert_eq!(cache.get_token_revision(), 2);
+        assert_eq!(cache.get_token(TOKEN_ID), Some(issue_token(2).record));
+    }
+
+    #[test]
+    fn snapshot_removes_tokens_that_it_lacks() {
+        let cache = CatalogCache::new(Topology::default());
+        apply_changes(&cache, 1, vec![build_token_change(1)]);
+        let revision = cache.get_token_revision();
+        cache.apply_update(CatalogUpdate { sequence: 9, is_snapshot: true, changes: vec![] });
+        assert_eq!(cache.get_token(TOKEN_ID), None);
+        assert_ne!(cache.get_token_revision(), revision);
+    }
+
+    #[test]
+    fn exported_snapshot_restores_the_copy() {
+        let cache = CatalogCache::new(Topology::default());
+        assert_eq!(cache.export_snapshot(), None);
+        apply_changes(
+            &cache,
+            4,
+            vec![build_database_change(2, Updating), build_token_change(1), build_region_change(0)],
+        );
+
+        let restored = CatalogCache::new(Topology::default());
+        restored.apply_update(codec::decode(&codec::encode(&cache.export_snapshot().unwrap())).unwrap());
+        assert_eq!(restored.get_sequence(), Some(4));
+        assert_eq!(restored.get_visible_database("game").as_deref(), Some(&build_record(2, Updating)));
+        assert_eq!(restored.get_pending_revisions(), [("game".into(), 2)].into());
+        assert_eq!(restored.get_token(TOKEN_ID), Some(issue_token(1).record));
+        assert_eq!(restored.get_topology().find_region("0"), Some(RegionId(0)));
+    }
+
+    #[test]
+    fn topology_notifications_coalesce() {
+        let cache = CatalogCache::new(Topology::default());
+        let mut changes = cache.subscribe_topology_changes();
+        apply_changes(&cache, 1, vec![build_region_change(0)]);
+        apply_changes(&cache, 2, vec![build_region_change(1)]);
+        assert!(changes.try_recv().is_ok());
+        apply_changes(&cache, 3, vec![build_region_change(1), build_token_change(1)]);
+        assert!(changes.try_recv().is_err());
+        apply_changes(&cache, 4, vec![build_region_change(2)]);
+        assert!(changes.try_recv().is_ok());
+        assert_eq!(cache.get_topology().regions.len(), 3);
+    }
+}

@@ -1,0 +1,534 @@
+//! A node's access to the catalog: lookups from its copy, and the administration of databases.
+//!
+//! A stale copy cannot produce a wrong answer. A name keeps its id forever, and the shard, not the copy, decides
+//! whether that id is deleted, so a stale hit reaches the right shard and gets its current answer. A miss is
+//! never trusted: it causes a strong read.
+
+use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::{
+    DatabaseId, FencedRoute, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response,
+    ShardOperation, Unknown, UnknownReason,
+};
+use kuroshio_routing::ClusterClient;
+use parking_lot::RwLock;
+
+use crate::cache::CatalogCache;
+use crate::catalog_client::{CatalogClient, build_catalog_error};
+use crate::change_finisher::FinishAttempts;
+use crate::coalesced_reader::CoalescedReader;
+use crate::confirmation::ConfirmationQueue;
+use crate::database::PlannedChange;
+use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
+use crate::membership::build_conflict;
+use crate::moves::CONCURRENT_MOVE_COUNT;
+use crate::record::{Record, Table};
+use crate::replication::{EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
+use crate::{
+    ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
+    Grant, MAX_DATABASE_NAME_BYTES, Survive, TokenHash, Topology, validate_database_name,
+};
+
+/// The definitions in one call of [`Catalog::create_databases`].
+pub const MAX_BULK_DATABASE_COUNT: usize = 100_000;
+/// The databases in one page of [`Catalog::list_databases`].
+const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
+/// The time after which a description reports that the shard has no leader.
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
+const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The polls for 10 s, which covers the change from a silent parent to another.
+const REPLICATION_POLL_COUNT: usize = 500;
+
+/// The databases, tokens and topology of the cluster, as one node sees and changes them.
+pub struct Catalog {
+    pub(crate) node: NodeId,
+    pub(crate) spec: Arc<ClusterSpec>,
+    pub(crate) admin_token_hashes: RwLock<[Option<TokenHash>; 2]>,
+    pub(crate) client: CatalogClient,
+    pub(crate) cache: Arc<CatalogCache>,
+    /// Separate from `database_reader`, so that invalid tokens cannot displace lookups of databases.
+    pub(crate) token_reader: CoalescedReader,
+    pub(crate) database_reader: CoalescedReader,
+    pub(crate) finish_attempts: FinishAttempts,
+    pub(crate) lifecycle: Lifecycle,
+    pub(crate) storage: Arc<dyn ControlStorage>,
+    pub(crate) event_log: EventLog,
+    pub(crate) peers: Arc<PeerClient>,
+    pub(crate) server: PeerServer,
+    pub(crate) confirmations: ConfirmationQueue,
+}
+
+/// What a request needs to reach a database on behalf of one caller.
+#[derive(Debug, Clone, Copy)]
+pub struct AuthorizedDatabase {
+    /// The location, fenced against later databases of the name if the caller must not reach them.
+    pub route: FencedRoute,
+    /// See [`DatabaseRecord::get_confirmed_revision`].
+    pub min_revision: u64,
+}
+
+impl AuthorizedDatabase {
+    /// Refuses if `grant` is limited to another incarnation than that of `record`, which may be stale.
+    pub fn new(grant: &Grant, record: &DatabaseRecord) -> Result<Self, Unknown> {
+        let max_revision = grant.authorize_incarnation(&record.name, record.get_incarnation())?;
+        let route = FencedRoute { route: record.route, max_revision };
+        Ok(Self { route, min_revision: record.get_confirmed_revision() })
+    }
+}
+
+pub(crate) fn build_not_found_error(name: &str) -> RequestError {
+    let name = &name[..name.floor_char_boundary(MAX_DATABASE_NAME_BYTES)];
+    Unknown::new(UnknownReason::DatabaseNotFound, format!("database {name:?} does not exist")).into()
+}
+
+/// Accepts the `limit` of a page of the list of databases.
+pub fn validate_list_limit(limit: usize) -> Result<(), InvalidRequest> {
+    if (1..=MAX_LIST_DATABASE_COUNT).contains(&limit) {
+        return Ok(());
+    }
+    Err(InvalidRequest::new(format!("limit is {limit}, expected 1..={MAX_LIST_DATABASE_COUNT}")))
+}
+
+impl Catalog {
+    /// Loads the stored copy of `node`, which serves lookups at once. Spawn [`Self::run_replication`] next.
+    pub fn new(
+        node: NodeId,
+        spec: Arc<ClusterSpec>,
+        cluster: Arc<dyn ClusterClient>,
+        storage: Arc<dyn ControlStorage>,
+    ) -> Arc<Self> {
+        let client = CatalogClient::new(cluster);
+        let cache = Arc::new(CatalogCache::new(Topology::from_spec(&spec)));
+        load_stored_copy(&*storage, &cache);
+        let peers =
+            Arc::new(PeerClient::new(client.clone(), get_initial_source(&cache.get_topology(), node)));
+        Arc::new(Self {
+            node,
+            token_reader: CoalescedReader::new(client.clone(), peers.clone()),
+            database_reader: CoalescedReader::new(client.clone(), peers.clone()),
+            finish_attempts: FinishAttempts::default(),
+            event_log: EventLog::new(cache.get_sequence()),
+            lifecycle: Lifecycle { client: client.clone(), cache: cache.clone() },
+            admin_token_hashes: [Some(spec.admin_token_hash), spec.standby_admin_token_hash].into(),
+            spec,
+            client,
+            cache,
+            storage,
+            peers,
+            server: PeerServer::new(),
+            confirmations: ConfirmationQueue::new(),
+        })
+    }
+
+    /// Bootstraps the catalog, follows, persists and serves it, and finishes abandoned changes. It never returns, and
+    /// must run once per `Catalog`.
+    pub async fn run_replication(&self) {
+        future::join4(
+            self.run_bootstrap(),
+            self.replicate_copy(),
+            self.lifecycle.run_reconciliation(),
+            self.run_move_reconciliation(),
+        )
+        .await;
+    }
+
+    /// Returns the specification from which the cluster was founded.
+    pub fn get_spec(&self) -> &ClusterSpec {
+        &self.spec
+    }
+
+    /// Returns the client through which this node reaches the system databases.
+    pub fn get_client(&self) -> &CatalogClient {
+        &self.client
+    }
+
+    /// Returns whether this node has a complete copy of the catalog, which may be stale.
+    pub fn is_ready(&self) -> bool {
+        self.get_replicated_sequence().is_some()
+    }
+
+    /// Returns the catalog's sequence number that this node's copy has reached.
+    pub fn get_replicated_sequence(&self) -> Option<u64> {
+        self.cache.get_sequence()
+    }
+
+    /// Returns the topology once this node's copy has reached `sequence`.
+    pub async fn wait_for_sequence(&self, sequence: u64) -> Result<Arc<Topology>, Unknown> {
+        for _ in 0..REPLICATION_POLL_COUNT {
+            if self.get_replicated_sequence() >= Some(sequence) {
+                return Ok(self.get_topology());
+            }
+            self.client.cluster.sleep_for(REPLICATION_POLL_INTERVAL).await;
+        }
+        Err(build_catalog_error(format_args!("this node's copy has not reached sequence number {sequence}")))
+    }
+
+    /// Returns the latest known topology. Without a copy of the catalog it is the founding one.
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.cache.get_topology()
+    }
+
+    /// Yields the current topology, and then the latest one after each change. A slow reader skips versions.
+    pub fn subscribe_topology(&self) -> BoxStream<'static, Arc<Topology>> {
+        let cache = self.cache.clone();
+        let changes = cache.subscribe_topology_changes();
+        stream::iter([()]).chain(changes).map(move |()| cache.get_topology()).boxed()
+    }
+
+    /// Returns the name of a region.
+    pub fn get_region_name(&self, region: RegionId) -> String {
+        self.get_topology().get_region_name(region)
+    }
+
+    /// Looks `name` up in this node's copy. `None` does not prove that the database is absent.
+    pub fn get_cached_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
+        self.cache.get_visible_database(name)
+    }
+
+    /// Calls `visit` for every database and tombstone in this node's copy, in random order.
+    pub fn visit_databases(&self, visit: impl FnMut(&Arc<DatabaseRecord>)) {
+        self.cache.visit_databases(visit);
+    }
+
+    /// Returns the names of those `ids` that this node's copy has. It scans all databases.
+    pub fn find_database_names(&self, ids: &[DatabaseId]) -> BTreeMap<DatabaseId, String> {
+        self.cache.find_database_names(ids)
+    }
+
+    /// Looks `name` up in this node's copy, and then in the catalog itself.
+    pub async fn resolve_database(&self, name: &str) -> Result<Arc<DatabaseRecord>, RequestError> {
+        match self.get_cached_database(name) {
+            Some(record) => Ok(record),
+            // Boxed, so that the future of every request on the hot path stays small.
+            None => Box::pin(self.fetch_database(name)).await?.ok_or_else(|| build_not_found_error(name)),
+        }
+    }
+
+    /// Reads `name` with strong consistency.
+    async fn fetch_database(&self, name: &str) -> Result<Option<Arc<DatabaseRecord>>, RequestError> {
+        if validate_database_name(name).is_err() {
+            return Ok(None);
+        }
+        let stored = self.database_reader.read_record(Table::Database.build_key(name)).await?;
+        let Some(record) = stored.and_then(|stored| stored.record.into_database()) else {
+            return Ok(None);
+        };
+        self.cache.merge_database(&record);
+        if matches!(record.state, DatabaseState::Creating | DatabaseState::Deleting) {
+            // Other nodes may be routing to the shard, so this answer must agree with the shard's.
+            self.cache.merge_database(&self.finish_change(name.into(), record.revision).await?);
+        }
+        Ok(self.get_cached_database(name))
+    }
+
+    /// Creates the databases that do not exist, and updates the given settings of the others. Returns, for each,
+    /// whether this call created it. They are then usable through every node.
+    ///
+    /// The call is not atomic. After an error some databases may exist, and repeating the call is safe.
+    pub async fn create_databases(
+        &self,
+        definitions: Vec<DatabaseDefinition>,
+    ) -> Result<Vec<bool>, RequestError> {
+        self.create_databases_as(&Grant::ClusterAdmin, definitions).await
+    }
+
+    /// Like [`Self::create_databases`], only for the incarnations that `grant` reaches.
+    pub async fn create_databases_as(
+        &self,
+        grant: &Grant,
+        definitions: Vec<DatabaseDefinition>,
+    ) -> Result<Vec<bool>, RequestError> {
+        let home_regions = validate_definitions(&definitions, &self.get_topology())?;
+        let (mut grant, mut recreated_indexes) = (grant.clone(), Vec::new());
+        for (index, definition) in definitions.iter().enumerate() {
+            if self.begin_own_recreation(&mut grant, definition, home_regions[index]).await? {
+                recreated_indexes.push(index);
+            }
+        }
+        let mut created_flags = self.apply_definitions(&grant, &definitions, &home_regions).await?;
+        if !recreated_indexes.is_empty() {
+            // An unconfirmed node refuses the token until its copy has the new binding, which is safe.
+            self.confirm_replication().await?;
+        }
+        recreated_indexes.into_iter().for_each(|index| created_flags[index] = true);
+        Ok(created_flags)
+    }
+
+    async fn apply_definitions(
+        &self,
+        grant: &Grant,
+        definitions: &[DatabaseDefinition],
+        home_regions: &[RegionId],
+    ) -> Result<Vec<bool>, RequestError> {
+        let mut created_flags = vec![false; definitions.len()];
+        let mut indexes: Vec<usize> = (0..definitions.len()).collect();
+        for _ in 0..MAX_ROUND_COUNT {
+            let names: Vec<&str> = indexes.iter().map(|&index| definitions[index].name.as_str()).collect();
+            let plan_change = |position: usize, current: Option<&DatabaseRecord>| {
+                let incarnation = current.map(DatabaseRecord::get_current_or_next_incarnation);
+                grant.authorize_incarnation(names[position], incarnation.unwrap_or_default())?;
+                definitions[indexes[position]].plan_change(home_regions[indexes[position]], current)
+            };
+            let progress = self.lifecycle.change_databases(&names, &plan_change).await?;
+            let mut tombstone_moves = Vec::new();
+            for (index, name) in std::mem::take(&mut indexes).into_iter().zip(progress) {
+                created_flags[index] = matches!(name.own_write, Some((_, DatabaseState::Creating)));
+                if name.own_write.is_none()
+                    && name.get_record().is_some_and(|record| !record.state.is_visible())
+                {
+                    let DatabaseDefinition { name, survive, .. } = &definitions[index];
+                    tombstone_moves.push(self.move_tombstone(
+                        name,
+                        home_regions[index],
+                        survive.unwrap_or_default(),
+                    ));
+                    indexes.push(index);
+                }
+            }
+            if indexes.is_empty() {
+                return Ok(created_flags);
+            }
+            stream::iter(tombstone_moves).buffer_unordered(CONCURRENT_MOVE_COUNT).try_collect::<()>().await?;
+        }
+        Err(build_contention_error().into())
+    }
+
+    /// Deletes a database and returns once its shard has done so. It also succeeds if the database is already
+    /// deleted, so that a retry does; a name that never existed is `DatabaseNotFound`. With `revision`, a database of
+    /// another revision is a `Conflict`, so a delayed copy of the request cannot delete a later database of that name.
+    pub async fn delete_database(&self, name: &str, revision: Option<u64>) -> Result<(), RequestError> {
+        self.delete_record(&Grant::ClusterAdmin, name, revision).await.map(drop)
+    }
+
+    /// Like [`Self::delete_database`], only for an incarnation that `grant` reaches. A replica in a region that is cut
+    /// off answers eventual reads until it learns of the deletion, so the result names the unconfirmed replicas' nodes.
+    pub async fn delete_database_as(
+        &self,
+        grant: &Grant,
+        name: &str,
+        revision: u64,
+    ) -> Result<Vec<String>, RequestError> {
+        let record = self.delete_record(grant, name, Some(revision)).await?;
+        if record.survive == Survive::Zone {
+            return Ok(Vec::new());
+        }
+        let topology = self.get_topology();
+        let shard = topology.shards.get(&record.route.shard);
+        Ok(self.confirm_nodes(|node| shard.is_none_or(|shard| shard.members.contains(&node))).await?)
+    }
+
+    async fn delete_record(
+        &self,
+        grant: &Grant,
+        name: &str,
+        revision: Option<u64>,
+    ) -> Result<DatabaseRecord, RequestError> {
+        validate_database_name(name).map_err(|_| build_not_found_error(name))?;
+        self.record_own_deletion(grant, name, revision).await?;
+        let plan_deletion = |_, current: Option<&DatabaseRecord>| match current {
+            None => Err(build_not_found_error(name)),
+            Some(record) if record.state == DatabaseState::Deleted => Ok(PlannedChange::Keep),
+            Some(record)
+                if let Err(refusal) = grant.authorize_incarnation(name, record.get_incarnation()) =>
+            {
+                Err(refusal.into())
+            }
+            Some(record) if let Some(expected) = revision.filter(|&expected| expected != record.revision) => {
+                let message =
+                    format!("database {name:?} has revision {}, expected {expected}", record.revision);
+                Err(build_conflict(message))
+            }
+            Some(record) => Ok(PlannedChange::Replace(
+                record.build_next_revision(DatabaseState::Deleting, record.settings.clone()),
+            )),
+        };
+        let progress = self.lifecycle.change_databases(&[name], &plan_deletion).await?;
+        progress[0].get_record().cloned().ok_or_else(|| build_not_found_error(name))
+    }
+
+    /// Describes a database. It asks the catalog only during a move, or if the shard reports a later change or
+    /// does not answer.
+    pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
+        self.describe_database_as(&Grant::ClusterAdmin, name).await
+    }
+
+    /// Like [`Self::describe_database`], only for an incarnation that `grant` reaches.
+    pub async fn describe_database_as(
+        &self,
+        grant: &Grant,
+        name: &str,
+    ) -> Result<DatabaseDescription, RequestError> {
+        let mut record = self.resolve_database(name).await?;
+        let route = AuthorizedDatabase::new(grant, &record)?.route;
+        let cluster = &self.client.cluster;
+        let (database_result, mut shard_result) = future::join(
+            cluster.call_operation(route, &Operation::Describe, DESCRIBE_TIMEOUT),
+            cluster.call_operation(
+                record.route,
+                &Operation::Shard(ShardOperation::Describe),
+                DESCRIBE_TIMEOUT,
+            ),
+        )
+        .await;
+        let database = match database_result {
+            Ok(Response::Database(status)) => Some(status),
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
+                return Err(build_not_found_error(name));
+            }
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::PermissionDenied => {
+                return Err(error.into());
+            }
+            _ => None,
+        };
+        if (record.move_target.is_some()
+            || database.as_ref().is_none_or(|status| {
+                (status.revision, status.move_count) != (record.revision, record.move_count)
+            }))
+            && let Ok(latest) = self.fetch_database(name).await
+        {
+            let described_route = record.route;
+            record = latest.ok_or_else(|| build_not_found_error(name))?;
+            grant.authorize_incarnation(name, record.get_incarnation())?;
+            if record.route != described_route {
+                let operation = Operation::Shard(ShardOperation::Describe);
+                shard_result = cluster.call_operation(record.route, &operation, DESCRIBE_TIMEOUT).await;
+            }
+        }
+
+        let topology = self.get_topology();
+        let (leader, replicas) = match shard_result {
+            Ok(Response::Shard(status)) => (Some(status.leader), status.voters),
+            _ => (
+                None,
+                topology
+                    .shards
+                    .get(&record.route.shard)
+                    .map(|shard| shard.members.clone())
+                    .unwrap_or_default(),
+            ),
+        };
+        Ok(DatabaseDescription {
+            name: record.name.clone(),
+            home_region: topology.get_region_name(record.home_region),
+            survive: record.survive,
+            settings: record.settings.clone(),
+            moving_to: record.move_target.map(|target| topology.get_region_name(target.shard.get_region())),
+            move_count: record.move_count.max(database.as_ref().map_or(0, |status| status.move_count)),
+            revision: record.revision,
+            leader: leader.map(|node| topology.get_node_name(node)),
+            replicas: replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
+            sequence: database.as_ref().map(|status| status.sequence),
+            size_bytes: database.as_ref().map(|status| status.size_bytes),
+            request_bytes: database.map(|status| status.request_bytes),
+        })
+    }
+
+    /// Returns, from the catalog itself and in name order, up to `limit` databases whose names follow `after`,
+    /// and the `after` of the next page if there is one.
+    pub async fn list_databases(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<(Vec<Arc<DatabaseRecord>>, Option<String>), RequestError> {
+        validate_list_limit(limit)?;
+        let mut range = Table::Database.get_range();
+        if let Some(after) = after.filter(|after| !after.is_empty()) {
+            validate_database_name(after)?;
+            range.start = Table::Database.build_key(after).get_successor();
+        }
+        let (mut records, mut remainder, mut page_limit) = (Vec::new(), Some(range), limit + 1);
+        while records.len() <= limit
+            && let Some(range) = remainder
+        {
+            page_limit = page_limit.min(MAX_LIST_DATABASE_COUNT);
+            let page = self.client.read_page(range, page_limit as u32).await?;
+            for entry in &page.entries {
+                let record = Record::decode_value(&entry.value)?.and_then(Record::into_database);
+                records.extend(record.filter(|record| record.state.is_visible()));
+            }
+            remainder = page.remainder;
+            // Tombstones filled part of the page. Larger pages skip many of them in few round trips.
+            page_limit *= 8;
+        }
+        let next_after = (records.len() > limit).then(|| records[limit - 1].name.clone());
+        records.truncate(limit);
+        Ok((records, next_after))
+    }
+}
+
+/// Validates a request before its first write, and returns the id of each home region.
+fn validate_definitions(
+    definitions: &[DatabaseDefinition],
+    topology: &Topology,
+) -> Result<Vec<RegionId>, InvalidRequest> {
+    if definitions.len() > MAX_BULK_DATABASE_COUNT {
+        return Err(InvalidRequest::new_too_large(format!(
+            "databases has {} elements, expected at most {MAX_BULK_DATABASE_COUNT}",
+            definitions.len()
+        )));
+    }
+    let mut names = BTreeSet::new();
+    let home_regions =
+        definitions.iter().map(|DatabaseDefinition { name, home_region, settings, .. }| {
+            validate_database_name(name)?;
+            let build_error = |problem: String| InvalidRequest::new(format!("database {name:?}: {problem}"));
+            if !names.insert(name) {
+                return Err(build_error("the name occurs twice, expected unique names".into()));
+            }
+            settings.validate_ranges().map_err(|error| build_error(error.message))?;
+            topology
+                .parse_current_region("home_region", home_region)
+                .map_err(|error| build_error(error.message))
+        });
+    home_regions.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fails to compile if a multi-threaded runtime could not run one of the futures.
+    const _: fn(&Catalog, crate::TokenDefinition) = |catalog, definition| {
+        fn require_send(_: impl Send) {}
+        require_send(catalog.run_replication());
+        require_send(catalog.resolve_database(""));
+        require_send(catalog.create_databases(Vec::new()));
+        require_send(catalog.delete_database("", None));
+        require_send(catalog.move_database("", "", None));
+        require_send(catalog.describe_database(""));
+        require_send(catalog.list_databases(None, 1));
+        require_send(catalog.resolve_token(""));
+        require_send(catalog.create_token(definition));
+        require_send(catalog.list_tokens());
+        require_send(catalog.rotate_token("", None));
+        require_send(catalog.revoke_token(""));
+    };
+
+    #[test]
+    fn validate_definitions_names_the_invalid_field() {
+        let region = crate::RegionSpec { name: "japan".into(), rtt_ms: vec![0.0] };
+        let topology = Topology { regions: [(RegionId(4), region)].into(), ..Topology::default() };
+        let valid = DatabaseDefinition::new("a", "japan");
+        assert_eq!(validate_definitions(std::slice::from_ref(&valid), &topology), Ok(vec![RegionId(4)]));
+
+        let mut zero_quota = DatabaseDefinition::new("b", "japan");
+        zero_quota.settings.max_commits_per_s = Some(Some(0));
+        for (invalid, expected) in [
+            (valid.clone(), "occurs twice"),
+            (DatabaseDefinition::new("b", "mars"), r#"home_region is "mars", expected one of ["japan"]"#),
+            (DatabaseDefinition::new("b/c", "japan"), r#"database name is "b/c""#),
+            (zero_quota, "max_commits_per_s is 0, expected 1..="),
+        ] {
+            let error = validate_definitions(&[valid.clone(), invalid], &topology).unwrap_err();
+            assert!(error.message.contains(expected), "{error}");
+        }
+        let too_many = vec![valid; MAX_BULK_DATABASE_COUNT + 1];
+        assert!(validate_definitions(&too_many, &topology).unwrap_err().is_too_large);
+    }
+}

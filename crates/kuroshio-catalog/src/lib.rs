@@ -1,0 +1,53 @@
+//! The [`ClusterSpec`] from which a cluster is founded, and the [`Catalog`] of its databases, tokens and topology.
+//! `kuroshio-placement` and `kuroshio-moves` are built on it.
+//!
+//! The catalog is a system database on the ordinary pipeline. Every node follows it through a tree of peers and
+//! persists a copy, so the catalog is never on the commit path. This crate names no async runtime: it reaches
+//! shards, peers, clocks and randomness only through `ClusterClient`, and the disk only through [`ControlStorage`].
+
+mod authentication;
+mod bootstrap;
+mod cache;
+mod catalog;
+mod catalog_client;
+mod change_finisher;
+mod cluster_clock;
+mod coalesced_reader;
+mod confirmation;
+mod database;
+mod fence;
+#[doc(hidden)]
+pub mod fixtures;
+mod incarnation;
+mod lifecycle;
+mod membership;
+mod moves;
+mod notifier;
+mod plan;
+mod record;
+mod regional;
+mod replication;
+mod retirement;
+mod shard_probe;
+mod spec;
+mod storage;
+mod token;
+mod token_binding;
+mod token_hash;
+mod topology;
+
+pub use catalog::*;
+pub use catalog_client::{CatalogClient, build_response_type_error};
+pub use database::*;
+pub use fence::{Author, commit_fenced_records};
+pub use incarnation::Incarnation;
+pub use membership::*;
+pub use moves::{MoveTarget, build_step_request};
+pub use plan::{REPLICA_COUNT, count_control_replicas};
+pub use record::Record;
+pub use regional::RegionalDatabase;
+pub use spec::*;
+pub use storage::*;
+pub use token::*;
+pub use token_hash::TokenHash;
+pub use topology::*;

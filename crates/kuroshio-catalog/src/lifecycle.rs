@@ -1,0 +1,392 @@
+//! Creation, update and deletion of databases, which span the catalog and a shard.
+//!
+//! Every change has three steps:
+//! 1. A compare-and-swap writes the record with the next revision and a pending state.
+//! 2. `Configure` or `Delete` brings the shard to that revision. Both are idempotent, and the shard ignores
+//!    earlier revisions, so a delayed copy is harmless.
+//! 3. A compare-and-swap writes the confirmed state.
+//!
+//! A pending record holds all that steps 2 and 3 need. So any node can finish a change whose gateway crashed,
+//! and must do so before it starts another on that name. Each step handles all names of a request at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use kuroshio_proto::{
+    Bounds, Bundle, CounterOperation, DatabaseId, Mutation, MutationResult, RegionId, RequestError, Route,
+    ShardRequest, Unknown, UnknownReason, Value,
+};
+
+use crate::cache::CatalogCache;
+use crate::catalog_client::{CatalogClient, Stored, build_response_type_error};
+use crate::database::PlannedChange;
+use crate::record::{Record, Table, build_placement_key};
+use crate::shard_probe::select_available_shards;
+use crate::{DatabaseRecord, DatabaseState, Survive};
+
+/// The rounds after which a request that keeps losing compare-and-swaps is refused.
+pub(crate) const MAX_ROUND_COUNT: u32 = 20;
+const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(3);
+/// The expected number of nodes that finish abandoned changes in one interval, in a cluster of any size.
+const RECONCILING_NODE_COUNT: u64 = 3;
+/// The changes that a node finishes in one interval. While the catalog is slow, a whole bulk creation looks abandoned.
+const MAX_RECONCILED_COUNT: usize = 250;
+
+/// Decides the change to the name at an index, given its record, which is never pending.
+pub(crate) type ChangePlanner<'a> =
+    &'a (dyn Fn(usize, Option<&DatabaseRecord>) -> Result<PlannedChange, RequestError> + Sync);
+
+/// The progress of a request on one name.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The latest known record.
+    current: Option<Stored<Arc<DatabaseRecord>>>,
+    /// The revision and the pending state that this request wrote in step 1.
+    pub(crate) own_write: Option<(u64, DatabaseState)>,
+    /// Whether `current` may be the basis of a compare-and-swap.
+    is_fresh: bool,
+    is_finished: bool,
+    /// Kept across rounds, so that a lost compare-and-swap skips no shard of the round robin.
+    allocated_route: Option<Route>,
+}
+
+impl Progress {
+    pub(crate) fn get_record(&self) -> Option<&DatabaseRecord> {
+        self.current.as_ref().map(|stored| &*stored.record)
+    }
+
+    /// Returns the record if this request has to finish its pending change.
+    fn get_pending_record(&self) -> Option<&DatabaseRecord> {
+        self.get_record().filter(|record| self.is_fresh && !self.is_finished && record.state.is_pending())
+    }
+}
+
+pub(crate) struct Lifecycle {
+    pub(crate) client: CatalogClient,
+    pub(crate) cache: Arc<CatalogCache>,
+}
+
+pub(crate) fn build_contention_error() -> Unknown {
+    let message =
+        format!("concurrent changes to the catalog prevented this one in {MAX_ROUND_COUNT} attempts");
+    Unknown::new(UnknownReason::Overloaded, message)
+}
+
+impl Lifecycle {
+    /// Applies the planned change to each of the distinct `names`, and returns once the shards have confirmed.
+    /// After an error, some changes may have been made or may still complete.
+    pub(crate) async fn change_databases(
+        &self,
+        names: &[&str],
+        plan_change: ChangePlanner<'_>,
+    ) -> Result<Vec<Progress>, RequestError> {
+        let mut progress: Vec<Progress> = names.iter().map(|_| Progress::default()).collect();
+        for round_index in 0..MAX_ROUND_COUNT {
+            self.refresh_records(names, &mut progress).await?;
+            let changes = plan_round(&mut progress, plan_change)?;
+            if progress.iter().all(|name| name.is_finished) {
+                return Ok(progress);
+            }
+            let records = self.build_pending_records(names, &mut progress, changes).await?;
+            // One unavailable shard or lost bundle does not keep the other names from completing.
+            let write_result = self.swap_records(&mut progress, records).await;
+            self.confirm_pending_records(&mut progress).await?;
+            write_result?;
+            if round_index > 0 && progress.iter().any(|name| !name.is_fresh) {
+                self.client.sleep_backoff(round_index - 1).await;
+            }
+        }
+        Err(build_contention_error().into())
+    }
+
+    /// Finishes the pending changes of `names`, and starts none.
+    pub(crate) async fn finish_changes(&self, names: &[&str]) -> Result<Vec<Progress>, RequestError> {
+        self.change_databases(names, &|_, _| Ok(PlannedChange::Keep)).await
+    }
+
+    /// Finishes the changes that remain pending for a whole interval.
+    pub(crate) async fn run_reconciliation(&self) {
+        let mut previous_revisions = BTreeMap::new();
+        loop {
+            // The choice is for the next interval, so that the other nodes never copy the pending revisions.
+            let is_chosen = self.wait_for_reconciliation().await;
+            if !is_chosen && previous_revisions.is_empty() {
+                continue;
+            }
+            let revisions = self.cache.get_pending_revisions();
+            let mut names: Vec<&str> = revisions
+                .iter()
+                .filter(|&(name, revision)| previous_revisions.get(name) == Some(revision))
+                .map(|(name, _)| name.as_str())
+                .collect();
+            if names.len() > MAX_RECONCILED_COUNT {
+                let first_index = self.client.generate_random_below(names.len() as u64);
+                names.rotate_left(first_index as usize);
+                names.truncate(MAX_RECONCILED_COUNT);
+            }
+            // A bulk creation that is making progress would lose a bundle of records to each change finished here.
+            let is_bulk_call_active =
+                revisions.len().abs_diff(previous_revisions.len()) > MAX_RECONCILED_COUNT;
+            if !names.is_empty()
+                && !is_bulk_call_active
+                && let Err(error) = self.finish_changes(&names).await
+            {
+                tracing::warn!(%error, database_count = names.len(), "cannot finish pending database changes");
+            }
+            previous_revisions = if is_chosen { revisions } else { BTreeMap::new() };
+        }
+    }
+
+    /// Waits for one interval, and returns whether this node is among the few that then reconcile.
+    pub(crate) async fn wait_for_reconciliation(&self) -> bool {
+        self.client.cluster.sleep_for(RECONCILIATION_INTERVAL).await;
+        let node_count = self.cache.get_topology().nodes.len().max(1) as u64;
+        self.client.generate_random_below(node_count) < RECONCILING_NODE_COUNT
+    }
+
+    async fn refresh_records(&self, names: &[&str], progress: &mut [Progress]) -> Result<(), Unknown> {
+        let indexes: Vec<usize> = (0..names.len()).filter(|&index| !progress[index].is_fresh).collect();
+        let keys: Vec<_> = indexes.iter().map(|&index| Table::Database.build_key(names[index])).collect();
+        for (index, stored) in indexes.into_iter().zip(self.client.read_records(&keys).await?) {
+            let current = stored.and_then(|stored| stored.convert_record(Record::into_database));
+            self.set_current(&mut progress[index], current);
+        }
+        Ok(())
+    }
+
+    fn set_current(&self, progress: &mut Progress, current: Option<Stored<Arc<DatabaseRecord>>>) {
+        if let Some(stored) = &current {
+            self.cache.merge_database(&stored.record);
+        }
+        progress.current = current;
+        progress.is_fresh = true;
+    }
+
+    /// Turns planned changes into the records of step 1.
+    async fn build_pending_records(
+        &self,
+        names: &[&str],
+        progress: &mut [Progress],
+        changes: Vec<(usize, PlannedChange)>,
+    ) -> Result<Vec<(usize, DatabaseRecord)>, RequestError> {
+        let mut unallocated: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+        let topology = self.cache.get_topology();
+        for (index, change) in &changes {
+            match change {
+                PlannedChange::Insert { survive, .. } => topology.require_enough_regions(*survive)?,
+                PlannedChange::Replace(record) if record.state == DatabaseState::Creating => {
+                    topology.require_enough_regions(record.survive)?
+                }
+                _ => {}
+            }
+            if let PlannedChange::Insert { home_region, survive, .. } = change
+                && progress[*index].allocated_route.is_none()
+            {
+                unallocated.entry((*home_region, *survive)).or_default().push(*index);
+            }
+        }
+        if !unallocated.is_empty() {
+            self.allocate_routes(unallocated, progress).await?;
+        }
+        let records = changes.into_iter().filter_map(|(index, change)| match change {
+            PlannedChange::Keep => None,
+            PlannedChange::Replace(record) => Some((index, record)),
+            PlannedChange::Insert { home_region, survive, settings } => {
+                let route = progress[index].allocated_route.expect("every insertion has a route");
+                let (name, state) = (names[index].into(), DatabaseState::Creating);
+                Some((
+                    index,
+                    DatabaseRecord {
+                        name,
+                        route,
+                        home_region,
+                        survive,
+                        settings,
+                        revision: 1,
+                        state,
+                        move_count: 0,
+                        move_target: None,
+                    },
+                ))
+            }
+        });
+        Ok(records.collect())
+    }
+
+    /// Reserves ids and round-robin positions with atomic additions, which never conflict.
+    async fn allocate_routes(
+        &self,
+        groups: BTreeMap<(RegionId, Survive), Vec<usize>>,
+        progress: &mut [Progress],
+    ) -> Result<(), RequestError> {
+        let topology = self.cache.get_topology();
+        let mut counts = vec![(Table::IdCounter.build_key([]), groups.values().map(Vec::len).sum())];
+        let mut shard_lists = Vec::new();
+        for (&(region, survive), indexes) in &groups {
+            shard_lists.push(topology.require_open_shards(region, survive)?);
+            counts.push((build_placement_key(region, survive), indexes.len()));
+        }
+
+        let additions = counts.iter().map(|(key, count)| Mutation::Counter {
+            key: key.clone(),
+            operation: CounterOperation::Add(*count as i64, Bounds::default()),
+            expiry: None,
+        });
+        let bundle = Bundle { checks: Vec::new(), mutations: additions.collect() };
+        let commit = self.client.commit_bundle(bundle).await?.ok_or_else(build_response_type_error)?;
+        let get_first_reserved = |counter_index: usize| match commit.results.get(counter_index) {
+            Some(MutationResult::Value(Value::Int(end))) => Ok(*end as u64 - counts[counter_index].1 as u64),
+            _ => Err(build_response_type_error()),
+        };
+
+        let mut ids = DatabaseId::FIRST_TENANT.0 + get_first_reserved(0)?..;
+        let mut selections = Vec::new();
+        for (group_index, (indexes, shards)) in groups.values().zip(&shard_lists).enumerate() {
+            let position = get_first_reserved(group_index + 1)?;
+            selections.push(select_available_shards(&self.client, shards, position, indexes.len()));
+        }
+        for (indexes, shards) in groups.into_values().zip(try_join_all(selections).await?) {
+            for ((index, &shard), id) in indexes.into_iter().zip(shards.iter().cycle()).zip(&mut ids) {
+                progress[index].allocated_route = Some(Route { shard, database: DatabaseId(id) });
+            }
+        }
+        Ok(())
+    }
+
+    /// Performs step 1 or 3. A name whose compare-and-swap fails is read again in the next round.
+    async fn swap_records(
+        &self,
+        progress: &mut [Progress],
+        records: Vec<(usize, DatabaseRecord)>,
+    ) -> Result<(), Unknown> {
+        let records: Vec<_> = records.into_iter().map(|(index, record)| (index, Arc::new(record))).collect();
+        let writes: Vec<_> = records
+            .iter()
+            .map(|(index, record)| {
+                let expected = progress[*index].current.as_ref().map(|stored| stored.versionstamp);
+                (expected, Record::Database(record.clone()))
+            })
+            .collect();
+        let mut first_error = None;
+        for ((index, record), result) in records.into_iter().zip(self.client.swap_records(&writes).await) {
+            let progress = &mut progress[index];
+            progress.is_fresh = false;
+            match result {
+                Ok(Some(versionstamp)) => {
+                    if record.state.is_pending() {
+                        progress.own_write = Some((record.revision, record.state));
+                    }
+                    self.set_current(progress, Some(Stored { record, versionstamp }));
+                }
+                Ok(None) => {}
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        first_error.map_or(Ok(()), Err)
+    }
+
+    /// Performs steps 2 and 3.
+    async fn confirm_pending_records(&self, progress: &mut [Progress]) -> Result<(), Unknown> {
+        let pending: Vec<(usize, DatabaseRecord)> = progress
+            .iter()
+            .enumerate()
+            .filter_map(|(index, name)| Some((index, name.get_pending_record()?.clone())))
+            .collect();
+        // A lost shard never answers, and has no state that could contradict the record.
+        let topology = self.cache.get_topology();
+        let (mut confirmed, pending): (Vec<_>, Vec<_>) =
+            pending.into_iter().partition(|(_, record)| topology.is_shard_lost(record.route.shard));
+        let requests: Vec<_> = pending
+            .iter()
+            .map(|(_, record)| ShardRequest::new(record.route, &record.build_shard_operation()))
+            .collect();
+        let mut first_error = None;
+        for ((index, record), result) in pending.into_iter().zip(self.client.call_requests(&requests).await) {
+            let is_absent = matches!(
+                &result,
+                Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound
+            );
+            if result.is_ok() || (is_absent && record.state == DatabaseState::Deleting) {
+                confirmed.push((index, record));
+            } else if is_absent {
+                // A later revision has deleted the database.
+                progress[index].is_fresh = false;
+            } else if let Err(error) = result {
+                first_error.get_or_insert_with(|| {
+                    let (name, shard) = (record.name, record.route.shard);
+                    let message =
+                        format!("shard {shard} has not confirmed the change to database {name:?}: {error}");
+                    Unknown::new(UnknownReason::Unavailable, message)
+                });
+            }
+        }
+        confirmed.iter_mut().for_each(|(_, record)| record.state = record.state.get_confirmed_state());
+        self.swap_records(progress, confirmed).await?;
+        first_error.map_or(Ok(()), Err)
+    }
+}
+
+/// Marks the names that are finished, and returns the changes to start. An error precedes the round's writes.
+fn plan_round(
+    progress: &mut [Progress],
+    plan_change: ChangePlanner<'_>,
+) -> Result<Vec<(usize, PlannedChange)>, RequestError> {
+    let mut changes = Vec::new();
+    for (index, name) in progress.iter_mut().enumerate().filter(|(_, name)| !name.is_finished) {
+        if let Some((revision, _)) = name.own_write {
+            // A later revision exists only after this one was confirmed.
+            name.is_finished = name
+                .get_record()
+                .is_some_and(|record| (record.revision, !record.state.is_pending()) > (revision, false));
+        } else if name.get_pending_record().is_none() {
+            match plan_change(index, name.get_record())? {
+                PlannedChange::Keep => name.is_finished = true,
+                change => changes.push((index, change)),
+            }
+        }
+    }
+    Ok(changes)
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::Versionstamp;
+
+    use super::*;
+    use crate::DatabaseState::*;
+    use crate::fixtures::build_record;
+
+    /// Plans one round for a request that replaces any record, and returns `(is_finished, change_count)`.
+    fn plan_one_name(revision: u64, state: DatabaseState, own_revision: Option<u64>) -> (bool, usize) {
+        let record = Arc::new(build_record(revision, state));
+        let mut progress = [Progress {
+            current: Some(Stored { record, versionstamp: Versionstamp { sequence: 1, term: 1 } }),
+            own_write: own_revision.map(|revision| (revision, Creating)),
+            is_fresh: true,
+            ..Progress::default()
+        }];
+        let changes =
+            plan_round(&mut progress, &|_, _| Ok(PlannedChange::Replace(build_record(9, Deleting))));
+        (progress[0].is_finished, changes.unwrap().len())
+    }
+
+    #[test]
+    fn change_starts_only_from_a_confirmed_record() {
+        for state in [Creating, Updating, Deleting] {
+            assert_eq!(plan_one_name(3, state, None), (false, 0));
+        }
+        for state in [Active, Deleted] {
+            assert_eq!(plan_one_name(3, state, None), (false, 1));
+        }
+    }
+
+    #[test]
+    fn own_change_ends_once_confirmed_and_is_never_repeated() {
+        assert_eq!(plan_one_name(3, Creating, Some(3)), (false, 0));
+        assert_eq!(plan_one_name(3, Active, Some(3)), (true, 0));
+        assert_eq!(plan_one_name(4, Deleting, Some(3)), (true, 0));
+        assert_eq!(plan_one_name(4, Deleted, Some(3)), (true, 0));
+    }
+}

@@ -1,0 +1,357 @@
+//! The catalog's part of a move: it numbers the moves of a database, and permits one at a time.
+//!
+//! 1. A compare-and-swap writes the next `move_count` and the `move_target`.
+//! 2. `BeginExport` hands the move to the source, whose leader drives it (see `kuroshio-moves`).
+//! 3. Once the source reports that the move has ended, a compare-and-swap writes the resulting route.
+//!
+//! Any node can repeat steps 2 and 3 from the record alone. Changes of settings and deletions are independent of
+//! moves: the source records them in the move log, or forwards them once it is sealed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kuroshio_proto::{
+    InvalidRequest, MoveStatus, MoveStep, Operation, RegionId, RequestError, Response, Route, ShardId,
+    ShardRequest, Unknown, UnknownReason,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::build_not_found_error;
+use crate::catalog_client::{CatalogClient, Stored};
+use crate::database::require_same_database;
+use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
+use crate::membership::build_conflict;
+use crate::record::{Record, Table};
+use crate::shard_probe::select_available_shards;
+use crate::{Catalog, DatabaseRecord, DatabaseState, Grant, Survive, validate_database_name};
+
+const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The polls for which a driver waits until its node's copy of the catalog shows the move.
+const PUBLICATION_POLL_COUNT: u32 = 20;
+/// The polls for which a recreation waits for the move of a tombstone.
+const RECREATION_POLL_COUNT: u32 = 50;
+/// The moves that one call starts or reconciles at the same time.
+pub(crate) const CONCURRENT_MOVE_COUNT: usize = 64;
+
+/// The destination of an unfinished move.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveTarget {
+    /// The shard, whose region becomes the home region.
+    pub shard: ShardId,
+    /// The failure that the shard tolerates.
+    pub survive: Survive,
+}
+
+/// What a request requires of a database's shard.
+#[derive(Clone, Copy)]
+enum Destination {
+    Shard(ShardId),
+    /// Without `Survive`, the database keeps its value.
+    Placement(RegionId, Option<Survive>),
+}
+
+impl Destination {
+    fn is_satisfied_by(self, target: MoveTarget) -> bool {
+        match self {
+            Self::Shard(shard) => shard == target.shard,
+            Self::Placement(region, survive) => {
+                region == target.shard.get_region() && survive.is_none_or(|survive| survive == target.survive)
+            }
+        }
+    }
+}
+
+impl Catalog {
+    /// Starts a move to a shard of `home_region`, unless the database is there or on its way. It returns once the
+    /// move is recorded, and the move then ends unaided. Another unfinished move is a `Conflict`.
+    pub async fn move_database(
+        &self,
+        name: &str,
+        home_region: &str,
+        survive: Option<Survive>,
+    ) -> Result<(), RequestError> {
+        self.move_database_as(&Grant::ClusterAdmin, name, home_region, survive, None).await
+    }
+
+    /// Like [`Self::move_database`], only for an incarnation that `grant` reaches and that has had `revision`.
+    pub async fn move_database_as(
+        &self,
+        grant: &Grant,
+        name: &str,
+        home_region: &str,
+        survive: Option<Survive>,
+        revision: Option<u64>,
+    ) -> Result<(), RequestError> {
+        let region = self.get_topology().parse_current_region("home_region", home_region)?;
+        let check_record = |record: &DatabaseRecord| {
+            if !record.state.is_visible() {
+                return Err(build_not_found_error(name));
+            }
+            grant.authorize_incarnation(name, record.get_incarnation())?;
+            revision.map_or(Ok(()), |revision| require_same_database(name, Some(record), revision))
+        };
+        self.start_move(name, Destination::Placement(region, survive), check_record).await
+    }
+
+    /// Like [`Self::move_database`], for a given shard. It also moves what remains of a deleted database.
+    pub async fn move_database_to_shard(&self, name: &str, shard: ShardId) -> Result<(), RequestError> {
+        self.start_move(name, Destination::Shard(shard), |_| Ok(())).await
+    }
+
+    /// Starts a move to `target` only if the database is at rest on `source`, so that a controller with an outdated
+    /// plan never undoes a user's move. Returns whether it did.
+    pub async fn rebalance_database(
+        &self,
+        name: &str,
+        source: ShardId,
+        target: ShardId,
+    ) -> Result<bool, RequestError> {
+        let stored = self.read_database(name).await?;
+        let DatabaseRecord { route, state, move_target, .. } = *stored.record;
+        let is_at_rest = route.shard == source && state == DatabaseState::Active && move_target.is_none();
+        Ok(is_at_rest && self.begin_move(&stored, Destination::Shard(target)).await?)
+    }
+
+    /// Waits until `name` has no unfinished move, and returns its record, which after an abort has the old route.
+    pub async fn wait_for_move(&self, name: &str) -> Result<Arc<DatabaseRecord>, RequestError> {
+        loop {
+            let record = self.advance_move(name).await?.record;
+            if record.move_target.is_none() {
+                return Ok(record);
+            }
+            self.client.cluster.sleep_for(5 * MOVE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Brings a tombstone to the placement at which its name is created again. Only the tombstone holds the last
+    /// sequence number and the request records.
+    pub(crate) async fn move_tombstone(
+        &self,
+        name: &str,
+        home_region: RegionId,
+        survive: Survive,
+    ) -> Result<(), RequestError> {
+        let destination = Destination::Placement(home_region, Some(survive));
+        for _ in 0..RECREATION_POLL_COUNT {
+            let stored = self.advance_move(name).await?;
+            let record = &stored.record;
+            if record.state != DatabaseState::Deleted || record.is_settled_at(home_region, survive) {
+                return Ok(());
+            }
+            if record.move_target.is_none() {
+                self.record_move(&stored, destination).await?;
+            } else {
+                self.client.cluster.sleep_for(MOVE_POLL_INTERVAL).await;
+            }
+        }
+        let message = format!("the deleted database {name:?} is still moving to its new home_region");
+        Err(Unknown::new(UnknownReason::Unavailable, message).into())
+    }
+
+    /// Records the result (step 3) of the move that has just ended at `route`. If this fails, reconciliation does it.
+    pub async fn publish_ended_move(&self, route: Route, generation: u64) {
+        for _ in 0..PUBLICATION_POLL_COUNT {
+            if let Some(record) = self.cache.get_moving_database(route.database)
+                && record.move_count >= generation
+            {
+                return self.reconcile_moves(vec![record.name.clone()]).await;
+            }
+            self.client.cluster.sleep_for(MOVE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Repeats steps 2 and 3 for all unfinished moves, whose gateway or driver may have crashed.
+    pub(crate) async fn run_move_reconciliation(&self) {
+        loop {
+            if self.lifecycle.wait_for_reconciliation().await {
+                self.reconcile_moves(self.cache.list_moving_names()).await;
+            }
+        }
+    }
+
+    async fn reconcile_moves(&self, names: Vec<String>) {
+        let reconcile_move = |name: String| async move {
+            if let Err(error) = self.advance_move(&name).await {
+                tracing::warn!(%error, name, "cannot record the progress of a move");
+            }
+        };
+        stream::iter(names).for_each_concurrent(CONCURRENT_MOVE_COUNT, reconcile_move).await;
+    }
+
+    async fn start_move(
+        &self,
+        name: &str,
+        destination: Destination,
+        check_record: impl Fn(&DatabaseRecord) -> Result<(), RequestError>,
+    ) -> Result<(), RequestError> {
+        for round_index in 0..MAX_ROUND_COUNT {
+            let mut stored = self.read_database(name).await?;
+            if stored.record.move_target.is_some_and(|target| !destination.is_satisfied_by(target)) {
+                stored = self.advance_move(name).await?;
+            }
+            let record = &stored.record;
+            if record.state.is_pending() {
+                self.lifecycle.finish_changes(&[name]).await?;
+                continue;
+            }
+            check_record(record)?;
+            let current = MoveTarget { shard: record.route.shard, survive: record.survive };
+            if destination.is_satisfied_by(record.move_target.unwrap_or(current)) {
+                self.begin_export(record).await;
+                return Ok(());
+            }
+            if let Some(target) = record.move_target {
+                let region = self.get_region_name(target.shard.get_region());
+                let message =
+                    format!("database {name:?} is moving to home_region {region:?}, expected no move");
+                return Err(Unknown::new(UnknownReason::Conflict, message).into());
+            }
+            if self.begin_move(&stored, destination).await? {
+                return Ok(());
+            }
+            self.client.sleep_backoff(round_index).await;
+        }
+        Err(build_contention_error().into())
+    }
+
+    /// Performs step 1 and attempts step 2. Returns false if `stored` is no longer current.
+    async fn begin_move(
+        &self,
+        stored: &Stored<Arc<DatabaseRecord>>,
+        destination: Destination,
+    ) -> Result<bool, RequestError> {
+        let Some(record) = self.record_move(stored, destination).await? else { return Ok(false) };
+        self.begin_export(&record).await;
+        Ok(true)
+    }
+
+    /// Performs step 2 if `record` has an unfinished move. The source then reports the move to every node that
+    /// describes the database, also to one whose copy of the catalog lacks it.
+    async fn begin_export(&self, record: &DatabaseRecord) {
+        if let Some(target) = record.move_target
+            && let Err(error) = self.client.call_step(build_export_request(record, target)).await
+        {
+            tracing::info!(%error, record.name, "a move begins once its source is available");
+        }
+    }
+
+    /// Performs step 1, and returns the new record unless `stored` is no longer current.
+    async fn record_move(
+        &self,
+        stored: &Stored<Arc<DatabaseRecord>>,
+        destination: Destination,
+    ) -> Result<Option<Arc<DatabaseRecord>>, RequestError> {
+        let (record, topology) = (&*stored.record, self.get_topology());
+        if topology.is_shard_lost(record.route.shard) {
+            return Err(build_conflict(format!(
+                "database {:?} was lost with the retired region {:?}; its name cannot be moved or used again",
+                record.name,
+                topology.get_region_name(record.home_region)
+            )));
+        }
+        let target = match destination {
+            Destination::Shard(shard) => {
+                let shard_record = topology
+                    .shards
+                    .get(&shard)
+                    .filter(|record| record.is_founded() && shard != ShardId::CATALOG);
+                let build_error =
+                    || InvalidRequest::new(format!("shard is {shard}, expected a founded tenant shard"));
+                MoveTarget { shard, survive: shard_record.ok_or_else(build_error)?.survive }
+            }
+            Destination::Placement(region, survive) => {
+                let survive = survive.unwrap_or(record.survive);
+                // A database keeps its mode when it leaves a retired region, even if too few regions remain.
+                if survive != record.survive {
+                    topology.require_enough_regions(survive)?;
+                }
+                let shards = topology.require_open_shards(region, survive)?;
+                let position = self.client.generate_random_below(shards.len() as u64);
+                MoveTarget {
+                    shard: select_available_shards(&self.client, &shards, position, 1).await?[0],
+                    survive,
+                }
+            }
+        };
+        let moving =
+            DatabaseRecord { move_count: record.move_count + 1, move_target: Some(target), ..record.clone() };
+        Ok(self.swap_database(stored, moving).await?)
+    }
+
+    /// Performs steps 2 and 3 if `name` has an unfinished move, and returns its current record.
+    async fn advance_move(&self, name: &str) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {
+        let stored = self.read_database(name).await?;
+        let record = &*stored.record;
+        let Some(target) = record.move_target else { return Ok(stored) };
+        let Some(is_activated) = self.fetch_move_result(record, target).await? else { return Ok(stored) };
+        let mut ended = DatabaseRecord { move_target: None, ..record.clone() };
+        if is_activated {
+            (ended.route.shard, ended.home_region) = (target.shard, target.shard.get_region());
+            ended.survive = target.survive;
+        }
+        self.swap_database(&stored, ended).await?;
+        self.read_database(name).await
+    }
+
+    /// Performs step 2. Once the move has ended, it returns whether the target was activated.
+    async fn fetch_move_result(
+        &self,
+        record: &DatabaseRecord,
+        target: MoveTarget,
+    ) -> Result<Option<bool>, RequestError> {
+        let (topology, generation) = (self.get_topology(), record.move_count);
+        if !topology.is_shard_lost(record.route.shard) {
+            let status = self.client.call_step(build_export_request(record, target)).await?;
+            return Ok(status.has_export_ended(generation).then_some(status.generation == generation));
+        }
+        let request =
+            build_step_request(Route { shard: target.shard, ..record.route }, generation, MoveStep::Describe);
+        Ok(Some(
+            !topology.is_shard_lost(target.shard)
+                && self.client.call_step(request).await?.generation == generation,
+        ))
+    }
+
+    pub(crate) async fn read_database(
+        &self,
+        name: &str,
+    ) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {
+        validate_database_name(name).map_err(|_| build_not_found_error(name))?;
+        let stored = self.client.read_records(&[Table::Database.build_key(name)]).await?.remove(0);
+        let stored = stored.and_then(|stored| stored.convert_record(Record::into_database));
+        stored
+            .inspect(|stored| self.cache.merge_database(&stored.record))
+            .ok_or_else(|| build_not_found_error(name))
+    }
+
+    async fn swap_database(
+        &self,
+        stored: &Stored<Arc<DatabaseRecord>>,
+        record: DatabaseRecord,
+    ) -> Result<Option<Arc<DatabaseRecord>>, Unknown> {
+        let record = Arc::new(record);
+        let writes = [(Some(stored.versionstamp), Record::Database(record.clone()))];
+        let versionstamp = self.client.swap_records(&writes).await.remove(0)?;
+        Ok(versionstamp.map(|_| record).inspect(|record| self.cache.merge_database(record)))
+    }
+}
+
+/// Returns the request for `step` of the move with the number `generation`.
+pub fn build_step_request(route: Route, generation: u64, step: MoveStep) -> ShardRequest {
+    ShardRequest::new(route, &Operation::Move { generation, step })
+}
+
+impl CatalogClient {
+    /// Performs the step of a move in `request`, with retries.
+    pub async fn call_step(&self, request: ShardRequest) -> Result<MoveStatus, RequestError> {
+        match self.call_requests(&[request]).await.remove(0)? {
+            Response::Move(status) => Ok(*status),
+            _ => Err(Unknown::new(UnknownReason::Unavailable, "the response is not a move's status").into()),
+        }
+    }
+}
+
+fn build_export_request(record: &DatabaseRecord, target: MoveTarget) -> ShardRequest {
+    build_step_request(record.route, record.move_count, MoveStep::BeginExport { target: target.shard })
+}

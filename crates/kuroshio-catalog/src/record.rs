@@ -1,0 +1,187 @@
+//! The layout of the catalog database.
+//!
+//! A key is a tuple of a table's letter and the bytes of a name or big-endian id. A record's value is a
+//! format version, then the encoded [`Record`]. Counters are plain integer values, and nodes keep no copy of them.
+
+use std::sync::Arc;
+
+use kuroshio_proto::{
+    Key, KeyPart, KeyRange, Mutation, NodeId, RegionId, Unknown, UnknownReason, Value, codec,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{DatabaseRecord, NodeRecord, RegionSpec, ShardRecord, Survive, TokenRecord};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The first part of a key.
+#[derive(Debug, Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Table {
+    /// The progress of the bootstrap.
+    Bootstrap = b'b',
+    /// The latest request that all nodes confirm their copies.
+    Confirmation = b'c',
+    Database = b'd',
+    /// The versions that guard writes to the topology.
+    Fence = b'f',
+    /// The number of database ids allocated.
+    IdCounter = b'i',
+    Node = b'n',
+    /// Per home region and `Survive`, the number of databases placed.
+    PlacementCounter = b'p',
+    Region = b'r',
+    Shard = b's',
+    Token = b't',
+}
+
+impl Table {
+    fn get_key_part(self) -> KeyPart {
+        KeyPart::Bytes(vec![self as u8])
+    }
+
+    pub(crate) fn build_key(self, suffix: impl AsRef<[u8]>) -> Key {
+        Key::from_parts(&[self.get_key_part(), KeyPart::Bytes(suffix.as_ref().to_vec())])
+    }
+
+    pub(crate) fn get_range(self) -> KeyRange {
+        KeyRange::from_prefix(&Key::from_parts(&[self.get_key_part()]))
+    }
+}
+
+pub(crate) fn build_placement_key(home_region: RegionId, survive: Survive) -> Key {
+    Table::PlacementCounter.build_key(codec::encode(&(home_region, survive)))
+}
+
+/// A value of the catalog. Add variants at the end.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    /// A database or its tombstone.
+    Database(Arc<DatabaseRecord>),
+    /// An issued token.
+    Token(Arc<TokenRecord>),
+    /// A region.
+    Region(RegionId, RegionSpec),
+    /// A node.
+    Node(Box<NodeRecord>),
+    /// A shard, with its members.
+    Shard(Box<ShardRecord>),
+    /// Replaces the record of a node that has left.
+    RemovedNode(NodeId),
+    /// The version of a region's placement, or of the membership.
+    Fence(Option<RegionId>, u64),
+    /// Replaces the token with this id until every node has confirmed its revocation.
+    RevokedToken(String),
+    /// Each write of it makes every node report the sequence number of its stored copy.
+    ConfirmationRequest,
+}
+
+impl Record {
+    /// Returns the key under which the catalog stores the record.
+    pub fn build_key(&self) -> Key {
+        match self {
+            Self::Database(database) => Table::Database.build_key(&database.name),
+            Self::Token(token) => Table::Token.build_key(&token.id),
+            Self::RevokedToken(id) => Table::Token.build_key(id),
+            Self::ConfirmationRequest => Table::Confirmation.build_key([]),
+            Self::Region(id, _) => Table::Region.build_key(id.0.to_be_bytes()),
+            Self::Node(node) => Table::Node.build_key(node.spec.id.0.to_be_bytes()),
+            Self::Shard(shard) => Table::Shard.build_key(shard.id.0.to_be_bytes()),
+            Self::RemovedNode(id) => Table::Node.build_key(id.0.to_be_bytes()),
+            Self::Fence(scope, _) => Table::Fence.build_key(codec::encode(scope)),
+        }
+    }
+
+    pub(crate) fn encode_value(&self) -> Value {
+        Value::Bytes(codec::encode(&(FORMAT_VERSION, self)))
+    }
+
+    pub(crate) fn build_mutation(&self) -> Mutation {
+        Mutation::Set { key: self.build_key(), value: self.encode_value(), expiry: None }
+    }
+
+    /// Decodes a stored value, or returns `None` for a counter.
+    pub(crate) fn decode_value(value: &Value) -> Result<Option<Self>, Unknown> {
+        let problem = match value {
+            Value::Int(_) => return Ok(None),
+            Value::Bytes(bytes) if bytes.first() == Some(&FORMAT_VERSION) => match codec::decode(&bytes[1..])
+            {
+                Ok(record) => return Ok(Some(record)),
+                Err(error) => error.to_string(),
+            },
+            _ => format!("expected format version {FORMAT_VERSION}"),
+        };
+        Err(Unknown::new(
+            UnknownReason::Unavailable,
+            format!("this node cannot decode a catalog record: {problem}"),
+        ))
+    }
+
+    pub(crate) fn into_database(self) -> Option<Arc<DatabaseRecord>> {
+        if let Self::Database(database) = self { Some(database) } else { None }
+    }
+
+    pub(crate) fn into_token(self) -> Option<Arc<TokenRecord>> {
+        if let Self::Token(token) = self { Some(token) } else { None }
+    }
+}
+
+/// One write to the catalog.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum RecordChange {
+    Put(Record),
+    Remove(Key),
+}
+
+impl RecordChange {
+    pub(crate) fn build_key(&self) -> Key {
+        match self {
+            Self::Put(record) => record.build_key(),
+            Self::Remove(key) => key.clone(),
+        }
+    }
+}
+
+/// Changes that bring a copy of the catalog to its state at `sequence`. It is the unit of persistence.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CatalogUpdate {
+    pub(crate) sequence: u64,
+    /// Whether the changes apply to an empty catalog and not to the previous update's state.
+    pub(crate) is_snapshot: bool,
+    pub(crate) changes: Vec<RecordChange>,
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_proto::Bundle;
+
+    use super::*;
+    use crate::DatabaseState;
+    use crate::fixtures::build_record;
+
+    #[test]
+    fn records_form_valid_mutations_and_round_trip() {
+        let database = Record::Database(Arc::new(build_record(1, DatabaseState::Active)));
+        let region = Record::Region(RegionId(0), RegionSpec { name: "japan".into(), rtt_ms: vec![0.5] });
+        for (record, table) in [(database, Table::Database), (region, Table::Region)] {
+            let mutation = record.build_mutation();
+            assert_eq!(
+                Bundle { checks: vec![], mutations: vec![mutation.clone()] }.validate_limits(),
+                Ok(())
+            );
+            let Mutation::Set { key, value, .. } = mutation else {
+                panic!("expected a set, got {mutation:?}")
+            };
+            assert!(table.get_range().contains_key(&key) && !Table::Token.get_range().contains_key(&key));
+            assert_eq!(Record::decode_value(&value), Ok(Some(record.clone())));
+            let future_value = Value::Bytes(codec::encode(&(FORMAT_VERSION + 1, record)));
+            assert!(Record::decode_value(&future_value).is_err());
+        }
+    }
+
+    #[test]
+    fn database_keys_sort_by_name() {
+        let keys = ["a", "a-", "a0", "b"].map(|name| Table::Database.build_key(name));
+        assert!(keys.windows(2).all(|pair| pair[0].get_successor() <= pair[1]));
+    }
+}

@@ -1,0 +1,338 @@
+//! The current regions, nodes and shards. The catalog holds one record for each, and they change rarely:
+//! health and load stay in the regions.
+
+mod domains;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kuroshio_proto::{DiskId, InvalidRequest, NodeId, RegionId, ShardId};
+use kuroshio_routing::{GatewayAffinity, Router};
+use serde::{Deserialize, Serialize};
+
+pub use self::domains::*;
+use crate::record::Record;
+use crate::{ClusterSpec, NodeSpec, RegionSpec, Survive};
+
+/// What the catalog stores about one node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// The identity and addresses.
+    pub spec: NodeSpec,
+    /// Whether the node should hold no replicas.
+    pub is_draining: bool,
+    /// Whether the controller of its region has had no report for the repair delay.
+    pub is_dead: bool,
+}
+
+impl NodeRecord {
+    pub(crate) fn new(spec: NodeSpec) -> Self {
+        Self { spec, is_draining: false, is_dead: false }
+    }
+
+    /// Returns whether the node should receive replicas and requests from other regions.
+    pub fn is_active(&self) -> bool {
+        !self.is_draining && !self.is_dead
+    }
+}
+
+/// The stage of a shard's life.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardState {
+    /// No leader has been seen yet, and no database is placed here.
+    Founding,
+    /// The voters are among `members`.
+    Stable,
+    /// The leader is working toward `members`.
+    Changing,
+    /// The founding did not finish. The shard never held a database, and nodes discard its replicas.
+    Abandoned,
+    /// All replicas were in a region that is now retired.
+    Lost,
+}
+
+/// The databases that a shard is for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardPurpose {
+    /// The catalog alone.
+    Catalog,
+    /// Any database.
+    Shared,
+    /// The hot or large database with this name.
+    Dedicated(String),
+    /// None, until a hot or large database needs a shard. A shard is never deleted, because it forwards the
+    /// requests for the databases that have left it.
+    Vacant,
+}
+
+/// What the catalog stores about one shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRecord {
+    /// The id, which includes the home region.
+    pub id: ShardId,
+    /// The failure that the placement of the replicas tolerates.
+    pub survive: Survive,
+    /// The databases that it is for.
+    pub purpose: ShardPurpose,
+    /// The stage of its life.
+    pub state: ShardState,
+    /// The initial voters, each with the only disk that may found the shard. They never change.
+    pub founders: Vec<(NodeId, DiskId)>,
+    /// The nodes that should be voters. The first is the preferred leader.
+    pub members: Vec<NodeId>,
+    /// The former members that may still be voters.
+    pub departing_nodes: Vec<NodeId>,
+    /// The revision of `members`, for `ShardOperation::SetMembers`. The founders have revision 0.
+    pub revision: u64,
+}
+
+/// What a node does with its replica of a shard when it has a new topology.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReplicaAction {
+    /// Open it, unless it is open.
+    Open,
+    /// Remove it, if it is open.
+    Discard,
+    /// If it is open, tell it the members, from whom it learns that it has left.
+    AddPeers,
+}
+
+impl ShardRecord {
+    /// Returns the record of a new shard whose members are `founders`.
+    pub fn from_founders(
+        id: ShardId,
+        survive: Survive,
+        purpose: ShardPurpose,
+        founders: Vec<(NodeId, DiskId)>,
+    ) -> Self {
+        let members = founders.iter().map(|&(node, _)| node).collect();
+        let state = ShardState::Founding;
+        Self { id, survive, purpose, state, founders, members, departing_nodes: Vec::new(), revision: 0 }
+    }
+
+    /// Iterates over the nodes that may be voters.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().chain(&self.departing_nodes).copied()
+    }
+
+    /// Returns what `node` does with its replica.
+    pub fn select_replica_action(&self, node: NodeId) -> ReplicaAction {
+        match self.state {
+            _ if self.members.contains(&node) => ReplicaAction::Open,
+            ShardState::Abandoned => ReplicaAction::Discard,
+            _ => ReplicaAction::AddPeers,
+        }
+    }
+
+    /// Returns whether the shard has had a leader, and so may hold databases.
+    pub fn is_founded(&self) -> bool {
+        matches!(self.state, ShardState::Stable | ShardState::Changing)
+    }
+
+    /// Returns whether the replicas belong in different regions.
+    pub fn spans_regions(&self) -> bool {
+        self.survive == Survive::Region || self.purpose == ShardPurpose::Catalog
+    }
+}
+
+/// The cluster at one sequence number of the catalog.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Topology {
+    /// The regions.
+    pub regions: BTreeMap<RegionId, RegionSpec>,
+    /// The nodes.
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// The nodes that have left. Their ids are never used again, and their certificates are refused.
+    pub removed_nodes: BTreeSet<NodeId>,
+    /// The shards.
+    pub shards: BTreeMap<ShardId, ShardRecord>,
+    /// The number of changes that operators have made to the regions and nodes.
+    pub membership_version: u64,
+    /// The number of changes that the controllers of each region have made.
+    pub placement_versions: BTreeMap<RegionId, u64>,
+}
+
+/// In a smaller region, forwarded requests share packets, and spreading each database over all gateways keeps their
+/// load even.
+const MIN_AFFINITY_NODE_COUNT: usize = 4;
+
+/// Returns the shard that holds a region's own system databases. Its leader runs the region's controller.
+pub const fn get_control_shard(region: RegionId) -> ShardId {
+    ShardId::new(region, 1)
+}
+
+impl Topology {
+    /// Returns the topology that a node with `spec` uses until it has a copy of the catalog.
+    pub fn from_spec(spec: &ClusterSpec) -> Self {
+        spec.later_topology.clone().unwrap_or_else(|| Self::from_records(&list_founding_records(spec)))
+    }
+
+    pub(crate) fn from_records<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
+        let mut topology = Self::default();
+        for record in records {
+            topology.apply_record(record);
+        }
+        topology
+    }
+
+    /// Stores `record` if it is a part of the topology.
+    pub fn apply_record(&mut self, record: &Record) {
+        match record {
+            Record::Region(id, region) => drop(self.regions.insert(*id, region.clone())),
+            Record::Node(node) => drop(self.nodes.insert(node.spec.id, NodeRecord::clone(node))),
+            Record::RemovedNode(id) => {
+                self.nodes.remove(id);
+                self.removed_nodes.insert(*id);
+            }
+            Record::Shard(shard) => drop(self.shards.insert(shard.id, ShardRecord::clone(shard))),
+            Record::Fence(None, version) => self.membership_version = *version,
+            Record::Fence(Some(region), version) => drop(self.placement_versions.insert(*region, *version)),
+            Record::Database(_)
+            | Record::Token(_)
+            | Record::RevokedToken(_)
+            | Record::ConfirmationRequest => {}
+        }
+    }
+
+    /// Returns the id of the region with the given name.
+    pub fn find_region(&self, name: &str) -> Option<RegionId> {
+        self.regions.iter().find_map(|(&id, region)| (region.name == name).then_some(id))
+    }
+
+    /// Returns the node with the given name.
+    pub fn find_node(&self, name: &str) -> Option<&NodeRecord> {
+        self.nodes.values().find(|node| node.spec.name == name)
+    }
+
+    /// Returns the name of a region, or its number if this topology predates it.
+    pub fn get_region_name(&self, id: RegionId) -> String {
+        self.regions.get(&id).map_or_else(|| id.0.to_string(), |region| region.name.clone())
+    }
+
+    /// Returns the name of a node, or its id if this topology predates it.
+    pub fn get_node_name(&self, id: NodeId) -> String {
+        self.nodes.get(&id).map_or_else(|| id.to_string(), |node| node.spec.name.clone())
+    }
+
+    /// Returns the configured round-trip time between two regions, or 0 if either is unknown.
+    pub fn get_rtt_ms(&self, from: RegionId, to: RegionId) -> f64 {
+        let rtt_ms = self.regions.get(&from).and_then(|region| region.rtt_ms.get(usize::from(to.0)));
+        rtt_ms.copied().filter(|_| from != to).unwrap_or_default()
+    }
+
+    /// Iterates over the nodes of `region`, in id order.
+    pub fn iter_region_nodes(&self, region: RegionId) -> impl Iterator<Item = &NodeRecord> {
+        self.nodes.range(NodeId::new(region, 0)..=NodeId::new(region, u16::MAX)).map(|(_, node)| node)
+    }
+
+    /// Iterates over the shards whose home is `region`, in id order.
+    pub fn iter_region_shards(&self, region: RegionId) -> impl Iterator<Item = &ShardRecord> {
+        self.shards.range(ShardId::new(region, 0)..=ShardId::new(region, u16::MAX)).map(|(_, shard)| shard)
+    }
+
+    /// Returns the founders of `shard`, or none if this topology lacks it.
+    pub fn get_founders(&self, shard: ShardId) -> &[(NodeId, DiskId)] {
+        self.shards.get(&shard).map_or(&[], |record| &record.founders)
+    }
+
+    /// Returns the nodes that a starting replica of `shard` contacts. `sender` is a node that has a replica of it.
+    pub fn list_replica_peers(&self, shard: ShardId, sender: Option<NodeId>) -> Vec<NodeId> {
+        let mut peers: Vec<_> =
+            self.shards.get(&shard).into_iter().flat_map(ShardRecord::iter_nodes).collect();
+        peers.extend(sender.filter(|sender| !peers.contains(sender)));
+        peers
+    }
+
+    /// Iterates over the shards in which `node` is, or may still be, a voter.
+    pub fn iter_node_shards(&self, node: NodeId) -> impl Iterator<Item = &ShardRecord> {
+        self.shards.values().filter(move |shard| shard.iter_nodes().any(|member| member == node))
+    }
+
+    /// Like [`Self::list_open_shards`], but fails if there is none.
+    pub(crate) fn require_open_shards(
+        &self,
+        home_region: RegionId,
+        survive: Survive,
+    ) -> Result<Vec<ShardId>, InvalidRequest> {
+        let shards = self.list_open_shards(home_region, survive);
+        if shards.is_empty() {
+            self.require_enough_regions(survive)?;
+            return Err(InvalidRequest::new(format!(
+                "home_region {:?} has no shard with survive \"{survive}\" yet; it gets one once its nodes run",
+                self.get_region_name(home_region)
+            )));
+        }
+        Ok(shards)
+    }
+
+    /// Returns, in id order, the shards over which new databases with this placement are spread.
+    pub(crate) fn list_open_shards(&self, home_region: RegionId, survive: Survive) -> Vec<ShardId> {
+        self.iter_region_shards(home_region)
+            .filter(|shard| shard.is_founded() && shard.purpose == ShardPurpose::Shared)
+            .filter(|shard| shard.survive == survive)
+            .map(|shard| shard.id)
+            .collect()
+    }
+
+    /// Returns the active nodes of `region`, or all if none is active. Consecutive ones are in different
+    /// zones, so that the loss of a zone leaves every gateway an ingress.
+    pub(crate) fn list_ingress_nodes(&self, region: RegionId) -> Vec<NodeId> {
+        let has_active_node = self.iter_region_nodes(region).any(NodeRecord::is_active);
+        let mut zone_counts = BTreeMap::new();
+        let mut ranked_nodes = Vec::new();
+        for node in self.iter_region_nodes(region).filter(|node| node.is_active() || !has_active_node) {
+            let zone_count = zone_counts.entry(&node.spec.zone).or_insert(0);
+            ranked_nodes.push((*zone_count, &node.spec.zone, node.spec.id));
+            *zone_count += 1;
+        }
+        ranked_nodes.sort_unstable();
+        ranked_nodes.into_iter().map(|(_, _, id)| id).collect()
+    }
+
+    /// Tells the `router` of `node` about the regions and shards. Returns the peers that need a warm link.
+    pub fn configure_router<C>(&self, node: NodeId, router: &mut Router<C>) -> BTreeSet<NodeId> {
+        let local_region = node.get_region();
+        let mut warm_peers = BTreeSet::new();
+        for &region in self.regions.keys() {
+            let rtt_us = (self.get_rtt_ms(local_region, region) * 1000.0) as u64;
+            warm_peers.extend(router.set_region(region, rtt_us, &self.list_ingress_nodes(region)));
+        }
+        for shard in self.shards.values() {
+            if shard.id.get_region() == local_region || shard.spans_regions() {
+                router.set_shard_members(shard.id, &shard.iter_nodes().collect::<Vec<_>>());
+            }
+        }
+        warm_peers
+    }
+
+    /// Returns the gateways that the clients of `node` should prefer. A dedicated shard has none, because its
+    /// database may be too hot for one gateway.
+    pub fn build_gateway_affinity(&self, node: NodeId) -> GatewayAffinity {
+        let mut affinity = GatewayAffinity::new(node);
+        let local_nodes = self.list_ingress_nodes(node.get_region());
+        for &region in self.regions.keys() {
+            let home_nodes = self.list_ingress_nodes(region);
+            if home_nodes.len() >= MIN_AFFINITY_NODE_COUNT {
+                let shards = self.iter_region_shards(region);
+                let shards = shards.filter(|shard| shard.purpose == ShardPurpose::Shared);
+                let leaders = shards.filter_map(|shard| Some((shard.id, *shard.members.first()?)));
+                affinity.add_shards(leaders, &home_nodes, &local_nodes);
+            }
+        }
+        affinity
+    }
+}
+
+/// Returns the records with which the catalog is seeded.
+pub(crate) fn list_founding_records(spec: &ClusterSpec) -> Vec<Record> {
+    let regions =
+        (0..).map(RegionId).zip(&spec.regions).map(|(id, region)| Record::Region(id, region.clone()));
+    let nodes = spec.nodes.iter().map(|node| Record::Node(Box::new(NodeRecord::new(node.clone()))));
+    let disks: BTreeMap<_, _> = spec.nodes.iter().map(|node| (node.id, node.disk)).collect();
+    let shards = spec.shards.iter().map(|shard| {
+        let purpose = if shard.id == ShardId::CATALOG { ShardPurpose::Catalog } else { ShardPurpose::Shared };
+        let founders = shard.founders.iter().filter_map(|&id| Some((id, *disks.get(&id)?))).collect();
+        let record = ShardRecord::from_founders(shard.id, shard.survive, purpose, founders);
+        Record::Shard(Box::new(ShardRecord { state: ShardState::Stable, ..record }))
+    });
+    regions.chain(nodes).chain(shards).collect()
+}

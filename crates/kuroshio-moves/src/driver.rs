@@ -1,0 +1,243 @@
+//! Drives a move from the node of its source's leader, and cleans up after an abort from that of its target's.
+//!
+//! The driver keeps no durable state: each attempt reads the status of both shards and continues from there, and
+//! a new leader starts a new driver. Every step is idempotent, so drivers that overlap are safe. It needs the
+//! catalog only after the move has ended, to publish the result.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use kuroshio_catalog::{Catalog, CatalogClient, build_step_request};
+use kuroshio_proto::{
+    MoveAssignment, MoveStatus, MoveStep, RequestError, Residence, Route, ShardId, Unknown, UnknownReason,
+};
+use kuroshio_routing::ClusterClient;
+use parking_lot::Mutex;
+
+use crate::transfer::Transfer;
+
+/// The interval at which a target asks whether its source has aborted.
+const IMPORT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The limits of the moves whose source a node leads.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MoveConfig {
+    /// The total rate at which they copy their snapshots.
+    pub max_snapshot_bytes_per_s: u64,
+    /// The number of them that transfer data at the same time.
+    pub max_transfer_count: usize,
+    /// The size of a chunk.
+    pub chunk_bytes: u32,
+    /// The time without progress after which an unsealed move is aborted.
+    pub stall_timeout: Duration,
+    /// The size of the move log at which an unsealed move is aborted, because writes are faster than the transfer.
+    pub max_log_bytes: u64,
+}
+
+impl Default for MoveConfig {
+    fn default() -> Self {
+        Self {
+            max_snapshot_bytes_per_s: 24 << 20,
+            max_transfer_count: 8,
+            chunk_bytes: 512 << 10,
+            stall_timeout: Duration::from_secs(60),
+            max_log_bytes: 16 << 30,
+        }
+    }
+}
+
+/// Drives the moves that the replicas of one node assign to it.
+pub struct MoveDriver {
+    pub(crate) client: CatalogClient,
+    pub(crate) config: MoveConfig,
+    catalog: Option<Arc<Catalog>>,
+    /// The time up to which the snapshot rate is used.
+    reserved_until_us: AtomicU64,
+    transfer_count: AtomicUsize,
+    pub(crate) metrics: Mutex<MoveMetrics>,
+}
+
+/// What a [`MoveDriver`] has done since its start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct MoveMetrics {
+    /// The moves that now transfer data.
+    pub transfer_count: u64,
+    /// The size of the chunks that targets have acknowledged.
+    pub transferred_bytes: u64,
+    /// The moves whose source it released.
+    pub completed_count: u64,
+    /// The moves that it aborted.
+    pub aborted_count: u64,
+}
+
+/// One of the `max_transfer_count` transfers.
+struct TransferSlot<'a>(&'a AtomicUsize);
+
+impl Drop for TransferSlot<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl MoveDriver {
+    /// Creates the driver of a node. It publishes the result of each move in `catalog`, if there is one.
+    pub fn new(cluster: Arc<dyn ClusterClient>, catalog: Option<Arc<Catalog>>, config: MoveConfig) -> Self {
+        let (reserved_until_us, transfer_count, metrics) = Default::default();
+        Self {
+            client: CatalogClient::new(cluster),
+            config,
+            catalog,
+            reserved_until_us,
+            transfer_count,
+            metrics,
+        }
+    }
+
+    /// Returns once the move has ended on the assigned shard, or that shard has a later leader.
+    pub async fn drive_move(&self, assignment: MoveAssignment) {
+        let MoveAssignment { route, generation, term } = assignment;
+        let (mut slot, mut progress_us, mut failure_count) = (None, self.read_time_us(), 0);
+        loop {
+            let previous_progress_us = progress_us;
+            let result = match self.perform_step(route, generation, MoveStep::Describe).await {
+                Ok(status) if status.term > term || status.move_generation > generation => return,
+                Ok(status) if status.term < term => {
+                    Err(Unknown::new(UnknownReason::Unavailable, "a deposed leader answered").into())
+                }
+                Ok(status) => match status.residence {
+                    Residence::Exporting { .. } if slot.is_none() => {
+                        slot = Some(self.acquire_slot().await);
+                        progress_us = self.read_time_us();
+                        Ok(())
+                    }
+                    Residence::Exporting { .. } if self.should_abort(&status, progress_us) => {
+                        tracing::warn!(
+                            ?route,
+                            generation,
+                            status.log_bytes,
+                            "aborting a move that does not progress"
+                        );
+                        let result = self.perform_step(route, generation, MoveStep::Abort).await;
+                        result.map(|status| {
+                            self.metrics.lock().aborted_count +=
+                                u64::from(status.has_export_ended(generation))
+                        })
+                    }
+                    Residence::Exporting { target } | Residence::Sealed { target } => {
+                        // A sealed move cannot be aborted, so an unavailable target would occupy its slot forever.
+                        slot.take_if(|_| matches!(status.residence, Residence::Sealed { .. }));
+                        self.export_database(assignment, target, &status, &mut progress_us).await
+                    }
+                    Residence::Importing { source, .. } => {
+                        self.discard_aborted_import(assignment, source).await
+                    }
+                    Residence::Resident | Residence::Departed { .. } => break,
+                },
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
+                tracing::info!(?route, generation, %error, "a move is interrupted");
+                failure_count = if progress_us > previous_progress_us { 0 } else { failure_count + 1 };
+                self.client.sleep_backoff(failure_count).await;
+            }
+        }
+        drop(slot);
+        if let Some(catalog) = &self.catalog {
+            catalog.publish_ended_move(route, generation).await;
+        }
+    }
+
+    /// Returns the counters and gauges.
+    pub fn get_metrics(&self) -> MoveMetrics {
+        MoveMetrics {
+            transfer_count: self.transfer_count.load(Ordering::Relaxed) as u64,
+            ..*self.metrics.lock()
+        }
+    }
+
+    pub(crate) fn read_time_us(&self) -> u64 {
+        self.client.get_cluster().read_clock().monotonic_us
+    }
+
+    pub(crate) async fn perform_step(
+        &self,
+        route: Route,
+        generation: u64,
+        step: MoveStep,
+    ) -> Result<MoveStatus, RequestError> {
+        self.client.call_step(build_step_request(route, generation, step)).await
+    }
+
+    /// Reserves `size_bytes` of the snapshot rate, and returns the time to wait before sending them.
+    pub(crate) fn reserve_rate(&self, size_bytes: usize) -> Duration {
+        let now_us = self.read_time_us();
+        let duration_us = size_bytes as u64 * 1_000_000 / self.config.max_snapshot_bytes_per_s.max(1);
+        self.reserved_until_us.fetch_max(now_us, Ordering::Relaxed);
+        Duration::from_micros(self.reserved_until_us.fetch_add(duration_us, Ordering::Relaxed) - now_us)
+    }
+
+    fn should_abort(&self, status: &MoveStatus, progress_us: u64) -> bool {
+        status.log_bytes > self.config.max_log_bytes
+            || Duration::from_micros(self.read_time_us() - progress_us) > self.config.stall_timeout
+    }
+
+    async fn acquire_slot(&self) -> TransferSlot<'_> {
+        loop {
+            let has_room =
+                self.transfer_count.fetch_add(1, Ordering::Relaxed) < self.config.max_transfer_count;
+            if let Some(slot) = Some(TransferSlot(&self.transfer_count)).filter(|_| has_room) {
+                return slot;
+            }
+            self.client.get_cluster().sleep_for(SLOT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Brings the target from wherever it is to its activation, and then frees the source.
+    async fn export_database(
+        &self,
+        assignment: MoveAssignment,
+        target: ShardId,
+        source_status: &MoveStatus,
+        progress_us: &mut u64,
+    ) -> Result<(), RequestError> {
+        let MoveAssignment { route, generation, .. } = assignment;
+        let (target, start_us) = (Route { shard: target, ..route }, self.read_time_us());
+        let step = MoveStep::BeginImport { source: route.shard, source_generation: source_status.generation };
+        let status = self.perform_step(target, generation, step).await?;
+        match status.residence {
+            Residence::Importing { cursor, .. } if status.move_generation == generation => {
+                let latency_us = self.read_time_us() - start_us;
+                Transfer::new(self, assignment, target, *cursor, latency_us, progress_us)
+                    .run_to_end()
+                    .await?;
+            }
+            _ if status.generation >= generation => {}
+            _ => {
+                let message = format!("shard {} refused move {generation} with {status:?}", target.shard);
+                return Err(Unknown::new(UnknownReason::Conflict, message).into());
+            }
+        }
+        tracing::info!(?route, generation, target = %target.shard, "activated the target of a move");
+        self.perform_step(route, generation, MoveStep::Release).await?;
+        self.metrics.lock().completed_count += 1;
+        Ok(())
+    }
+
+    /// Only the source decides that a move is aborted, so the target keeps its copy until the source says so.
+    async fn discard_aborted_import(
+        &self,
+        assignment: MoveAssignment,
+        source: ShardId,
+    ) -> Result<(), RequestError> {
+        let MoveAssignment { route, generation, .. } = assignment;
+        self.client.get_cluster().sleep_for(IMPORT_CHECK_INTERVAL).await;
+        let status =
+            self.perform_step(Route { shard: source, ..route }, generation, MoveStep::Describe).await?;
+        if status.has_export_ended(generation) {
+            self.perform_step(route, generation, MoveStep::Discard).await?;
+        }
+        Ok(())
+    }
+}

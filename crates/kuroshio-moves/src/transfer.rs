@@ -1,0 +1,235 @@
+//! Streams the chunks of a move from its source to its target, and chooses the moment of the seal.
+//!
+//! Chunks are sent without waiting for earlier ones, within a window that grows while their latency stays near
+//! its minimum. Once the log is current, small chunks follow it every few milliseconds. The source is sealed
+//! when the target acknowledges them within about one round trip, so only the last few batches cross the network
+//! while commits pause.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Either, select};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use kuroshio_catalog::build_step_request;
+use kuroshio_proto::{
+    MoveAssignment, MoveChunk, MoveCursor, MoveStatus, MoveStep, RequestError, Residence, Route, Unknown,
+    UnknownReason,
+};
+
+use crate::MoveDriver;
+
+/// The bounds of the window, in chunks of `chunk_bytes`.
+const MIN_WINDOW_CHUNK_COUNT: usize = 2;
+const MAX_WINDOW_CHUNK_COUNT: usize = 32;
+/// The latency beyond the minimum above which a chunk shrinks the window.
+const MAX_QUEUE_DELAY_US: u64 = 600_000;
+/// The size of a chunk near the seal. The transport sends it redundantly, so a lost packet does not delay it.
+const TAIL_CHUNK_BYTES: u32 = 96 << 10;
+/// The time for which a larger chunk may be queued before the router sends it again.
+const BULK_WAIT_MS: u32 = 2_000;
+const TAIL_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The target's lag beyond the minimum latency that permits the seal. It grows by this much with each
+/// measurement, so that a move also ends on a slow network.
+const SEAL_LAG_STEP_US: u64 = 20_000;
+
+/// The target's answer to a chunk.
+struct Acknowledgment {
+    result: Result<MoveStatus, RequestError>,
+    end: MoveCursor,
+    size_bytes: usize,
+    sent_us: u64,
+}
+
+pub(crate) struct Transfer<'a> {
+    driver: &'a MoveDriver,
+    assignment: MoveAssignment,
+    target: Route,
+    /// The target durably holds everything before this position.
+    acknowledged_cursor: MoveCursor,
+    unacknowledged_chunks: FuturesUnordered<BoxFuture<'a, Acknowledgment>>,
+    unacknowledged_bytes: usize,
+    window_bytes: usize,
+    min_latency_us: u64,
+    /// The time of the latest acknowledgment.
+    progress_us: &'a mut u64,
+    /// The end of the log at an earlier time, whose acknowledgment measures the target's lag.
+    lag_probe: Option<(MoveCursor, u64)>,
+    lag_probe_count: u64,
+}
+
+fn build_interruption(message: String) -> RequestError {
+    Unknown::new(UnknownReason::Unavailable, message).into()
+}
+
+impl<'a> Transfer<'a> {
+    /// Continues at the target's `cursor`. `latency_us` is that of a step on the target.
+    pub(crate) fn new(
+        driver: &'a MoveDriver,
+        assignment: MoveAssignment,
+        target: Route,
+        cursor: MoveCursor,
+        latency_us: u64,
+        progress_us: &'a mut u64,
+    ) -> Self {
+        Self {
+            driver,
+            assignment,
+            target,
+            acknowledged_cursor: cursor,
+            unacknowledged_chunks: FuturesUnordered::new(),
+            unacknowledged_bytes: 0,
+            window_bytes: MIN_WINDOW_CHUNK_COUNT * driver.config.chunk_bytes as usize,
+            min_latency_us: latency_us,
+            progress_us,
+            lag_probe: None,
+            lag_probe_count: 0,
+        }
+    }
+
+    /// Succeeds once the target is active.
+    pub(crate) async fn run_to_end(mut self) -> Result<(), RequestError> {
+        let (mut cursor, mut is_sealed) = (self.acknowledged_cursor.clone(), false);
+        while cursor != MoveCursor::End {
+            // While commits pause, the remaining batches should not wait for acknowledgments.
+            while self.unacknowledged_bytes >= self.window_bytes << u32::from(is_sealed) {
+                self.wait_for_acknowledgment().await?;
+            }
+            let chunk = self.read_chunk(cursor).await?;
+            let is_current = chunk.is_current;
+            cursor = chunk.end.clone();
+            if chunk.start < chunk.end {
+                self.send_chunk(chunk).await?;
+            }
+            if is_current && cursor != MoveCursor::End {
+                if self.is_target_close(&cursor) {
+                    self.perform_source_step(MoveStep::Seal).await?;
+                    is_sealed = true;
+                } else {
+                    self.sleep_for(TAIL_POLL_INTERVAL).await?;
+                }
+            }
+        }
+        while self.acknowledged_cursor != MoveCursor::End {
+            self.wait_for_acknowledgment().await?;
+        }
+        Ok(())
+    }
+
+    async fn read_chunk(&mut self, start: MoveCursor) -> Result<MoveChunk, RequestError> {
+        let config = &self.driver.config;
+        let max_bytes = if self.lag_probe_count > 0 {
+            config.chunk_bytes.min(TAIL_CHUNK_BYTES)
+        } else {
+            config.chunk_bytes
+        };
+        let status = self.perform_source_step(MoveStep::ReadChunk { start, max_bytes }).await?;
+        if status.term > self.assignment.term {
+            return Err(build_interruption(format!("the source has a new leader in term {}", status.term)));
+        }
+        if status.log_bytes > config.max_log_bytes && matches!(status.residence, Residence::Exporting { .. })
+        {
+            return Err(build_interruption(format!(
+                "the move log has {} bytes, expected at most {}",
+                status.log_bytes, config.max_log_bytes
+            )));
+        }
+        status.chunk.ok_or_else(|| build_interruption(format!("the source is {:?}", status.residence)))
+    }
+
+    async fn send_chunk(&mut self, chunk: MoveChunk) -> Result<(), RequestError> {
+        let (driver, end, payload_bytes) = (self.driver, chunk.end.clone(), chunk.writes.len());
+        // The log is not throttled, because it must be transferred faster than it grows.
+        if matches!(chunk.start, MoveCursor::Snapshot(_)) {
+            self.sleep_for(driver.reserve_rate(payload_bytes)).await?;
+        }
+        let step = MoveStep::WriteChunk(Box::new(chunk));
+        let mut request = build_step_request(self.target, self.assignment.generation, step);
+        if self.lag_probe_count == 0 && payload_bytes > TAIL_CHUNK_BYTES as usize {
+            request.wait_ms = BULK_WAIT_MS;
+        }
+        let (size_bytes, sent_us) = (request.operation.len(), driver.read_time_us());
+        self.unacknowledged_bytes += size_bytes;
+        let call = driver.client.call_step(request);
+        self.unacknowledged_chunks
+            .push(call.map(move |result| Acknowledgment { result, end, size_bytes, sent_us }).boxed());
+        Ok(())
+    }
+
+    /// Returns whether the target holds the snapshot and follows the log, whose end is `cursor`, closely.
+    fn is_target_close(&mut self, cursor: &MoveCursor) -> bool {
+        let now_us = self.driver.read_time_us();
+        if let Some((_, start_us)) = self.lag_probe.take_if(|(end, _)| *end <= self.acknowledged_cursor)
+            && now_us - start_us <= self.min_latency_us + (self.lag_probe_count + 1) * SEAL_LAG_STEP_US
+        {
+            return true;
+        }
+        if self.lag_probe.is_none() {
+            self.lag_probe = Some((cursor.clone(), now_us));
+            self.lag_probe_count += 1;
+        }
+        false
+    }
+
+    async fn perform_source_step(&mut self, step: MoveStep) -> Result<MoveStatus, RequestError> {
+        let MoveAssignment { route, generation, .. } = self.assignment;
+        self.await_with_acknowledgments(self.driver.perform_step(route, generation, step)).await?
+    }
+
+    async fn sleep_for(&mut self, duration: Duration) -> Result<(), RequestError> {
+        if duration.is_zero() {
+            return Ok(());
+        }
+        self.await_with_acknowledgments(self.driver.client.get_cluster().sleep_for(duration)).await
+    }
+
+    /// Awaits `future`, and meanwhile sends the queued chunks and handles their acknowledgments.
+    async fn await_with_acknowledgments<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+    ) -> Result<T, RequestError> {
+        let mut future = pin!(future);
+        loop {
+            match select(self.unacknowledged_chunks.next(), &mut future).await {
+                Either::Left((Some(acknowledgment), _)) => self.handle_acknowledgment(acknowledgment)?,
+                Either::Left((None, _)) => return Ok(future.await),
+                Either::Right((output, _)) => return Ok(output),
+            }
+        }
+    }
+
+    async fn wait_for_acknowledgment(&mut self) -> Result<(), RequestError> {
+        let acknowledgment = self.unacknowledged_chunks.next().await.expect("a chunk is unacknowledged");
+        self.handle_acknowledgment(acknowledgment)
+    }
+
+    fn handle_acknowledgment(&mut self, acknowledgment: Acknowledgment) -> Result<(), RequestError> {
+        let Acknowledgment { result, end, size_bytes, sent_us } = acknowledgment;
+        let (status, generation) = (result?, self.assignment.generation);
+        let is_written = match &status.residence {
+            Residence::Importing { cursor, .. } if status.move_generation == generation => **cursor >= end,
+            _ => status.generation >= generation,
+        };
+        if !is_written {
+            return Err(build_interruption(format!("the target is {:?}", status.residence)));
+        }
+        if end > self.acknowledged_cursor {
+            self.acknowledged_cursor = end;
+        }
+        self.unacknowledged_bytes -= size_bytes;
+        self.driver.metrics.lock().transferred_bytes += size_bytes as u64;
+        *self.progress_us = self.driver.read_time_us();
+
+        let latency_us = *self.progress_us - sent_us;
+        self.min_latency_us = self.min_latency_us.min(latency_us);
+        let window_bytes = if latency_us <= self.min_latency_us + MAX_QUEUE_DELAY_US {
+            self.window_bytes + size_bytes
+        } else {
+            self.window_bytes.saturating_sub(size_bytes / 2)
+        };
+        let chunk_bytes = self.driver.config.chunk_bytes as usize;
+        self.window_bytes =
+            window_bytes.clamp(MIN_WINDOW_CHUNK_COUNT * chunk_bytes, MAX_WINDOW_CHUNK_COUNT * chunk_bytes);
+        Ok(())
+    }
+}

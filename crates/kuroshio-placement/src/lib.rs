@@ -1,0 +1,158 @@
+//! The placement of replicas, leaders and databases, with one controller per region.
+//!
+//! Every node writes a report to a system database on its region's control shard. The node that leads that
+//! shard is the controller. In each round it reads the reports, asks the region's shards for their status, plans
+//! with a pure function, writes the changed records to the catalog behind the fence, and tells the shards.
+//!
+//! The catalog records each intention before a shard hears of it, and every operation is idempotent. So a
+//! controller keeps no state that its successor needs, and two controllers at once are harmless.
+
+mod controller;
+mod hysteresis;
+mod inventory;
+mod liveness;
+mod planner;
+mod report;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{self, BoxFuture};
+use kuroshio_catalog::Catalog;
+use kuroshio_proto::{DatabaseId, DiskId, InvalidRequest, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// The fraction of a hot rate, or of a large size, that is not worth a move.
+const NEGLIGIBLE_LOAD_FRACTION: f64 = 1.0 / 24.0;
+
+/// The settings of placement. All nodes of a region should have the same ones.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlacementConfig {
+    /// The interval between a node's reports, and between the controller's rounds.
+    pub interval_ms: u32,
+    /// The time without a report after which a node's replicas are replaced.
+    pub repair_delay_ms: u32,
+    /// The time for which a shard's preferred leader is healthy before it gets the leadership back.
+    pub leader_delay_ms: u32,
+    /// The time for which an imbalance, or a hot or large database, lasts before anything moves.
+    pub balance_delay_ms: u32,
+    /// The request rate at which a database is hot.
+    pub hot_requests_per_s: u32,
+    /// The size at which a database is large.
+    pub large_database_mib: u32,
+    /// The rate at which a leader sends snapshots.
+    pub snapshot_mib_per_s: u32,
+}
+
+impl Default for PlacementConfig {
+    fn default() -> Self {
+        Self {
+            interval_ms: 2_000,
+            repair_delay_ms: 30_000,
+            leader_delay_ms: 10_000,
+            balance_delay_ms: 60_000,
+            hot_requests_per_s: 20_000,
+            large_database_mib: 4_096,
+            snapshot_mib_per_s: 16,
+        }
+    }
+}
+
+impl PlacementConfig {
+    /// Checks the values that their types do not constrain.
+    pub fn validate_ranges(&self) -> Result<(), InvalidRequest> {
+        for (field, value, minimum) in [
+            ("interval_ms", self.interval_ms, 100),
+            ("hot_requests_per_s", self.hot_requests_per_s, 1),
+            ("large_database_mib", self.large_database_mib, 1),
+            ("snapshot_mib_per_s", self.snapshot_mib_per_s, 1),
+        ] {
+            if value < minimum {
+                return Err(InvalidRequest::new(format!("{field} is {value}, expected at least {minimum}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_interval(&self) -> Duration {
+        Duration::from_millis(self.interval_ms.into())
+    }
+
+    fn get_large_database_bytes(&self) -> u64 {
+        u64::from(self.large_database_mib) << 20
+    }
+
+    /// Returns the differences in request rate and in stored bytes between two shards that never move a database.
+    fn get_negligible_load(&self) -> [f64; 2] {
+        [self.hot_requests_per_s.into(), self.get_large_database_bytes() as f64]
+            .map(|threshold| threshold * NEGLIGIBLE_LOAD_FRACTION)
+    }
+}
+
+/// The use of one database since the previous sample.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DatabaseSample {
+    /// The database.
+    pub database: DatabaseId,
+    /// The number of requests.
+    pub request_count: u64,
+    /// The size that counts toward its quota.
+    pub size_bytes: u64,
+    /// The size of its retained feed.
+    pub feed_bytes: u64,
+}
+
+/// The use of a shard that the node leads.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ShardSample {
+    /// The shard.
+    pub shard: ShardId,
+    /// The approximate size of the replica on disk.
+    pub size_bytes: u64,
+    /// The databases that have data, or had requests since the previous sample.
+    pub databases: Vec<DatabaseSample>,
+}
+
+/// The use of a node.
+#[derive(Debug, Clone, PartialEq)]
+pub struct NodeSample {
+    /// The current lifetime of the data directory.
+    pub disk: DiskId,
+    /// The free disk space that further replicas may take. A node with 0 gives replicas away.
+    pub spare_bytes: u64,
+    /// The recent CPU time of the process per second.
+    pub used_cores: f64,
+    /// The shards that the node leads.
+    pub shards: Vec<ShardSample>,
+}
+
+/// The node on which placement runs.
+pub trait PlacementHost: Send + Sync {
+    /// Returns whether the node's replica of `shard` is in the leader role.
+    fn is_shard_leader(&self, shard: ShardId) -> bool;
+
+    /// Measures the node, and restarts the request counts.
+    fn sample_node(&self) -> BoxFuture<'_, NodeSample>;
+}
+
+/// What the tasks of placement share.
+struct Placement<'a> {
+    catalog: &'a Catalog,
+    node: NodeId,
+    config: PlacementConfig,
+    host: Arc<dyn PlacementHost>,
+}
+
+/// Reports on `node`, confirms its copy of the catalog, and whenever it leads the control shard, controls its region. It
+/// never returns.
+pub async fn run_placement(
+    catalog: &Catalog,
+    node: NodeId,
+    config: PlacementConfig,
+    host: Arc<dyn PlacementHost>,
+) {
+    let placement = Placement { catalog, node, config, host };
+    let reporting = future::join(placement.synchronize_clock(), placement.run_reporting());
+    future::join3(reporting, placement.run_controller(), catalog.run_confirmation(node)).await;
+}

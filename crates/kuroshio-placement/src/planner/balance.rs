@@ -1,0 +1,121 @@
+//! The balance of replicas and leaders among the nodes of the region.
+//!
+//! A replica or a leadership moves only if its new node then has clearly less load per core than the old one
+//! had. Each move therefore lowers the larger of the two loads, and a steady load reaches a fixed point.
+
+use kuroshio_proto::{NodeId, ShardId, ShardOperation};
+
+use super::replicas::list_other_members;
+use super::{NodeLoad, Planner};
+use crate::hysteresis::Condition;
+
+/// The highest ratio of the new node's load after a move to the old node's load before it.
+const MAX_LOAD_RATIO: f64 = 0.85;
+
+impl Planner<'_> {
+    /// Returns whether moving `weights` from `source` to `target` improves the load that `select` picks.
+    fn improves_balance(
+        &self,
+        source: NodeId,
+        target: NodeId,
+        weights: NodeLoad,
+        select: fn(NodeLoad) -> f64,
+    ) -> bool {
+        let target_load = self.divide_by_cores(target, select(self.loads[&target]) + select(weights));
+        target_load < MAX_LOAD_RATIO * self.divide_by_cores(source, select(self.loads[&source]))
+            && !self.is_saturated(target)
+    }
+
+    /// Restarts the delays of the members of `shard`, whose load is about to change with a database's move.
+    pub(super) fn defer_node_balance(&mut self, shard: ShardId) {
+        for &node in &self.topology.shards[&shard].members {
+            self.hysteresis.restart_condition(Condition::ReplicaSurplus(node));
+            self.hysteresis.restart_condition(Condition::LeaderSurplus(node));
+        }
+    }
+
+    /// Moves replicas off the nodes with the most load, or with no spare disk space.
+    pub(super) fn balance_replicas(&mut self) {
+        // No move leaves its new node with less than this. The bound spares a balanced region every search.
+        let nodes = self.topology.iter_region_nodes(self.region).map(|node| node.spec.id);
+        let target_loads = nodes
+            .filter(|&node| self.is_available(node))
+            .map(|node| self.divide_by_cores(node, self.loads[&node].replica_weight + 1.0));
+        let min_target_load = target_loads.fold(f64::INFINITY, f64::min);
+        for (shard, status) in self.list_changeable_shards() {
+            let weights = self.get_weights(shard.id);
+            let mut sources: Vec<_> =
+                shard.members.iter().copied().filter(|node| node.get_region() == self.region).collect();
+            let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight);
+            let is_full =
+                |node| self.observation.reports.get(&node).is_some_and(|report| report.spare_bytes == 0);
+            // A full node gives one replica at a time, because that may free enough space.
+            sources.retain(|&node| !is_full(node) || !self.departing_nodes.contains(&node));
+            sources.retain(|&node| is_full(node) || min_target_load < MAX_LOAD_RATIO * get_load(node));
+            sources.sort_by(|&a, &b| {
+                get_load(b).total_cmp(&get_load(a)).then((a == status.leader).cmp(&(b == status.leader)))
+            });
+            for source in sources.into_iter().filter(|_| Self::is_fully_healthy(shard, status)) {
+                let other_members = list_other_members(shard, Some(source));
+                let Some(mut candidates) = self.find_candidates(shard, &other_members) else { continue };
+                candidates.nodes.retain(|&target| {
+                    is_full(source)
+                        || self.improves_balance(source, target, weights, |load| load.replica_weight)
+                });
+                let condition = if is_full(source) {
+                    Condition::FullNode(source)
+                } else {
+                    Condition::ReplicaSurplus(source)
+                };
+                if !candidates.nodes.is_empty()
+                    && candidates.cost <= self.compute_domain_cost(shard, source, &other_members)
+                    && self.hysteresis.confirm_condition(condition, self.config.balance_delay_ms)
+                    && self.start_transfer(shard, status, Some(source), &candidates.nodes)
+                {
+                    if is_full(source) {
+                        self.departing_nodes.insert(source);
+                        self.hysteresis.restart_condition(condition);
+                    }
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Changes the preferred leader of shards whose node leads too much.
+    pub(super) fn balance_leaders(&mut self) {
+        for (shard, status) in self.list_changeable_shards() {
+            let (source, weights) = (shard.members[0], self.get_weights(shard.id));
+            let get_load =
+                |node| self.divide_by_cores(node, self.loads[&node].leader_weight + weights.leader_weight);
+            let followers = shard.members[1..].iter().copied();
+            let target = followers
+                .filter(|&node| node.get_region() == self.region && self.is_available(node))
+                .min_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
+            if let Some(target) = target
+                && Self::is_fully_healthy(shard, status)
+                && self.improves_balance(source, target, weights, |load| load.leader_weight)
+                && self
+                    .hysteresis
+                    .confirm_condition(Condition::LeaderSurplus(source), self.config.balance_delay_ms)
+            {
+                self.set_members(shard, [vec![target], list_other_members(shard, Some(target))].concat());
+            }
+        }
+    }
+
+    /// Gives each shard back to its preferred leader, which is in the home region.
+    pub(super) fn return_leaderships(&mut self) {
+        for (shard, status) in self.list_changeable_shards() {
+            let (preferred, condition) = (shard.members[0], Condition::DisplacedLeader(shard.id));
+            if status.leader != preferred
+                && status.healthy_nodes.contains(&preferred)
+                && self.is_available(preferred)
+                && self.hysteresis.confirm_condition(condition, self.config.leader_delay_ms)
+            {
+                self.hysteresis.restart_condition(condition);
+                self.plan.operations.push((shard.id, ShardOperation::TransferLeadership(preferred)));
+            }
+        }
+    }
+}

@@ -1,0 +1,372 @@
+//! The decisions of one round, as a pure function of the topology, an observation and the age of each condition.
+//!
+//! In order of priority, a round marks dead nodes, advances the changes that are under way, replaces dead and
+//! draining replicas, founds shards, improves the spread, moves databases, and balances the nodes.
+//! It changes each shard at most once
+//! and by at most one member, and only while that shard has a leader. A node sends and receives at most one
+//! snapshot at a time, so a large repair runs on many nodes at once and loads none heavily.
+//!
+//! A shard belongs to the controller of its home region. While that whole region is silent, the controller of the
+//! region that has the shard's leader adopts it, for repair and spread only.
+
+mod balance;
+mod databases;
+mod replicas;
+mod shared_shards;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kuroshio_catalog::{
+    NodeRecord, REPLICA_COUNT, Record, ShardPurpose, ShardRecord, ShardState, Survive, Topology,
+    get_control_shard,
+};
+use kuroshio_proto::{NodeId, RegionId, ShardId, ShardOperation, ShardStatus};
+
+use self::databases::has_dominant_database;
+use self::shared_shards::has_region_shard_shortage;
+use super::PlacementConfig;
+use super::hysteresis::{Condition, Hysteresis};
+use super::inventory::Inventory;
+use super::report::{NodeReport, ShardReport};
+
+/// The records of one round. They fit in one bundle; the next round plans the others again.
+const MAX_RECORD_COUNT: usize = 256;
+/// The least time after which a shard that never had a leader is abandoned.
+const MIN_FOUNDING_TIMEOUT_MS: u32 = 30_000;
+/// The share of its cores above which a node receives nothing for balance.
+const SATURATED_CPU_FRACTION: f64 = 0.7;
+
+/// What the controller has read in one round.
+#[derive(Debug, Default)]
+pub(super) struct Observation {
+    /// The reports of the live nodes.
+    pub reports: BTreeMap<NodeId, NodeReport>,
+    /// Whether `reports` covers the other regions too.
+    pub has_remote_reports: bool,
+    /// The region's shards that have a leader, and the other regions' shards that its nodes report to lead.
+    pub statuses: BTreeMap<ShardId, ShardStatus>,
+    pub databases: Inventory,
+}
+
+impl Observation {
+    /// Returns the report of the shard's leader.
+    fn get_shard_report(&self, shard: ShardId) -> Option<&ShardReport> {
+        self.reports.get(&self.statuses.get(&shard)?.leader)?.shards.get(&shard)
+    }
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Plan {
+    /// The records to write to the catalog.
+    pub records: Vec<Record>,
+    /// The operations that bring shards to their existing records.
+    pub operations: Vec<(ShardId, ShardOperation)>,
+    /// The databases to move, by name, with their source and target shards.
+    pub moves: Vec<(String, ShardId, ShardId)>,
+}
+
+/// Returns whether the round may have to place a replica in another region. In a healthy cluster it does not,
+/// so controllers exchange no traffic.
+pub(super) fn requires_remote_reports(
+    topology: &Topology,
+    region: RegionId,
+    config: &PlacementConfig,
+    observation: &Observation,
+) -> bool {
+    let Observation { statuses, databases, .. } = observation;
+    let nearest_regions = topology.list_nearest_current_regions(region);
+    let get_rtt_ms = |other| topology.get_rtt_ms(region, other);
+    let max_rtt_ms = nearest_regions.iter().copied().map(get_rtt_ms).fold(0.0, f64::max);
+    let is_ideal = |shard: &ShardRecord, status: &ShardStatus| {
+        let is_serving =
+            |node: &NodeId| status.healthy_nodes.contains(node) && !topology.nodes[node].is_draining;
+        let regions: BTreeSet<_> = shard.members.iter().map(|node| node.get_region()).collect();
+        shard.members.len() >= REPLICA_COUNT.min(topology.nodes.len())
+            && shard.members.iter().all(is_serving)
+            && !has_avoidable_deficit(topology, shard)
+            && regions.len() >= nearest_regions.len()
+            && regions.into_iter().all(|other| get_rtt_ms(other) <= max_rtt_ms)
+    };
+    let mut wide_shards = topology.iter_region_shards(region).filter(|shard| shard.spans_regions());
+    let may_isolate_database = |shard: &ShardRecord| {
+        databases.counts.get(&shard.id).is_some_and(|&count| count > 1)
+            && observation
+                .get_shard_report(shard.id)
+                .is_some_and(|report| has_dominant_database(config, report))
+    };
+    statuses.keys().any(|shard| shard.get_region() != region)
+        || lacks_region_shard(topology, region)
+        || has_region_shard_shortage(topology, region, config, observation)
+        || iter_shared_shards(topology, region, Survive::Region).any(may_isolate_database)
+        || wide_shards.any(|shard| statuses.get(&shard.id).is_some_and(|status| !is_ideal(shard, status)))
+}
+
+/// Returns whether the members of `shard` lack a failure domain that the active nodes have.
+fn has_avoidable_deficit(topology: &Topology, shard: &ShardRecord) -> bool {
+    topology.find_domain_deficit(shard, &shard.members).is_some_and(|deficit| deficit.is_avoidable())
+}
+
+/// Iterates over the shared shards of `region` with `survive`, including those that are being founded.
+fn iter_shared_shards(
+    topology: &Topology,
+    region: RegionId,
+    survive: Survive,
+) -> impl Iterator<Item = &ShardRecord> {
+    topology.iter_region_shards(region).filter(move |shard| {
+        shard.survive == survive
+            && shard.purpose == ShardPurpose::Shared
+            && shard.state != ShardState::Abandoned
+    })
+}
+
+fn lacks_region_shard(topology: &Topology, region: RegionId) -> bool {
+    topology.iter_current_regions().count() >= REPLICA_COUNT
+        && iter_shared_shards(topology, region, Survive::Region).next().is_none()
+}
+
+/// Plans one round for `region`.
+pub(super) fn plan_round(
+    topology: &Topology,
+    region: RegionId,
+    shards_per_node: usize,
+    config: &PlacementConfig,
+    observation: &Observation,
+    hysteresis: &mut Hysteresis,
+) -> Plan {
+    let mut planner = Planner::new(topology, region, config, observation, hysteresis);
+    planner.mark_dead_nodes();
+    for shard in topology.iter_region_shards(region).chain(planner.list_adopted_shards()) {
+        planner.advance_shard(shard);
+    }
+    planner.repair_shards();
+    planner.create_missing_shards(shards_per_node);
+    planner.improve_spread();
+    planner.changeable_shards.retain(|shard| shard.get_region() == region);
+    planner.place_databases();
+    planner.balance_databases(Survive::Zone);
+    planner.balance_databases(Survive::Region);
+    planner.balance_replicas();
+    planner.balance_leaders();
+    planner.return_leaderships();
+    planner.plan.records.truncate(MAX_RECORD_COUNT);
+    planner.plan
+}
+
+/// The sums of the weights of a node's shards.
+#[derive(Debug, Clone, Copy, Default)]
+struct NodeLoad {
+    replica_weight: f64,
+    leader_weight: f64,
+}
+
+struct Planner<'a> {
+    topology: &'a Topology,
+    region: RegionId,
+    config: &'a PlacementConfig,
+    observation: &'a Observation,
+    hysteresis: &'a mut Hysteresis,
+    /// The loads with this round's changes so far.
+    loads: BTreeMap<NodeId, NodeLoad>,
+    /// The nodes that have been silent for the repair delay.
+    dead_nodes: BTreeSet<NodeId>,
+    /// The nodes that send, and that receive, a snapshot.
+    senders: BTreeSet<NodeId>,
+    receivers: BTreeSet<NodeId>,
+    /// The nodes that are leaving a shard.
+    departing_nodes: BTreeSet<NodeId>,
+    /// The shards that have a leader, no pending work and no change in this round.
+    changeable_shards: BTreeSet<ShardId>,
+    /// The index of the region's last shard.
+    last_shard_index: u16,
+    plan: Plan,
+}
+
+impl<'a> Planner<'a> {
+    fn new(
+        topology: &'a Topology,
+        region: RegionId,
+        config: &'a PlacementConfig,
+        observation: &'a Observation,
+        hysteresis: &'a mut Hysteresis,
+    ) -> Self {
+        let mut planner = Self {
+            topology,
+            region,
+            config,
+            observation,
+            hysteresis,
+            loads: topology.nodes.keys().map(|&node| (node, NodeLoad::default())).collect(),
+            dead_nodes: BTreeSet::new(),
+            senders: BTreeSet::new(),
+            receivers: BTreeSet::new(),
+            departing_nodes: topology
+                .shards
+                .values()
+                .flat_map(|shard| shard.departing_nodes.clone())
+                .collect(),
+            changeable_shards: BTreeSet::new(),
+            last_shard_index: topology
+                .iter_region_shards(region)
+                .last()
+                .map_or(0, |shard| shard.id.get_index()),
+            plan: Plan::default(),
+        };
+        for shard in topology.shards.values() {
+            planner.add_load(shard, 1.0);
+        }
+        planner
+    }
+
+    /// Returns what a shard adds to the load of its nodes. An idle, empty shard has weight 1. A hot rate adds 2,
+    /// and the size of a large database adds 1 to a replica.
+    fn get_weights(&self, shard: ShardId) -> NodeLoad {
+        let (requests_per_s, size_bytes) = self
+            .observation
+            .get_shard_report(shard)
+            .map_or((0.0, 0), |report| (report.requests_per_s, report.size_bytes));
+        let leader_weight = 1.0 + 2.0 * requests_per_s / f64::from(self.config.hot_requests_per_s);
+        let size_weight = size_bytes as f64 / self.config.get_large_database_bytes() as f64;
+        NodeLoad { replica_weight: leader_weight + size_weight, leader_weight }
+    }
+
+    /// Adds the weights of `shard`, times `factor`, to the loads of its members.
+    fn add_load(&mut self, shard: &ShardRecord, factor: f64) {
+        let weights = self.get_weights(shard.id);
+        for (index, member) in shard.members.iter().enumerate() {
+            let load = self.loads.entry(*member).or_default();
+            load.replica_weight += factor * weights.replica_weight;
+            load.leader_weight += if index == 0 { factor * weights.leader_weight } else { 0.0 };
+        }
+    }
+
+    fn divide_by_cores(&self, node: NodeId, weight: f64) -> f64 {
+        weight / self.topology.nodes[&node].spec.core_count as f64
+    }
+
+    /// Returns whether `node` is alive and may take on work.
+    fn is_available(&self, node: NodeId) -> bool {
+        self.observation.reports.contains_key(&node)
+            && self.topology.nodes.get(&node).is_some_and(|record| !record.is_draining)
+    }
+
+    /// Returns whether `node` has too little spare CPU for optional work. A move costs CPU before it saves any, so
+    /// among saturated nodes it would only add to the overload.
+    fn is_saturated(&self, node: NodeId) -> bool {
+        let report = self.observation.reports.get(&node);
+        report.is_some_and(|report| self.divide_by_cores(node, report.used_cores) >= SATURATED_CPU_FRACTION)
+    }
+
+    fn list_changeable_shards(&self) -> Vec<(&'a ShardRecord, &'a ShardStatus)> {
+        let shards = self.changeable_shards.iter();
+        shards.map(|id| (&self.topology.shards[id], &self.observation.statuses[id])).collect()
+    }
+
+    fn write_shard(&mut self, shard: ShardRecord) {
+        if let Some(previous) = self.topology.shards.get(&shard.id) {
+            self.add_load(previous, -1.0);
+        }
+        self.add_load(&shard, 1.0);
+        self.changeable_shards.remove(&shard.id);
+        self.plan.records.push(Record::Shard(Box::new(shard)));
+    }
+
+    fn set_members(&mut self, shard: &ShardRecord, members: Vec<NodeId>) {
+        let departing_nodes = shard.iter_nodes().filter(|node| !members.contains(node)).collect();
+        let (state, revision) = (ShardState::Changing, shard.revision + 1);
+        self.write_shard(ShardRecord { state, members, departing_nodes, revision, ..shard.clone() });
+    }
+
+    fn mark_dead_nodes(&mut self) {
+        for (&node, record) in &self.topology.nodes {
+            let is_local = node.get_region() == self.region;
+            if !is_local && !self.observation.has_remote_reports {
+                continue;
+            }
+            let is_dead = !self.observation.reports.contains_key(&node)
+                && (record.is_dead
+                    || self
+                        .hysteresis
+                        .confirm_condition(Condition::SilentNode(node), self.config.repair_delay_ms));
+            if is_dead {
+                self.dead_nodes.insert(node);
+            }
+            if is_local && is_dead != record.is_dead {
+                self.plan.records.push(Record::Node(Box::new(NodeRecord { is_dead, ..record.clone() })));
+            }
+        }
+    }
+
+    /// Returns the shards whose leader is in this region, and whose home region has only dead nodes.
+    fn list_adopted_shards(&self) -> Vec<&'a ShardRecord> {
+        let is_adopted = |home: RegionId, status: &ShardStatus| {
+            home != self.region
+                && status.leader.get_region() == self.region
+                && self.topology.iter_region_nodes(home).all(|node| self.dead_nodes.contains(&node.spec.id))
+        };
+        let statuses =
+            self.observation.statuses.iter().filter(|(id, status)| is_adopted(id.get_region(), status));
+        let shards = statuses.map(|(id, _)| &self.topology.shards[id]);
+        shards.filter(|shard| shard.state != ShardState::Abandoned).collect()
+    }
+
+    /// Returns whether both the reports and the shard's leader consider `node` lost.
+    fn has_failed(&self, status: &ShardStatus, node: NodeId) -> bool {
+        self.dead_nodes.contains(&node) && !status.healthy_nodes.contains(&node)
+    }
+
+    /// Takes the next step of the founding or the membership change that `shard` records.
+    fn advance_shard(&mut self, shard: &ShardRecord) {
+        let Some(status) = self.observation.statuses.get(&shard.id) else {
+            return self.abandon_overdue_founding(shard);
+        };
+        // Such a status shows that the topology is outdated.
+        if status.revision > shard.revision {
+            return;
+        }
+        if status.revision < shard.revision {
+            let (revision, nodes) = (shard.revision, shard.members.clone());
+            self.plan.operations.push((shard.id, ShardOperation::SetMembers { revision, nodes }));
+        }
+        // A member that the leader of a stable shard has removed as dead receives nothing until it is a learner.
+        let is_awaited = |node: &NodeId| {
+            !status.voters.contains(node)
+                && !self.has_failed(status, *node)
+                && (shard.state != ShardState::Stable || status.learners.contains(node))
+        };
+        let awaited_nodes: Vec<_> = shard.members.iter().copied().filter(is_awaited).collect();
+        let has_departing_node =
+            status.voters.iter().chain(&status.learners).any(|node| !shard.members.contains(node));
+        if !awaited_nodes.is_empty() {
+            self.senders.insert(status.leader);
+            self.receivers.extend(awaited_nodes);
+        } else if status.revision == shard.revision
+            && shard.state != ShardState::Stable
+            && !has_departing_node
+        {
+            self.write_shard(ShardRecord {
+                state: ShardState::Stable,
+                departing_nodes: Vec::new(),
+                ..shard.clone()
+            });
+        } else if status.revision == shard.revision {
+            self.changeable_shards.insert(shard.id);
+        }
+    }
+
+    /// A founding needs every founder, so it never ends if one has died.
+    fn abandon_overdue_founding(&mut self, shard: &ShardRecord) {
+        let timeout_ms = self.config.repair_delay_ms.max(MIN_FOUNDING_TIMEOUT_MS);
+        if shard.state == ShardState::Founding
+            && shard.id != get_control_shard(self.region)
+            && self.hysteresis.confirm_condition(Condition::UnfoundedShard(shard.id), timeout_ms)
+        {
+            self.write_shard(ShardRecord {
+                state: ShardState::Abandoned,
+                members: Vec::new(),
+                ..shard.clone()
+            });
+        }
+    }
+}

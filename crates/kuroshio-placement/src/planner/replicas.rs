@@ -1,0 +1,254 @@
+//! The choice of nodes for replicas: for repair, for draining, for new shards and for a better spread.
+//!
+//! The failure domain always decides first, and the load only among nodes of an equally good domain.
+
+use kuroshio_catalog::{
+    REPLICA_COUNT, ShardPurpose, ShardRecord, ShardState, Survive, count_control_replicas, get_control_shard,
+};
+use kuroshio_proto::{NodeId, ShardId, ShardStatus};
+
+use super::{
+    Planner, has_avoidable_deficit, has_region_shard_shortage, iter_shared_shards, lacks_region_shard,
+};
+use crate::hysteresis::Condition;
+
+/// How poorly a node complements the other members of a shard. Lower is better.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct DomainCost {
+    same_region_count: usize,
+    same_zone_count: usize,
+    is_remote: bool,
+    home_rtt_us: u64,
+}
+
+/// The nodes in the best available failure domain for a replica, least loaded first.
+pub(super) struct Candidates {
+    pub cost: DomainCost,
+    pub nodes: Vec<NodeId>,
+}
+
+impl Planner<'_> {
+    pub(super) fn compute_domain_cost(
+        &self,
+        shard: &ShardRecord,
+        node: NodeId,
+        other_members: &[NodeId],
+    ) -> DomainCost {
+        let home = shard.id.get_region();
+        let get_spec = |node: NodeId| &self.topology.nodes[&node].spec;
+        let same_region = || other_members.iter().filter(|other| other.get_region() == node.get_region());
+        DomainCost {
+            same_region_count: same_region().count(),
+            same_zone_count: same_region()
+                .filter(|&&other| get_spec(other).shares_domain(get_spec(node), Survive::Zone))
+                .count(),
+            is_remote: node.get_region() != home,
+            home_rtt_us: (self.topology.get_rtt_ms(home, node.get_region()) * 1000.0) as u64,
+        }
+    }
+
+    /// Returns the nodes that could join `other_members` in `shard`. One member is in the home region, unless
+    /// the shard is adopted.
+    pub(super) fn find_candidates(
+        &self,
+        shard: &ShardRecord,
+        other_members: &[NodeId],
+    ) -> Option<Candidates> {
+        let home = shard.id.get_region();
+        let allows_other_region = shard.spans_regions()
+            && (home != self.region || other_members.iter().any(|node| node.get_region() == home));
+        let size_bytes = self.observation.get_shard_report(shard.id).map_or(0, |report| report.size_bytes);
+        let eligible_nodes = self.observation.reports.iter().filter(|&(&node, report)| {
+            (allows_other_region || node.get_region() == home)
+                && report.spare_bytes > size_bytes
+                && !shard.members.contains(&node)
+                && self.is_available(node)
+        });
+        let costs: Vec<_> = eligible_nodes
+            .map(|(&node, _)| (self.compute_domain_cost(shard, node, other_members), node))
+            .collect();
+        let (cost, _) = *costs.iter().min()?;
+        let weight = self.get_weights(shard.id).replica_weight;
+        let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight + weight);
+        let mut nodes: Vec<_> =
+            costs.iter().filter(|(other, _)| *other == cost).map(|&(_, node)| node).collect();
+        nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
+        Some(Candidates { cost, nodes })
+    }
+
+    /// Replaces `old_member`, or adds a member if it is `None`. It does nothing, and returns false, while the
+    /// leader or all of `candidates` take part in another transfer.
+    pub(super) fn start_transfer(
+        &mut self,
+        shard: &ShardRecord,
+        status: &ShardStatus,
+        old_member: Option<NodeId>,
+        candidates: &[NodeId],
+    ) -> bool {
+        let receiver = candidates.iter().copied().find(|node| !self.receivers.contains(node));
+        let Some(receiver) = receiver.filter(|_| !self.senders.contains(&status.leader)) else {
+            return false;
+        };
+        self.senders.insert(status.leader);
+        self.receivers.insert(receiver);
+        self.replace_member(shard, status, old_member, Some(receiver));
+        true
+    }
+
+    fn replace_member(
+        &mut self,
+        shard: &ShardRecord,
+        status: &ShardStatus,
+        old_member: Option<NodeId>,
+        new_member: Option<NodeId>,
+    ) {
+        let (mut members, preferred) = (list_other_members(shard, old_member), shard.members[0]);
+        members.extend(new_member);
+        // Without the preferred leader, the current one stays if it can, which saves a transfer of the leadership.
+        let leader = if old_member == Some(preferred) { status.leader } else { preferred };
+        let get_rank = |node: NodeId| {
+            (node.get_region() != shard.id.get_region(), node != leader, Some(node) != new_member)
+        };
+        let first_index = (0..members.len()).min_by_key(|&index| get_rank(members[index]));
+        members[..=first_index.expect("a shard keeps a member")].rotate_right(1);
+        self.set_members(shard, members);
+    }
+
+    /// Replaces failed and draining members, and adds missing ones. The control shard and the catalog go first,
+    /// because every other repair needs them, and then the shards with the fewest healthy replicas.
+    pub(super) fn repair_shards(&mut self) {
+        let mut shards = self.list_changeable_shards();
+        shards.retain(|(shard, _)| !shard.spans_regions() || self.observation.has_remote_reports);
+        shards.sort_by_key(|(shard, status)| {
+            (
+                shard.id != get_control_shard(self.region),
+                shard.id != ShardId::CATALOG,
+                status.healthy_nodes.len(),
+            )
+        });
+        let iter_nodes = || self.topology.iter_region_nodes(self.region).filter(|node| !node.is_draining);
+        let live_nodes = iter_nodes().filter(|node| !self.dead_nodes.contains(&node.spec.id));
+        let control_replica_count =
+            count_control_replicas(iter_nodes().count(), live_nodes.map(|node| &node.spec));
+        for (shard, status) in shards {
+            let failed_members = shard.members.iter().filter(|&&node| self.has_failed(status, node));
+            let draining_members = shard.members.iter().filter(|node| self.topology.nodes[node].is_draining);
+            let old_members: Vec<_> = failed_members.chain(draining_members).copied().map(Some).collect();
+            let is_control_shard = shard.id == get_control_shard(self.region);
+            let replica_count = if is_control_shard { control_replica_count } else { REPLICA_COUNT };
+            if shard.members.len() > replica_count {
+                self.remove_surplus_member(shard, status);
+                continue;
+            }
+            let addition = (shard.members.len() < replica_count).then_some(None);
+            let replacement = old_members.into_iter().chain(addition).find_map(|old_member| {
+                let mut members = list_other_members(shard, old_member);
+                let candidates = self.find_candidates(shard, &members)?;
+                members.push(candidates.nodes[0]);
+                // A draining member still votes, so it stays until a replacement preserves the failure domains.
+                let must_wait = old_member.is_some_and(|node| !self.has_failed(status, node))
+                    && self.topology.find_domain_deficit(shard, &shard.members).is_none()
+                    && self.topology.find_domain_deficit(shard, &members).is_some();
+                (!must_wait).then_some((old_member, candidates))
+            });
+            if let Some((old_member, candidates)) = replacement {
+                self.start_transfer(shard, status, old_member, &candidates.nodes);
+                self.changeable_shards.remove(&shard.id);
+            }
+        }
+    }
+
+    /// Removes a failed member, or else, if all are healthy, one from the zone that has the most.
+    fn remove_surplus_member(&mut self, shard: &ShardRecord, status: &ShardStatus) {
+        // Among equals this is the last member, so that the leader stays.
+        let member = shard.members.iter().copied().max_by_key(|&node| {
+            let cost = self.compute_domain_cost(shard, node, &list_other_members(shard, Some(node)));
+            (self.has_failed(status, node), cost, self.topology.nodes[&node].is_draining)
+        });
+        if member.is_some_and(|node| self.has_failed(status, node)) || Self::is_fully_healthy(shard, status) {
+            self.replace_member(shard, status, member, None);
+        }
+    }
+
+    /// Returns whether the shard is at rest with all of its members, so that an optional change is harmless.
+    pub(super) fn is_fully_healthy(shard: &ShardRecord, status: &ShardStatus) -> bool {
+        shard.state == ShardState::Stable
+            && shard.members.iter().all(|node| status.healthy_nodes.contains(node))
+    }
+
+    /// Moves replicas out of a shared zone or region once a better one is available.
+    pub(super) fn improve_spread(&mut self) {
+        for (shard, status) in self.list_changeable_shards() {
+            let improvements = shard.members.iter().filter_map(|&member| {
+                let other_members = list_other_members(shard, Some(member));
+                let cost = Some(self.compute_domain_cost(shard, member, &other_members))
+                    .filter(|&cost| cost > DomainCost::default())?;
+                let candidates = self.find_candidates(shard, &other_members)?;
+                (candidates.cost < cost).then_some((cost, member, candidates))
+            });
+            // Among equals this is the last member, so that the leader stays.
+            let improvement = improvements.max_by_key(|&(cost, ..)| cost);
+            if let Some((_, member, candidates)) =
+                improvement.filter(|_| Self::is_fully_healthy(shard, status))
+            {
+                if self
+                    .hysteresis
+                    .confirm_condition(Condition::PoorSpread(shard.id), self.config.leader_delay_ms)
+                {
+                    self.start_transfer(shard, status, Some(member), &candidates.nodes);
+                }
+                self.changeable_shards.remove(&shard.id);
+            }
+        }
+    }
+
+    /// Creates shards until the region has `shards_per_node` for each available node, and enough that
+    /// survive the region.
+    pub(super) fn create_missing_shards(&mut self, shards_per_node: usize) {
+        let nodes = self.topology.iter_region_nodes(self.region);
+        let node_count = nodes.filter(|node| self.is_available(node.spec.id)).count();
+        let shards = iter_shared_shards(self.topology, self.region, Survive::Zone);
+        for _ in shards.count()..node_count * shards_per_node {
+            self.create_shard(Survive::Zone, ShardPurpose::Shared);
+        }
+        let has_shortage =
+            has_region_shard_shortage(self.topology, self.region, self.config, self.observation)
+                && self
+                    .hysteresis
+                    .confirm_condition(Condition::RegionShardShortage, self.config.balance_delay_ms);
+        if has_shortage || lacks_region_shard(self.topology, self.region) {
+            self.create_shard(Survive::Region, ShardPurpose::Shared);
+        }
+    }
+
+    /// Records a new shard whose founders are bound to the disks that they reported, if there are enough nodes.
+    /// It waits for a zone whose nodes are silent but not yet dead, or have no free disk space.
+    pub(super) fn create_shard(&mut self, survive: Survive, purpose: ShardPurpose) {
+        let Some(index) = self.last_shard_index.checked_add(1) else { return };
+        let mut shard =
+            ShardRecord::from_founders(ShardId::new(self.region, index), survive, purpose, Vec::new());
+        while shard.members.len() < REPLICA_COUNT
+            && let Some(Candidates { mut nodes, cost }) = self.find_candidates(&shard, &shard.members)
+            && (survive == Survive::Zone || cost.same_region_count == 0)
+        {
+            if shard.members.is_empty() {
+                let get_load = |node| self.divide_by_cores(node, self.loads[&node].leader_weight + 1.0);
+                nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
+            }
+            shard.members.push(nodes[0]);
+            shard.founders.push((nodes[0], self.observation.reports[&nodes[0]].disk));
+        }
+        let active_count =
+            self.topology.iter_region_nodes(self.region).filter(|node| node.is_active()).count();
+        let required_count =
+            if survive == Survive::Zone { active_count.clamp(1, REPLICA_COUNT) } else { REPLICA_COUNT };
+        if shard.members.len() >= required_count && !has_avoidable_deficit(self.topology, &shard) {
+            self.last_shard_index = index;
+            self.write_shard(shard);
+        }
+    }
+}
+
+pub(super) fn list_other_members(shard: &ShardRecord, member: Option<NodeId>) -> Vec<NodeId> {
+    shard.members.iter().copied().filter(|&node| Some(node) != member).collect()
+}
