@@ -20,8 +20,6 @@ pub struct CoreConfig {
     pub router_count: NonZeroU8,
     /// The memory that the replicas divide equally, or `None` if each keeps the limits of its configuration.
     pub replica_memory_bytes: Option<usize>,
-    /// The longest time for which a request waits to share a Raft entry with later ones.
-    pub max_request_interval_us: u64,
     /// Changes the default configuration of each replica before it opens.
     pub adjust_replica_config: Box<dyn Fn(&mut ReplicaConfig) + Send + Sync>,
 }
@@ -36,7 +34,6 @@ impl CoreConfig {
             router: RouterConfig::default(),
             router_count: NonZeroU8::MIN,
             replica_memory_bytes: None,
-            max_request_interval_us: 1_500,
             adjust_replica_config: Box::new(|_| {}),
         }
     }

@@ -11,8 +11,6 @@ use kuroshio_storage::{LogRecord, StorageError};
 
 use crate::{ShardHandle, ShardInput};
 
-/// This many requests fill an entry well enough, so they do not wait for more.
-const MAX_HELD_REQUEST_COUNT: usize = 512;
 const REPORT_INTERVAL_US: u64 = 20_000;
 /// A loop that may wait longer than this, as a quiescent one does, reports first.
 const MAX_REPORT_AGE_US: u64 = 500_000;
@@ -21,28 +19,16 @@ const MAX_REPORT_AGE_US: u64 = 500_000;
 pub struct ShardLoop {
     handle: Arc<ShardHandle>,
     replica: Replica,
-    /// The requests that arrived before `next_release_us`.
-    held_requests: Vec<(ReplyAddress, IncomingRequest)>,
-    next_release_us: u64,
-    request_interval_us: u64,
-    max_request_interval_us: u64,
+    /// The requests of the current turn. They follow its other inputs, which may change the role.
+    requests: Vec<(ReplyAddress, IncomingRequest)>,
     next_report_us: u64,
     next_deadline_us: u64,
 }
 
 impl ShardLoop {
-    pub(crate) fn new(handle: Arc<ShardHandle>, replica: Replica, max_request_interval_us: u64) -> Self {
+    pub(crate) fn new(handle: Arc<ShardHandle>, replica: Replica) -> Self {
         handle.publish_report(&replica);
-        Self {
-            handle,
-            replica,
-            held_requests: Vec::new(),
-            next_release_us: 0,
-            request_interval_us: 0,
-            max_request_interval_us,
-            next_report_us: 0,
-            next_deadline_us: 0,
-        }
+        Self { handle, replica, requests: Vec::new(), next_report_us: 0, next_deadline_us: 0 }
     }
 
     /// Returns the inbox.
@@ -60,11 +46,6 @@ impl ShardLoop {
         self.next_deadline_us
     }
 
-    /// Records the interval between the starts of the log's fsyncs.
-    pub fn set_sync_interval(&mut self, interval_us: u64) {
-        self.request_interval_us = interval_us.min(self.max_request_interval_us);
-    }
-
     /// Consumes `inputs` and runs the timers. The host passes `outputs` to
     /// [`NodeCore::handle_replica_outputs`](crate::NodeCore::handle_replica_outputs). An error must stop the process.
     pub fn run_turn(
@@ -75,7 +56,7 @@ impl ShardLoop {
     ) -> Result<(), StorageError> {
         for input in inputs.drain(..) {
             match input {
-                ShardInput::Requests(requests) => self.held_requests.extend(requests),
+                ShardInput::Requests(requests) => self.requests.extend(requests),
                 ShardInput::Message(sender, message) => self.replica.handle_message(now, sender, message),
                 ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
                 ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
@@ -89,10 +70,9 @@ impl ShardLoop {
                 }
             }
         }
-        self.release_requests(now);
+        self.submit_requests(now);
         self.replica.poll_outputs(now, outputs)?;
-        let release_us = if self.held_requests.is_empty() { u64::MAX } else { self.next_release_us };
-        self.next_deadline_us = self.replica.get_next_deadline_us().min(release_us);
+        self.next_deadline_us = self.replica.get_next_deadline_us();
         if now.monotonic_us >= self.next_report_us
             || self.next_deadline_us > now.monotonic_us + MAX_REPORT_AGE_US
         {
@@ -102,16 +82,8 @@ impl ShardLoop {
         Ok(())
     }
 
-    /// Gives the held requests to the replica, at most once per overlapped fsync. Entries at a higher rate
-    /// would only wait for the same fsync, after costing their own messages and wake-ups on every replica.
-    fn release_requests(&mut self, now: Now) {
-        let is_due =
-            now.monotonic_us >= self.next_release_us || self.held_requests.len() >= MAX_HELD_REQUEST_COUNT;
-        if !is_due || self.held_requests.is_empty() {
-            return;
-        }
-        self.next_release_us = now.monotonic_us + self.request_interval_us;
-        let mut requests = self.held_requests.drain(..);
+    fn submit_requests(&mut self, now: Now) {
+        let mut requests = self.requests.drain(..);
         while let Some((address, request)) = requests.next() {
             if let Some((_, later)) = requests.as_slice().get(IncomingRequest::PREFETCH_DISTANCE) {
                 later.prefetch_operation();

@@ -96,7 +96,7 @@ impl NodeCore {
         (self.config.adjust_replica_config)(&mut config);
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
         let replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
-        Ok(ShardLoop::new(handle, replica, self.config.max_request_interval_us))
+        Ok(ShardLoop::new(handle, replica))
     }
 
     /// Closes a removed replica. Its last records must be in the log's queue, because a successor may open at once.

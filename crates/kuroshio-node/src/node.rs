@@ -206,7 +206,6 @@ fn build_core_config(id: NodeId, disk: DiskId, config: &NodeConfig, memory: &Mem
         router: RouterConfig { max_pending_bytes: memory.router_bytes, ..config.routing },
         router_count: config.worker_thread_count.try_into().unwrap_or(NonZeroU8::MAX),
         replica_memory_bytes: Some(memory.replica_bytes),
-        max_request_interval_us: 0,
         adjust_replica_config: Box::new(move |config| {
             config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
             config.snapshot_bytes_per_s = u64::from(snapshot_mib_per_s) << 20;

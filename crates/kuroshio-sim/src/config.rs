@@ -33,8 +33,8 @@ pub struct SimulationConfig {
     pub router: RouterConfig,
     /// The number of routers of every node.
     pub router_count: NonZeroU8,
-    /// The longest time for which a request waits to share an entry with later ones.
-    pub max_request_interval_us: u64,
+    /// Whether busy event loops pause between ticks.
+    pub has_ticks: bool,
     /// The limits of every move driver.
     pub moves: MoveConfig,
     /// The sizes of every log.
@@ -102,7 +102,7 @@ impl SimulationConfig {
             replica: ReplicaConfig::new(ShardId::CATALOG, NodeId(0), DiskId(0), 0),
             router: RouterConfig::default(),
             router_count: NonZeroU8::MIN,
-            max_request_interval_us: 1_500,
+            has_ticks: true,
             moves: MoveConfig::default(),
             log: LogOptions { segment_bytes: 16 << 10, ..LogOptions::default() },
             max_in_flight_bytes: 256 << 20,
@@ -186,7 +186,7 @@ impl SimulationConfig {
             max_turn_delay_us: random.choose_value(&[0, 100, 3_000]),
             max_restart_delay_us: random.choose_value(&[10_000, 2_000_000]),
             router_count: NonZeroU8::MIN.saturating_add(random.random_range(0..3)),
-            max_request_interval_us: random.choose_value(&[0, 1_500]),
+            has_ticks: random.choose_value(&[false, true]),
             max_event_count: 10_000_000,
             ..config
         }

@@ -3,9 +3,11 @@
 //! A node has one event loop per core, and one thread per job. Like the server's runtime, the event loops run the ready tasks
 //! in FIFO order, each on one thread at a time and without preemption. One run of a task is a *slice*: its inputs take
 //! effect at its start, and its outputs at its end. While more threads than cores are busy, new slices take longer.
+//! Once all event loops are idle, they pause together as the production [`TickPolicy`] decides.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use kuroshio_core::{Pause, TickPolicy};
 use kuroshio_proto::{NodeId, ShardId};
 
 use super::ProcessInput;
@@ -25,6 +27,7 @@ pub(crate) enum TaskId {
     JobPool,
 }
 
+#[derive(Default)]
 pub(crate) struct Cpu {
     core_count: usize,
     /// The inputs of each task of the event loops that is ready or running.
@@ -33,12 +36,15 @@ pub(crate) struct Cpu {
     jobs: VecDeque<ProcessInput>,
     running_task_count: usize,
     running_job_count: usize,
+    pub tick_policy: TickPolicy,
+    /// `None` while the event loops are idle.
+    tick_start_us: Option<u64>,
+    pause: Option<Pause>,
 }
 
 impl Cpu {
     pub fn new(core_count: usize) -> Self {
-        let (task_inputs, ready_tasks, jobs) = Default::default();
-        Self { core_count, task_inputs, ready_tasks, jobs, running_task_count: 0, running_job_count: 0 }
+        Self { core_count, ..Self::default() }
     }
 
     pub fn push_input(&mut self, task: TaskId, input: ProcessInput) {
@@ -52,17 +58,32 @@ impl Cpu {
     }
 
     /// Gives an idle thread to a task that has inputs, until [`Self::finish_slice`].
-    pub fn start_slice(&mut self) -> Option<TaskId> {
-        if self.running_task_count < self.core_count
+    pub fn start_slice(&mut self, now_us: u64) -> Option<TaskId> {
+        self.pause.take_if(|pause| now_us >= pause.latest_end_us);
+        if self.pause.is_none()
+            && self.running_task_count < self.core_count
             && let Some(task) = self.ready_tasks.pop_front()
         {
             self.running_task_count += 1;
+            self.tick_start_us.get_or_insert(now_us);
             return Some(task);
         }
         (!self.jobs.is_empty()).then(|| {
             self.running_job_count += 1;
             TaskId::JobPool
         })
+    }
+
+    /// Ends the tick if the event loops are idle, and returns the longest duration of the pause that follows.
+    pub fn finish_tick(&mut self, now_us: u64, sync_us: u64) -> Option<u64> {
+        let start_us = self.tick_start_us.take_if(|_| self.task_inputs.is_empty())?;
+        self.tick_policy.record_work(now_us, now_us - start_us, || sync_us / self.core_count as u64);
+        self.pause = self.tick_policy.plan_pause(now_us, start_us);
+        self.pause.map(|pause| pause.latest_end_us - now_us)
+    }
+
+    pub fn handle_sync_end(&mut self, now_us: u64) {
+        self.pause.take_if(|pause| now_us >= pause.earliest_end_us);
     }
 
     pub fn pop_input(&mut self, task: TaskId) -> Option<ProcessInput> {

@@ -59,6 +59,8 @@ pub(crate) enum ProcessInput {
     RunJob(Arc<ShardHandle>, Job),
     FinishJob(Arc<ShardHandle>, JobResult),
     FinishSync,
+    /// A pause between ticks may have timed out.
+    EndPause,
     RunMaintenance,
     ApplyTopology,
     SampleNode(oneshot::Sender<NodeSample>),
@@ -79,7 +81,11 @@ impl ProcessInput {
             | Self::RunMaintenance
             | Self::ApplyTopology
             | Self::SampleNode(_) => Some(TaskId::Node),
-            Self::Shard(..) | Self::FinishJob(..) | Self::FinishSync | Self::FinishSlice(..) => None,
+            Self::Shard(..)
+            | Self::FinishJob(..)
+            | Self::FinishSync
+            | Self::EndPause
+            | Self::FinishSlice(..) => None,
         }
     }
 }
@@ -208,8 +214,14 @@ impl Process {
                 self.perform_outputs(now, outputs.into_outputs(), environment)?;
             }
         }
-        while let Some(task) = self.cpu.start_slice() {
+        while let Some(task) = self.cpu.start_slice(environment.time_us) {
             self.run_slice(now, task, cpu_slowdown, environment)?;
+        }
+        if environment.config.has_ticks
+            && let Some(pause_us) =
+                self.cpu.finish_tick(environment.time_us, environment.config.max_sync_us / 2)
+        {
+            environment.schedule_input(pause_us, self.id, ProcessInput::EndPause);
         }
         Ok(())
     }
@@ -295,6 +307,7 @@ impl Process {
                 for submission in &submissions {
                     self.meter.record_item(Work::Message, submission.request.operation.len());
                 }
+                self.cpu.tick_policy.record_requests(submissions.len());
                 core.submit_requests(now, submissions, timeout, &sink, outputs);
             }
             ProcessInput::RouterTimer(timer_us) if timer_us == self.router_timer_us => {
@@ -320,7 +333,9 @@ impl Process {
             ProcessInput::FinishJob(handle, result) => {
                 handle.send_input(ShardInput::JobFinished(result), outputs)
             }
+            ProcessInput::EndPause => {}
             ProcessInput::FinishSync => {
+                self.cpu.handle_sync_end(environment.time_us);
                 for (handle, write_id) in self.log.finish_sync(environment)? {
                     handle.send_input(ShardInput::LogDurable(write_id), outputs);
                 }
@@ -425,8 +440,10 @@ impl Process {
         }
         let earlier_request_count = host.request_count;
         let mut replica_outputs = host.run_turn(now, &*self.store, &self.meter, environment)?;
+        let request_count = host.request_count - earlier_request_count;
+        self.cpu.tick_policy.record_requests(request_count as usize);
         if shard == ShardId::CATALOG {
-            self.catalog_request_count += host.request_count - earlier_request_count;
+            self.catalog_request_count += request_count;
         }
         for batch in std::mem::take(&mut environment.auditor.get_shard(shard).move_batches) {
             if let Some(step) = environment.auditor.moves.record_batch(batch) {
@@ -487,8 +504,7 @@ impl Process {
         }
         let (reader, audit) = (self.log.get_reader(), environment.auditor.get_shard(shard));
         let log_audit = LogAudit::new(self.id.node, shard, opening.recovered.as_ref(), &reader, audit)?;
-        let mut shard_loop = self.core.open_shard(now, opening, environment.random.random())?;
-        shard_loop.set_sync_interval(environment.config.max_sync_us / 2);
+        let shard_loop = self.core.open_shard(now, opening, environment.random.random())?;
         self.opened_shards.insert(shard);
         let mut host = ReplicaHost::new(self.id, shard_loop, log_audit);
         tracing::debug!(%shard, status = ?host.status, "opened a replica");
@@ -589,7 +605,6 @@ fn build_core_config(config: &SimulationConfig, defaults: CoreConfig) -> CoreCon
         router: config.router.clone(),
         router_count: config.router_count,
         replica_memory_bytes: config.replica_memory_bytes,
-        max_request_interval_us: config.max_request_interval_us,
         adjust_replica_config: Box::new(move |config| {
             let ReplicaConfig { shard, node, disk, seed, timing, .. } = *config;
             let timing = Timing {
