@@ -32,12 +32,6 @@ pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infall
     if cfg!(panic = "unwind") {
         install_panic_hook();
     }
-    // A debug build would otherwise lose only the task that panicked, such as a shard's loop, and keep running.
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report_panic(panic);
-        std::process::abort();
-    }));
     let config = NodeConfig::load_file(config_path)?;
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
