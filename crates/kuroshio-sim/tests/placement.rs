@@ -217,6 +217,35 @@ fn founding_whose_founder_is_destroyed_is_abandoned() {
 }
 
 #[test]
+fn founder_is_destroyed_at_every_step_of_a_founding() {
+    let shard = ShardId::new(HOME, 4);
+    let describe_founding = |simulation: &Simulation| -> Vec<u64> {
+        let statuses =
+            simulation.list_nodes().into_iter().filter_map(|node| simulation.get_status(shard, node));
+        statuses.flat_map(|status| [status.role as u64, status.term, status.commit_index]).collect()
+    };
+    for founder_index in 1..=2 {
+        let destroy_at_step = |&step: &usize| {
+            let mut simulation = start_cluster(&[3], build_fast_placement());
+            simulation.wait_until_placed();
+            let (new_node, founder) =
+                (simulation.join_node(HOME, "zone-0"), NodeId::new(HOME, founder_index));
+            if !run_to_step(&mut simulation, step, 3 * SECOND, describe_founding) {
+                return false;
+            }
+            // `founder` may now miss an answer that its recovery needs, while the other two elect a leader.
+            simulation.disrupt_links(&[new_node], &[founder], LinkFault::Drop);
+            simulation.run_for(SECOND / 2);
+            simulation.destroy_node(new_node);
+            simulation.wait_until_placed();
+            true
+        };
+        let step_count = (1..).take_while(destroy_at_step).count();
+        assert!(step_count > 8, "the founding has only {step_count} steps");
+    }
+}
+
+#[test]
 fn isolated_region_loses_its_region_survivable_replicas_and_gets_them_back() {
     let mut simulation = start_cluster(&[3, 3, 3, 3], build_fast_placement());
     let load = start_load(&mut simulation, "game", HOME, Survive::Region);

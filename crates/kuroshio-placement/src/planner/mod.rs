@@ -321,6 +321,12 @@ impl<'a> Planner<'a> {
         let Some(status) = self.observation.statuses.get(&shard.id) else {
             return self.abandon_overdue_founding(shard);
         };
+        // A founder that starts late needs an answer from every other, so until then the shard survives no failure.
+        if shard.state == ShardState::Founding
+            && !status.voters.iter().all(|node| status.healthy_nodes.contains(node))
+        {
+            return self.abandon_overdue_founding(shard);
+        }
         // Such a status shows that the topology is outdated.
         if status.revision > shard.revision {
             return;

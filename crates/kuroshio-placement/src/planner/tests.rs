@@ -380,6 +380,22 @@ fn single_node_grows_to_three_replicas_and_founders_have_their_reported_disks() 
 }
 
 #[test]
+fn founding_ends_only_once_every_founder_is_healthy() {
+    for (delay_ms, expected_state) in [(10_000, ShardState::Stable), (40_000, ShardState::Abandoned)] {
+        let (mut model, shard) = (Model::new(&[3]), ShardId::new(HOME, 4));
+        model.add_node("zone-0", 1);
+        model.run_for(ROUND_MS);
+        let late_founder = model.topology.shards[&shard].members[2];
+        model.stopped_nodes.insert(late_founder);
+        model.run_for(delay_ms);
+        assert!(!model.topology.shards[&shard].is_founded());
+        model.stopped_nodes.clear();
+        model.run_until_quiet();
+        assert_eq!(model.topology.shards[&shard].state, expected_state);
+    }
+}
+
+#[test]
 fn larger_node_gets_more_replicas() {
     let mut model = Model::new(&[9]);
     let large_node = model.add_node("zone-0", 4);
