@@ -113,7 +113,13 @@ impl Node {
                 let damaged_shards = environment.fault_model.list_damaged_shards(self.id);
                 for shard in damaged_shards.into_iter().filter(|shard| !process.replicas.contains_key(shard))
                 {
-                    environment.fault_model.record_absence(shard, id, environment.auditor.get_shard(shard));
+                    let audit = environment.auditor.get_shard(shard);
+                    if self.former_shards.contains(&shard) {
+                        environment.fault_model.record_absence(shard, id, audit);
+                    } else {
+                        // The node never had a replica, so it has lost none that a leader could add or promote.
+                        environment.fault_model.record_non_voter(shard, id, audit);
+                    }
                 }
                 // The start has read the whole log, so no damage is latent.
                 (self.process, self.has_corruption_fault) = (Some(process), false);
