@@ -29,6 +29,8 @@ use crate::writer::EncodedBatch;
 const TURN_OPERATION_COUNT: usize = 4096;
 /// The operations that a row of a range counts, because it also changes ordered indexes.
 const RANGE_ROW_OPERATION_COUNT: usize = 4;
+/// The bundles whose slots are prefetched together. Those of a whole batch would be cold again before their use.
+const PREFETCH_GROUP_BUNDLE_COUNT: usize = 32;
 
 /// A stamped batch that is not completely evaluated.
 pub(super) struct UnresolvedBatch {
@@ -120,9 +122,9 @@ impl Database {
             return Ok(false);
         };
 
-        self.overlay.prefetch_slots(bundles.iter().flat_map(|bundle| bundle.work.iter_written_keys()));
         let (mut keys, mut ranges) = (Vec::new(), Vec::new());
-        for bundle in &bundles {
+        for (index, bundle) in bundles.iter().enumerate() {
+            self.prefetch_group(&bundles, index);
             *operation_count += count_expiry_operations(bundle);
             bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
                 Access::Key { key, needs_value } => {
@@ -156,6 +158,14 @@ impl Database {
         Ok(true)
     }
 
+    /// Prefetches the slots of the group of `bundles` that starts at `index`, if one does.
+    fn prefetch_group(&self, bundles: &[StampedWork], index: usize) {
+        if index.is_multiple_of(PREFETCH_GROUP_BUNDLE_COUNT) {
+            let group = bundles[index..].iter().take(PREFETCH_GROUP_BUNDLE_COUNT);
+            self.overlay.prefetch_slots(group.flat_map(|bundle| bundle.work.iter_written_keys()));
+        }
+    }
+
     pub(super) fn release_overlay_versions(&mut self, context: &mut Context) {
         let snapshot_sequences = self.unresolved_batches.iter().filter_map(|batch| batch.snapshot_sequence);
         let sequence = snapshot_sequences.fold(self.applied.header.sequence, u64::min);
@@ -180,6 +190,9 @@ impl Database {
         let mut floors = Floors::default();
         let mut missing = None;
         while let Some(bundle) = batch.bundles.get(batch.next_index) {
+            if batch.bundles.len() > PREFETCH_GROUP_BUNDLE_COUNT {
+                self.prefetch_group(&batch.bundles, batch.next_index);
+            }
             let mut evaluation = match self.evaluate_bundle(bundle, &mut resolved, operation_count, context) {
                 Ok(evaluation) => evaluation,
                 Err(data) => {
