@@ -149,6 +149,7 @@ impl Run {
                 Client::connect(ClientConfig {
                     attempt_timeout: Duration::from_millis(attempt_timeout_ms),
                     total_timeout: Duration::from_millis(total_timeout_ms),
+                    overload_timeout: Duration::MAX,
                     ..file.build_client_config(region)
                 })
             }))

@@ -133,7 +133,13 @@ impl TestCluster {
     /// Connects with the admin token to the gateways of `region`.
     pub async fn connect_client(&self, region: &str) -> Client {
         let config = self.file.build_client_config(region);
-        Client::connect(ClientConfig { total_timeout: WAIT_TIMEOUT, ..config }).await.unwrap()
+        Client::connect(ClientConfig {
+            total_timeout: WAIT_TIMEOUT,
+            overload_timeout: WAIT_TIMEOUT,
+            ..config
+        })
+        .await
+        .unwrap()
     }
 
     /// Creates a database, and returns it through a client in its home region.

@@ -137,7 +137,13 @@ impl Deployment {
 
     pub async fn connect_client(&self, region: &str) -> Client {
         let config = self.load_cluster_file().build_client_config(region);
-        Client::connect(ClientConfig { total_timeout: WAIT_TIMEOUT, ..config }).await.unwrap()
+        Client::connect(ClientConfig {
+            total_timeout: WAIT_TIMEOUT,
+            overload_timeout: WAIT_TIMEOUT,
+            ..config
+        })
+        .await
+        .unwrap()
     }
 
     /// Creates a database in `east`.
