@@ -76,12 +76,17 @@ impl Node {
                 let pool = if is_awaited { &Handle::current() } else { self.background_pool.handle() };
                 let node = self.share_node();
                 let is_counted = self.ticker.handle_job_start(job.get_kind());
-                pool.spawn_blocking(move || {
+                let flow = job.get_flow();
+                let work = move || {
                     node.send_shard_input(&handle, ShardInput::JobFinished(node.activity.run_job(job)));
                     if is_counted {
                         node.ticker.handle_job_end();
                     }
-                });
+                };
+                match flow {
+                    Some(flow) => self.job_pool.submit_job(flow, work),
+                    None => drop(pool.spawn_blocking(work)),
+                }
             }
             NodeOutput::DriveMove(assignment) => {
                 let node = self.share_node();

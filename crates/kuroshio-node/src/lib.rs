@@ -22,6 +22,7 @@ mod dispatch;
 mod faults;
 pub mod files;
 mod inspector;
+mod job_pool;
 mod load_meter;
 mod maintenance;
 mod memory;

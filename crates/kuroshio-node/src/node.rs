@@ -29,6 +29,7 @@ use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
 use crate::files::read_versioned_file;
+use crate::job_pool::JobPool;
 use crate::memory::MemoryShares;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::status::DiskReport;
@@ -48,6 +49,7 @@ pub(crate) struct Node {
     pub ticker: Arc<Ticker>,
     /// Runs the jobs for which no request waits. Only its blocking pool is used.
     pub background_pool: tokio::runtime::Runtime,
+    pub job_pool: JobPool,
     pub memory: MemoryShares,
     pub budget: Arc<NodeBudget>,
     pub gateway_memory: GatewayMemory,
@@ -116,6 +118,7 @@ impl Node {
         let (store, budget) = (Arc::new(store), NodeBudget::new(memory.pipeline_bytes));
         let core_config = build_core_config(id, directory.get_disk(), &config, &memory);
         let core = NodeCore::new(core_config, store.clone(), log_writer.get_reader(), budget.clone());
+        let job_pool = JobPool::new()?;
         let background_pool = tokio::runtime::Builder::new_current_thread()
             .thread_name("background")
             .on_thread_start(|| set_thread_class(ThreadClass::Throughput))
@@ -129,6 +132,7 @@ impl Node {
             log_writer: Arc::new(log_writer),
             ticker,
             background_pool,
+            job_pool,
             budget,
             gateway_memory: GatewayMemory::new(memory.gateway_in_flight_bytes),
             memory,

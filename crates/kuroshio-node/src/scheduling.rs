@@ -11,19 +11,22 @@ pub(crate) enum ThreadClass {
     Latency,
     /// Apply, flush, compaction and snapshots.
     Throughput,
+    /// The reads of a database that uses much CPU. Eight of these threads have the weight of one other.
+    Demoted,
 }
 
 pub(crate) fn set_thread_class(class: ThreadClass) {
     let (policy, slice_ns) = match class {
         ThreadClass::Log => (libc::SCHED_OTHER, 100_000),
         ThreadClass::Latency => (libc::SCHED_OTHER, 500_000),
-        ThreadClass::Throughput => (libc::SCHED_BATCH, 3_000_000),
+        ThreadClass::Throughput | ThreadClass::Demoted => (libc::SCHED_BATCH, 3_000_000),
     };
+    let nice_increment = if matches!(class, ThreadClass::Demoted) { 10 } else { 0 };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: policy as u32,
         sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0) + nice_increment,
         sched_priority: 0,
         sched_runtime: slice_ns,
         sched_deadline: 0,

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{DatabaseId, MoveStatus, ReadRequest, RequestId, Response, Value};
+use kuroshio_proto::{DatabaseId, Flow, MoveStatus, ReadRequest, RequestClass, RequestId, Response, Value};
 use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use crate::export::ChunkRead;
@@ -109,6 +109,18 @@ pub struct PipelineJob {
 }
 
 impl PipelineJob {
+    /// Returns the flow whose requests wait for the job, if they are those of one tenant. All reads count as strong ones.
+    pub fn get_flow(&self) -> Option<Flow> {
+        let class = match *self.task {
+            Task::FindRequests { .. } | Task::Fetch { .. } => RequestClass::Commit,
+            Task::Read { .. } | Task::Lookup { .. } => RequestClass::Read,
+            Task::ReadFeed { .. } => RequestClass::Feed,
+            _ => return None,
+        };
+        let database = self.key_space.database;
+        (!database.is_system()).then_some(Flow { database, class })
+    }
+
     /// Performs the work. It may block on the disk.
     pub fn perform_work(mut self) -> PipelineJobResult {
         let view =

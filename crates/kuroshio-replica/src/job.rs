@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use kuroshio_pipeline::{Applier, PipelineJobResult};
-use kuroshio_proto::{ReplyAddress, ShardReply};
+use kuroshio_proto::{Flow, ReplyAddress, ShardReply};
 use kuroshio_storage::StorageError;
 
 use crate::entry_log::EntryPosition;
@@ -34,6 +34,7 @@ pub(crate) type Work = Box<dyn FnOnce() -> Result<Completion, StorageError> + Se
 /// Work that may block. Jobs may run on any threads and in any order, and each must run once.
 pub struct Job {
     pub(crate) kind: JobKind,
+    pub(crate) flow: Option<Flow>,
     pub(crate) instance: u64,
     pub(crate) work: Work,
 }
@@ -42,6 +43,11 @@ impl Job {
     /// Returns the purpose of the job.
     pub fn get_kind(&self) -> JobKind {
         self.kind
+    }
+
+    /// Returns the flow to which the host charges the job, or `None` if the job must not wait behind tenants.
+    pub fn get_flow(&self) -> Option<Flow> {
+        self.flow
     }
 
     /// Performs the work. The host passes the result to `Replica::handle_job_result`.

@@ -1,7 +1,7 @@
 //! The outputs that accumulate until the next `Replica::poll_outputs`.
 
 use bytes::Bytes;
-use kuroshio_proto::{MoveAssignment, NodeId, ReplyAddress, ShardReply, Unknown, UnknownReason};
+use kuroshio_proto::{Flow, MoveAssignment, NodeId, ReplyAddress, ShardReply, Unknown, UnknownReason};
 use kuroshio_storage::{LogRecord, StorageError};
 
 use crate::job::{Completion, Job, JobKind};
@@ -111,6 +111,20 @@ impl Outbox {
         kind: JobKind,
         work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
     ) {
-        self.outputs.push(ReplicaOutput::RunJob(Job { kind, instance: self.instance, work: Box::new(work) }));
+        self.start_flow_job(kind, None, work);
+    }
+
+    pub fn start_flow_job(
+        &mut self,
+        kind: JobKind,
+        flow: Option<Flow>,
+        work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
+    ) {
+        self.outputs.push(ReplicaOutput::RunJob(Job {
+            kind,
+            flow,
+            instance: self.instance,
+            work: Box::new(work),
+        }));
     }
 }
