@@ -276,6 +276,12 @@ impl ShardRequest {
         (self.get_memory_bytes() / BYTES_PER_US) as u32
     }
 
+    /// Returns whether the operation is an [`Operation::Move`]. It decodes the operation of a control request.
+    pub fn is_move_step(&self) -> bool {
+        self.class == RequestClass::Control
+            && matches!(codec::decode(&self.operation), Ok(Operation::Move { .. }))
+    }
+
     /// Returns the flow in which the request waits.
     pub fn get_flow(&self) -> Flow {
         Flow { database: self.route.database, class: self.class }

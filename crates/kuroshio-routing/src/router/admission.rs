@@ -52,7 +52,9 @@ impl<C> Router<C> {
     ) {
         let target = self.choose_target(request.route.shard, request.allows_follower, 0);
         let share_bytes = self.share_bytes[get_share_index(&request)];
-        if self.pending_bytes + share_bytes / 2 >= self.config.max_pending_bytes {
+        // Later chunks and the requests of a sealed database stay pending until a step of the move arrives, so a
+        // refusal of that step would last until their deadline. The driver's window bounds the memory of its steps.
+        if self.pending_bytes + share_bytes / 2 >= self.config.max_pending_bytes && !request.is_move_step() {
             let message = format!(
                 "node {} holds {} bytes of pending requests, and the database's {share_bytes} are its whole \
                  share of max_pending_bytes {}",

@@ -126,6 +126,43 @@ fn commits_pause_for_one_round_trip_and_retries_return_the_original_outcome() {
 }
 
 #[test]
+fn move_progresses_while_its_database_fills_the_router() {
+    for seed in 0..8 {
+        let mut target = None;
+        let mut scenario = Scenario::start(|setup| {
+            (setup.config, setup.seed) = (SimulationConfig::new(&[5, 3], RTT_MS.into()), seed);
+            (setup.config.moves.chunk_bytes, setup.config.router.max_pending_bytes) = (256, 8 << 10);
+            target = Some(setup.config.add_shard(REMOTE_NODES.to_vec()));
+        });
+        // The window of 32 chunks exceeds the share of `max_pending_bytes` that the router gives one database.
+        for index in 0..60u32 {
+            let value = Value::Bytes(vec![0; 300].into());
+            scenario.commit_mutations(vec![Mutation::Set { key: key!["item", index], value, expiry: None }]);
+        }
+        let task =
+            scenario.simulation.spawn_task(None, scenario.client.clone().move_database(1, target.unwrap()));
+        let (mut step_count, mut step_us) = (0, scenario.simulation.get_time_us());
+        while count_steps(&scenario, RarePath::SourceReleased) == 0 {
+            // This read exceeds `max_pending_bytes` on the driver's node. After the seal it waits for the last chunk.
+            let (simulation, route) = (&mut scenario.simulation, scenario.client.get_route());
+            let (handle, keys) = (simulation.get_handle(), vec![key!["k".repeat(1024).as_str()]; 8]);
+            let read = Operation::Read(ReadRequest { keys, ..Default::default() });
+            simulation.spawn_task(None, async move { handle.call_operation(A, route, &read, SECOND).await });
+            simulation.run_for(3 * MILLISECOND);
+            if simulation.list_move_steps().len() > step_count {
+                (step_count, step_us) = (simulation.list_move_steps().len(), simulation.get_time_us());
+            }
+            assert!(
+                simulation.get_time_us() - step_us < 5_000_000,
+                "seed {seed}: no progress for 5 s after step {step_count}"
+            );
+        }
+        assert!(scenario.simulation.wait_for_task(task));
+        scenario.finish();
+    }
+}
+
+#[test]
 fn unreachable_target_aborts_the_move_and_later_frees_its_copy() {
     let (mut scenario, target) = start_two_regions(0);
     let task = scenario.simulation.spawn_task(None, scenario.client.clone().move_database(1, target));
