@@ -45,8 +45,12 @@ The first four rows are from the virtual-time model in `kuroshio-routing/tests/o
 | The window started only above 400 ms | With cores 10 times slower than nominal, a backlog stood in the leader's connections, and a neighbor's latency stayed near 500 ms | None yet; see below |
 
 Starting the window earlier, at refusals together with a delay above 50 ms, cut that neighbor's latency to about 130 ms when the gateways had
-nominal speed. With slow gateways it refused 205 of the neighbor's 1,001 requests. A bypass for light flows removed those refusals beside
-commits, but left 163 beside scans. Neither change was kept.
+nominal speed. With slow gateways it refused 205 of the neighbor's 1,001 requests. With a bypass for light flows it refused none, but their p99 was
+711 ms with or without the early start, so the early start was not kept. The bypass was kept: beside scans, a window that had started at 400 ms refused 130 of the neighbor's
+requests. Shares must be counted before the credit check, or the neighbor is almost half of what remains.
+
+That scenario, with one core 10 times slower than nominal and clients that ignore credits, still has a neighbor p99 of 711 ms beside commits and
+456 ms beside scans, against 14 ms alone. It completes 6,200 commits/s, about half of the capacity. The simulator has no thread priorities.
 
 A gateway whose own CPU is saturated by clients that ignore credits still delays all its clients, because they wait before the scheduler.
 

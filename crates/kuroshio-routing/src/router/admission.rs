@@ -72,6 +72,8 @@ impl<C> Router<C> {
             return self.refuse_request(origin, UnknownReason::Overloaded, message);
         }
         let is_scheduled = is_scheduled(&origin, &request);
+        let may_bypass = is_scheduled
+            && self.get_path(request.route.shard.get_region()).record_arrival(request.get_flow());
         if is_scheduled && !self.credits.try_spend_credit(now_us, &request.get_flow()) {
             self.metrics.shed_count += 1;
             return self.deliver_result(origin, None, CREDIT_REFUSAL.clone(), Some(0));
@@ -95,7 +97,7 @@ impl<C> Router<C> {
             check_at_us,
         };
         if is_scheduled {
-            return self.schedule_request(now_us, token, pending);
+            return self.schedule_request(now_us, token, pending, may_bypass);
         }
         self.pending.insert(token, pending);
         self.transmit_request(now_us, token, target);

@@ -11,7 +11,14 @@ use kuroshio_scheduler::{FairQueue, Terms, Verdict};
 
 use super::window::RequestWindow;
 use super::{Origin, Pending, Router, Target, encode_unknown};
-use crate::{decode_result, is_ok_result};
+use crate::{DeterministicMap, decode_result, is_ok_result};
+
+/// The requests over which the shares of the flows are measured.
+const SAMPLE_REQUEST_COUNT: u32 = 1024;
+/// At most one in this many requests bypasses a window, and only in flows with a smaller share.
+const BYPASS_DIVISOR: u32 = 4;
+/// The requests with which a flow may bypass a window before the sample shows its share.
+const SPARE_REQUEST_COUNT: u32 = 8;
 
 pub(super) static CREDIT_REFUSAL: LazyLock<Bytes> = LazyLock::new(|| {
     let message =
@@ -31,6 +38,36 @@ pub(super) struct Path {
     pub window: RequestWindow,
     /// The tokens of the requests whose target is `Queued`, and of some that have expired.
     pub queue: FairQueue<Flow, u64>,
+    arrivals: RecentArrivals,
+}
+
+/// The latest requests that were offered to a limited window, with or without a credit.
+#[derive(Default)]
+struct RecentArrivals {
+    flow_counts: DeterministicMap<Flow, u32>,
+    total_count: u32,
+    bypass_count: u32,
+}
+
+impl Path {
+    /// Counts a request, and returns whether it bypasses the window. Results can be further apart than the queue's target, so
+    /// a turn alone does not keep a light flow from being refused.
+    pub fn record_arrival(&mut self, flow: Flow) -> bool {
+        if !self.window.is_limited() {
+            return false;
+        }
+        if self.arrivals.total_count == SAMPLE_REQUEST_COUNT {
+            self.arrivals = RecentArrivals::default();
+        }
+        let RecentArrivals { flow_counts, total_count, bypass_count } = &mut self.arrivals;
+        let flow_count = flow_counts.entry(flow).or_default();
+        let may_bypass = *flow_count < SPARE_REQUEST_COUNT + *total_count / BYPASS_DIVISOR
+            && *bypass_count < SAMPLE_REQUEST_COUNT / BYPASS_DIVISOR;
+        *flow_count += 1;
+        *total_count += 1;
+        *bypass_count += u32::from(may_bypass);
+        may_bypass
+    }
 }
 
 /// The presence of one request in a window. It keeps the first region of a request that is forwarded.
@@ -52,13 +89,13 @@ fn is_overloaded_result(result: &[u8]) -> bool {
 impl<C> Router<C> {
     /// Returns whether the window of `region`, and the link to `target`, take another request.
     fn check_path_capacity(&mut self, now_us: u64, region: RegionId, target: Target) -> bool {
-        if let Target::Ingress(peer) = target
-            && let link = self.ingresses.get_peer(peer)
-            && (link.is_congested || link.allowance_bytes == Some(0))
-        {
-            return false;
-        }
-        self.get_path(region).window.check_capacity(now_us)
+        !self.is_link_full(target) && self.get_path(region).window.check_capacity(now_us)
+    }
+
+    fn is_link_full(&mut self, target: Target) -> bool {
+        let Target::Ingress(peer) = target else { return false };
+        let link = self.ingresses.get_peer(peer);
+        link.is_congested || link.allowance_bytes == Some(0)
     }
 
     pub(super) fn get_path(&mut self, region: RegionId) -> &mut Path {
@@ -71,9 +108,17 @@ impl<C> Router<C> {
     }
 
     /// Sends the new request `pending` to its target, or queues it.
-    pub(super) fn schedule_request(&mut self, now_us: u64, token: u64, pending: Pending<C>) {
+    pub(super) fn schedule_request(
+        &mut self,
+        now_us: u64,
+        token: u64,
+        pending: Pending<C>,
+        may_bypass: bool,
+    ) {
         let (region, target) = (pending.request.route.shard.get_region(), pending.target);
-        if self.get_path(region).queue.is_empty() && self.check_path_capacity(now_us, region, target) {
+        if (may_bypass && !self.is_link_full(target))
+            || (self.get_path(region).queue.is_empty() && self.check_path_capacity(now_us, region, target))
+        {
             let permit = Some(self.acquire_permit(now_us, region));
             self.pending.insert(token, Pending { permit, ..pending });
             return self.transmit_request(now_us, token, target);
@@ -129,7 +174,7 @@ impl<C> Router<C> {
     /// Removes `pending` from its window, and returns the credits that its `result` earns if its flow needs any.
     pub(super) fn record_result(&mut self, now_us: u64, pending: &Pending<C>, result: &[u8]) -> Option<u8> {
         if let Some(Permit { region, start_us }) = pending.permit {
-            let Path { window, queue } = self.get_path(region);
+            let Path { window, queue, .. } = self.get_path(region);
             let was_limited = window.is_limited();
             window.remove_request(now_us, start_us, !is_ok_result(result));
             if window.is_limited() && !was_limited {
