@@ -5,8 +5,8 @@
 //! and then handles everything that has arrived together.
 //!
 //! The tick is the shortest that keeps the loop's busy time at a target share, and a quiet loop has none. Each hop of a
-//! request waits half a tick on average, so the log's sync time limits the length. At that limit every tick starts one
-//! of two overlapped syncs and is ended by the other, so records wait neither for their sync nor after it.
+//! request waits half a tick on average, so the log's sync time limits the length. The end of a sync also ends the
+//! tick, whose records then start the next sync at once.
 //! `journal/tick.md` has the measurements.
 
 /// The share of the time in which a loop should be busy.
@@ -15,13 +15,13 @@ const TARGET_BUSY_PERCENT: u64 = 12;
 const MEASUREMENT_INTERVAL_US: u64 = 100_000;
 /// A shorter tick saves less than the wake-up that ends it costs.
 const MIN_LENGTH_US: u64 = 200;
-/// The longest tick as a share of the sync time. It exceeds a half, so that a sync ends before the tick's timer.
-const MAX_SYNC_PERCENT: u64 = 62;
+/// The longest tick as a share of the sync time. Twice as much saves 16% of the CPU, and adds 6 ms at p99.
+const MAX_SYNC_PERCENT: u64 = 31;
 /// Below this rate, few requests would share a packet, so that limit falls with the square of the rate.
 const FULL_LENGTH_REQUESTS_PER_S: u64 = 2_000;
 /// The bounds of that limit, for a fast or idle log and for a slow one.
 const MIN_LIMIT_US: u64 = 500;
-const MAX_LIMIT_US: u64 = 6_000;
+const MAX_LIMIT_US: u64 = 4_000;
 /// The share of a tick after which the end of a sync ends it.
 const EARLIEST_END_PERCENT: u64 = 65;
 
