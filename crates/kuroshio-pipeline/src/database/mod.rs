@@ -36,10 +36,8 @@ use crate::sequencer::{Input, Sequencer};
 
 /// The memory of an idle database without rows.
 const DATABASE_OVERHEAD_BYTES: usize = 4096;
-/// The inline store reads of one step and of one turn, in units of `job_read_count`. Further reads become jobs. A
-/// turn has the requests of a whole tick, and a hundred cached reads cost less than a hand-off between threads.
-const STEP_INLINE_TASK_COUNT: usize = 4;
-const TURN_INLINE_TASK_COUNT: usize = 8;
+/// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
+const TURN_INLINE_TASK_COUNT: usize = 2;
 /// Under memory pressure, the time after its last use at which a slice of recent ids is dropped.
 const PRESSURE_SLICE_IDLE_US: u64 = 500_000;
 
@@ -238,8 +236,7 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         let max_read_count = context.config.job_read_count;
-        if let Some(read_count) =
-            read_count.filter(|read_count| *read_count <= max_read_count * STEP_INLINE_TASK_COUNT)
+        if let Some(read_count) = read_count.filter(|read_count| *read_count <= max_read_count)
             && (read_count == 0 || self.inline_read_count < max_read_count * TURN_INLINE_TASK_COUNT)
         {
             self.inline_read_count += read_count;

@@ -26,7 +26,7 @@ fn build_set(key: Key, value_bytes: usize) -> Mutation {
 
 /// Returns a read of too many keys for the event loop.
 fn build_large_read() -> Operation {
-    let keys = (0..200_u32).map(|index| key![index]).collect();
+    let keys = (0..50_u32).map(|index| key![index]).collect();
     Operation::Read(ReadRequest { keys, consistency: Consistency::Eventual, ..ReadRequest::default() })
 }
 
