@@ -1,5 +1,7 @@
 # The cost of wake-ups, and tail latency on one machine
 
+[Ticks](tick.md) later replaced the event window and the request interval.
+
 ## Problem
 
 At 50,000 transactions/s on 27 nodes the baseline used 280 to 380 µs of CPU per transaction, against about 25 µs for the
