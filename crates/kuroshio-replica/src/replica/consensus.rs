@@ -174,7 +174,12 @@ impl Replica {
                 Body::VoteRequest { is_pre_vote, last: EntryPosition { term: log_term, index } }
             }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                let minimum = self.context.get_last_position().max(self.recovery.minimum_position);
+                let last = if self.is_unpromoted_learner() {
+                    EntryPosition::default()
+                } else {
+                    self.context.get_last_position()
+                };
+                let minimum = last.max(self.recovery.minimum_position);
                 Body::VoteReply { is_pre_vote, is_granted: !reject, minimum }
             }
             MessageType::MsgAppendResponse if reject => {

@@ -124,6 +124,12 @@ impl Replica {
         }
     }
 
+    /// Returns whether this replica is a learner in its own log. It has then helped to commit no entry, so its log
+    /// does not restrict its vote. It cannot campaign, so a refusal could leave the shard without an electable voter.
+    pub(super) fn is_unpromoted_learner(&self) -> bool {
+        self.context.history.get_latest().learners.iter().any(|learner| learner.id == self.context.raft.id)
+    }
+
     pub(super) fn handle_vote_request(
         &mut self,
         sender: Address,
@@ -144,7 +150,9 @@ impl Replica {
         let is_split_vote = !is_pre_vote && term == self.context.raft.term && self.role.is_candidate();
         let message_type =
             if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
-        let message = Message { index: last.index, log_term: last.term, ..Default::default() };
+        let compared_last = if self.is_unpromoted_learner() { last.max(own_last) } else { last };
+        let message =
+            Message { index: compared_last.index, log_term: compared_last.term, ..Default::default() };
         self.step_raft(sender, term, message_type, message);
         if is_split_vote && (own_last, sender.id) > (last, self.context.raft.id) {
             self.campaign_within(timing.election_stagger_us << self.election.candidacy_count.min(6) >> 1);

@@ -146,3 +146,28 @@ fn delayed_view_of_former_members_does_not_hide_the_shard_from_a_router() {
     expect_read(scenario.call_operation(GATEWAY, &build_gold_read(Consistency::Strong)));
     scenario.finish();
 }
+
+/// Only `A` has the promotion and needs the learner's vote, but the learner has the only entry of a later term.
+#[test]
+fn learner_with_a_newer_log_votes_for_the_voter_that_holds_its_promotion() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(3);
+    let (shard, term) = (scenario.shard, scenario.get_status(A).term);
+    scenario.simulation.set_members(shard, vec![A, B, C, SPARE]);
+    scenario.wait_for_status(A, |status| status.voters.len() == 4);
+    scenario.simulation.partition_nodes(&[A], LinkFault::Drop);
+    let leader = scenario.wait_for_leader_after(term);
+    let follower = if leader == B { C } else { B };
+    scenario.simulation.kill_node(follower);
+    scenario.simulation.run_for(SECOND);
+    let learner_status = scenario.get_status(SPARE);
+    assert_eq!(
+        (learner_status.voters.len(), learner_status.last_index),
+        (3, scenario.get_status(leader).last_index)
+    );
+    scenario.simulation.erase_disk(leader);
+    scenario.simulation.end_faults();
+    scenario.simulation.wait_until_settled();
+    assert_eq!(scenario.read_gold(), 3);
+    scenario.finish();
+}
