@@ -16,7 +16,7 @@ if [[ ${1:-} == --dry-run ]]; then
   is_dry_run=true
   shift
 fi
-(($# > 0)) || set -- "$root"/crates/kuroshio-sim/planted-bugs/*.patch
+(($# > 0)) || set -- "$root"/tools/kuroshio-sim/planted-bugs/*.patch
 mapfile -t patches < <(realpath "$@")
 
 work_directory=$root/target/planted-bugs
@@ -50,7 +50,7 @@ run_worker() {
   local source_directory=$work_directory/sources/$1 target_directory=$work_directory/target-$1
   local exit_code=0 patch_file name expected violation
   mkdir "$source_directory"
-  cp -r "$root"/{Cargo.toml,Cargo.lock,crates} "$source_directory"
+  cp -r "$root"/{Cargo.toml,Cargo.lock,crates,tools} "$source_directory"
   cd "$source_directory"
   for patch_file in "${patches[@]}"; do
     name=$(basename "$patch_file" .patch)

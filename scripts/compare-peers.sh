@@ -72,7 +72,7 @@ if [[ "$(cat "$repository/.peers/packages.txt" 2>/dev/null)" != "$package_list" 
     echo "$package_list" >"$repository/.peers/packages.txt"
 fi
 PATH="$packages:$PATH"
-driver_crate="$repository/crates/kuroshio-peers"
+driver_crate="$repository/tools/kuroshio-peers"
 cargo build --release --locked --manifest-path "$driver_crate/Cargo.toml" --target-dir "$driver_crate/target"
 if [[ "${options[systems]}" == *kuroshio* && -z "${options[kuroshio]}" ]]; then
     (cd "$repository" && cargo build --release --locked -p kuroshio --target-dir target)

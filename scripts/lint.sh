@@ -11,7 +11,7 @@ scripts/install-test-tools.sh
 .test-tools/python/bin/ruff check --no-cache
 
 { cargo fmt --version && cargo clippy --version; } >/dev/null || rustup component add rustfmt clippy
-for manifest in Cargo.toml crates/kuroshio-peers/Cargo.toml; do
+for manifest in Cargo.toml tools/kuroshio-peers/Cargo.toml; do
     cargo fmt --manifest-path "$manifest" --all --check
     cargo clippy --manifest-path "$manifest" --workspace --all-targets --locked -- -D warnings
 done
