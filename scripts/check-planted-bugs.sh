@@ -67,7 +67,8 @@ run_worker() {
       exit_code=1
     fi
     rm kuroshio-sim
-    apply_patch --reverse --input="$patch_file"
+    # A reversed patch that applied with fuzz may restore its lines elsewhere.
+    sed -n 's|^+++ b/\([^[:space:]]*\).*|\1|p' "$patch_file" | xargs -I '{}' cp "$root/{}" '{}'
   done
   return "$exit_code"
 }
