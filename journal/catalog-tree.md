@@ -37,7 +37,9 @@ In the simulator, the catalog received 12 requests during a founding, with 12 an
 | Windows from 128 KiB that follow their duration | Created in 105 s | Reconciliation also took the slow call's records for abandoned |
 | No reconciliation while the number of pending records changes quickly | See [the figures](../docs/scale.md#start-and-bulk-creation) | |
 
-Each row is one run.
+Each row is one run. Before the node core, the scheduler and the tick, the founding took 10.3 s, or 29.4 s with the P-384 keys of an
+older cluster. After them it took 21.4 s, for an unknown reason. In that run the budget of read results refused 63 of the roots' requests
+during the bulk creation; they were repeated.
 
 ## Other places where many nodes call one
 

@@ -56,7 +56,17 @@ A gateway whose own CPU is saturated by clients that ignore credits still delays
 
 ## Measurement
 
-**The latency targets are not verified.** The only runs of `scripts/measure-overload.py` were single ones on a 32-core machine with a load average
+Three alternating runs on a quiet host compared `26ebd78` and `dd95f08`, each with its own SDK. The latency targets are missed;
+[Performance](../docs/performance.md#one-overloaded-database) has the other figures.
+
+| Others' p99 beside the overload, ms (15 to 16 alone) | Before | After |
+|---|---|---|
+| 300,000 commits/s | 68, 70, 76 | 57, 62, 61 |
+| 60,000 scans/s | 84, 66, 62 | 23, 31, 25 |
+
+Goodput was equal. The new version was normal one second after the overload, and the old one was still draining in the third.
+
+The first runs of `scripts/measure-overload.py` were single ones on a 32-core machine with a load average
 of about 60, before the job pool existed, and without a run of the earlier version. Three nodes had two cores each. No run had a violation.
 
 | Offered per s | Completed per s | Others' p99 alone and beside, ms | Others refused | Answered p99, ms | Latest unknown outcome, ms |
