@@ -81,6 +81,18 @@ outcome. At 100,000/s it cost 300 µs and 2.9 packets. So these VMs would prefer
 - **The slowest VMs set the p99.** Three or four of 81 lost 0.5 to 1 vCPU to their hosts. Other runs with one loop and CUBIC had 105 to
   148 ms at 100,000/s; in one that we examined, the slow commits were in those VMs' regions. No tick length helps with that.
 
+## The final code against the release
+
+Three alternating runs of `26ebd78` and `05ee2021`, without link-time optimization. Cells are p50/p99 in ms above the RTT.
+
+| Set-up | Release | With ticks |
+|---|---|---|
+| Pinned-18 | 15.9/21.9, 16.2/22.6, 16.2/24.1 | 21.5/30.3, 20.9/29.2, 20.3/27.8 |
+| 27 nodes, with the seconds of steal | 27.7/72 (36), 30.4/88 (54), 37.7/114 (91) | 29.3/53 (29), 31.1/58 (45), 25.2/38 (0) |
+
+**On a quiet host the tick costs latency:** 6 ms at p99 on Pinned-18, for 39% less CPU. The release once had 18.3/28 on 27 quiet nodes, with
+link-time optimization. A busy target of 12% lengthens the tick of a loop that has CPU to spare, so that is the first thing to revisit.
+
 ## What remains
 
 The profile is flat. The log's threads take about 12% of a node's CPU, with 4 wake-ups per sync. A transaction sends 2.2 KB, which alone
