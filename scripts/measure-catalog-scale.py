@@ -21,12 +21,11 @@ import sys
 import threading
 import time
 import tomllib
-import urllib.error
-import urllib.request
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+
+from dev_cluster import read_machine_cpu_s, read_metrics, send_request
 
 REGIONS_PATH = Path(__file__).resolve().parent.parent / "regions.toml"
 CGROUP_ROOT = Path("/sys/fs/cgroup")
@@ -34,7 +33,6 @@ CPU_PERIOD_US = 100_000
 CPU_QUOTA_US = 15_000
 PEER_PORT_OFFSET = 1000
 POLL_INTERVAL_S = 0.5
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @dataclass(frozen=True)
@@ -83,11 +81,6 @@ def count_live_threads(pid: int) -> int:
     except OSError:
         return int(Path(f"/proc/{pid}").exists())
     return sum(state != "Z" for state in states)
-
-
-def read_cpu_ticks() -> list[int]:
-    """Returns the machine's user, nice, system, idle, iowait, irq, softirq and steal time."""
-    return [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
 
 
 def initialize_cluster(arguments: argparse.Namespace) -> None:
@@ -148,14 +141,8 @@ class Cluster:
         ]
         self.local_nodes = [node for node in self.nodes if node.is_local]
 
-    def send_request(self, node: Node, path: str, body: Any = None, timeout_s: float = 5) -> str:
-        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
-        request = urllib.request.Request(node.url + path, body and json.dumps(body).encode(), headers)
-        try:
-            with OPENER.open(request, timeout=timeout_s) as response:
-                return response.read().decode()
-        except urllib.error.HTTPError as error:
-            raise OSError(f"{node.name} answered {path} with {error.code}: {error.read().decode()}") from None
+    def send_request(self, node: Node, path: str, body: object = None, timeout_s: float = 5) -> str:
+        return send_request(node.url + path, self.token, body, timeout_s=timeout_s)
 
     def wait_for_nodes(self, nodes: list[Node], description: str, condition: Callable[[Node], bool]) -> None:
         def is_waiting(node: Node) -> bool:
@@ -204,8 +191,7 @@ class Cluster:
         return f"{len(self.local_nodes)} nodes are stopped"
 
     def read_catalog_sequence(self, node: Node) -> float:
-        lines = self.send_request(node, "/metrics").splitlines()
-        return next(float(line.split()[-1]) for line in lines if line.startswith("kuroshio_catalog_sequence"))
+        return read_metrics(node.url, self.token)["catalog_sequence"]
 
     def create_databases(self, gateway: Node, prefix: str, count: int) -> None:
         databases = [
@@ -286,10 +272,10 @@ def main() -> None:
             if step == "init":
                 initialize_cluster(arguments)
                 continue
-            ticks_before = read_cpu_ticks()
+            before_s = read_machine_cpu_s()
             result = STEPS[step](Cluster(arguments))
-            ticks = [after - before for before, after in zip(ticks_before, read_cpu_ticks())]
-            idle_ratio, steal_ratio = (ticks[index] / max(sum(ticks), 1) for index in [3, 7])
+            spent_s = {state: time_s - before_s[state] for state, time_s in read_machine_cpu_s().items()}
+            idle_ratio, steal_ratio = (spent_s[state] / (sum(spent_s.values()) or 1) for state in ["idle", "steal"])
             print(f"{step}: {result} (CPU idle {idle_ratio:.0%}, steal {steal_ratio:.1%})", flush=True)
     finally:
         if arguments.steps[-1] == "stop":

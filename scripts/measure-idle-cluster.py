@@ -4,46 +4,29 @@
 Usage: measure-idle-cluster.py PROGRAM NODES_PER_REGION [DEV_FLAGS...]
 """
 
-import collections
-import json
-import os
 import statistics
-import subprocess
 import sys
-import tempfile
 import time
-import urllib.request
+
+from dev_cluster import DevCluster, read_process_cpu_s, run_dev_cluster
 
 SETTLE_S = 10
 SAMPLE_S = 12
 
 
-def read_metrics(node, token):
-    """Returns the sum of the samples of each metric, without the `kuroshio_` prefix."""
-    request = urllib.request.Request(node["url"] + "/metrics", headers={"Authorization": "Bearer " + token})
-    sums = collections.Counter()
-    for line in urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).read().decode().splitlines():
-        if not line.startswith("#"):
-            sums[line.split("{")[0].split()[0].removeprefix("kuroshio_")] += float(line.split()[-1])
-    sums["time_s"] = time.monotonic()
-    return sums
+def read_timed_metrics(cluster: DevCluster) -> list[dict[str, float]]:
+    return [cluster.read_metrics(node) | {"time_s": time.monotonic()} for node in cluster.nodes]
 
 
-def read_cpu_s(node):
-    with open(f"/proc/{node['pid']}/stat") as file:
-        return sum(map(int, file.read().rsplit(")", 1)[1].split()[11:13])) / os.sysconf("SC_CLK_TCK")
-
-
-def measure_nodes(cluster):
+def measure_nodes(cluster: DevCluster) -> dict[str, list[float]]:
     """Returns each quantity for every node. The CPU window excludes the requests for metrics."""
-    nodes, token = cluster["nodes"], cluster["admin_token"]
-    before = [read_metrics(node, token) for node in nodes]
-    cpu_before = [read_cpu_s(node) for node in nodes]
+    before = read_timed_metrics(cluster)
+    cpu_before = {pid: read_process_cpu_s(pid) for pid in cluster.pids}
     time.sleep(SAMPLE_S)
-    cpu_percent = [100 * (read_cpu_s(node) - start) / SAMPLE_S for node, start in zip(nodes, cpu_before)]
-    after = [read_metrics(node, token) for node in nodes]
+    cpu_percent = [100 * (read_process_cpu_s(pid) - start) / SAMPLE_S for pid, start in cpu_before.items()]
+    after = read_timed_metrics(cluster)
 
-    def compute_rates(name):
+    def compute_rates(name: str) -> list[float]:
         return [(b[name] - a[name]) / (b["time_s"] - a["time_s"]) for a, b in zip(before, after)]
 
     raft_rates = compute_rates("replica_sent_messages_total")
@@ -58,27 +41,14 @@ def measure_nodes(cluster):
     }
 
 
-def main():
+def main() -> None:
     program, nodes_per_region, *dev_flags = sys.argv[1:]
-    with tempfile.TemporaryDirectory() as directory:
-        command = [program, "dev", "--data-dir", directory, "--regions=9", "--nodes-per-region", nodes_per_region]
-        settings = ["--set=memory_mib = 512", "--set=worker_thread_count = 1"]
-        dev = subprocess.Popen(command + settings + dev_flags, stdout=subprocess.DEVNULL)
-        try:
-            cluster_path = os.path.join(directory, "cluster.json")
-            while not os.path.exists(cluster_path):
-                if dev.poll() is not None:
-                    sys.exit(f"`kuroshio dev` ended with {dev.returncode}")
-                time.sleep(0.1)
-            time.sleep(SETTLE_S)
-            with open(cluster_path) as file:
-                cluster = json.load(file)
-            print(f"{len(cluster['nodes'])} nodes{'median':>20}{'maximum':>10}")
-            for name, values in measure_nodes(cluster).items():
-                print(f"{name:<20}{statistics.median(values):>9.1f}{max(values):>10.1f}")
-        finally:
-            dev.terminate()
-            dev.wait()
+    flags = ["--regions=9", "--set=memory_mib = 512", "--set=worker_thread_count = 1", *dev_flags]
+    with run_dev_cluster(program, "--nodes-per-region", nodes_per_region, *flags) as cluster:
+        time.sleep(SETTLE_S)
+        print(f"{len(cluster.nodes)} nodes{'median':>20}{'maximum':>10}")
+        for name, values in measure_nodes(cluster).items():
+            print(f"{name:<20}{statistics.median(values):>9.1f}{max(values):>10.1f}")
 
 
 if __name__ == "__main__":

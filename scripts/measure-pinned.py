@@ -15,14 +15,12 @@ import re
 import shutil
 import subprocess
 import sys
-import tempfile
 import time
-from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+
+from dev_cluster import Json, get_available_cpus, read_steal_s, run_dev_cluster
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-CLOCK_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 # `kuroshio dev` takes the first 1,000 ports for clients, and the next 1,000 for peers.
 CLIENT_PORTS = range(29000, 30000)
 PACKET_KINDS = ["WAN", "peer data", "peer ACK", "client data", "client ACK"]
@@ -44,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--report", type=Path, help="receives the JSON report of the benchmark")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
-    node_count, core_count = arguments.regions * arguments.nodes_per_region, len(os.sched_getaffinity(0))
+    node_count, core_count = arguments.regions * arguments.nodes_per_region, len(get_available_cpus())
     if not shutil.which(arguments.program):
         parser.error(f"program is {arguments.program!r}, expected an executable file")
     if not arguments.workload.is_file():
@@ -54,29 +52,6 @@ def parse_arguments() -> argparse.Namespace:
     if not arguments.no_pinning and core_count <= node_count:
         parser.error(f"{core_count} cores are available, expected more than the {node_count} nodes")
     return arguments
-
-
-@contextlib.contextmanager
-def run_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen[bytes]]:
-    with log_path.open("wb") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
-        try:
-            yield process
-        finally:
-            process.terminate()
-
-
-def wait_until(is_done: Callable[[], bool], process: subprocess.Popen[bytes], log_path: Path) -> None:
-    while not is_done():
-        if process.poll() is not None and not is_done():
-            sys.exit(f"{log_path.stem} ended with exit code {process.returncode}: {log_path.read_text()[-1000:]}")
-        time.sleep(0.05)
-
-
-def pin_process(pid: int, core: int) -> None:
-    """Pins every thread. Later threads inherit the core."""
-    for thread_id in os.listdir(f"/proc/{pid}/task"):
-        with contextlib.suppress(ProcessLookupError):
-            os.sched_setaffinity(int(thread_id), {core})
 
 
 def read_counters(pids: list[int]) -> dict[str, float]:
@@ -91,7 +66,7 @@ def read_counters(pids: list[int]) -> dict[str, float]:
         kind = "client" if is_client else "peer"
         counters[f"{kind} data"] += segments["data_segs_out"]
         counters[f"{kind} ACK"] += segments["segs_out"] - segments["data_segs_out"]
-    counters["steal_s"] = int(Path("/proc/stat").read_text().split()[8]) / CLOCK_TICKS_PER_S
+    counters["steal_s"] = read_steal_s()
     for status_path in (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/status")):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             counters["wake-ups"] += int(status_path.read_text().split("\nvoluntary_ctxt_switches:")[1].split()[0])
@@ -102,7 +77,7 @@ def format_latency(latency_ms: dict[str, float]) -> str:
     return "/".join(f"{latency_ms[quantile]:.1f}" for quantile in ["p50", "p99", "p999"])
 
 
-def print_summary(report: dict[str, Any], before: dict[str, float], after: dict[str, float]) -> None:
+def print_summary(report: Json, before: dict[str, float], after: dict[str, float]) -> None:
     delta = collections.defaultdict(float, {name: value - before[name] for name, value in after.items()})
     transaction_count = max(1, report["completed_per_s"] * delta["time_s"])
     cpu_us = report["server_cpu_us_per_transaction"] or float("nan")
@@ -121,39 +96,30 @@ def print_summary(report: dict[str, Any], before: dict[str, float], after: dict[
     print("packets: " + ", ".join(f"{kind} {delta[kind] / transaction_count:.2f}" for kind in PACKET_KINDS))
 
 
-def measure_cluster(arguments: argparse.Namespace, directory: Path) -> int:
+def measure_cluster(arguments: argparse.Namespace) -> int:
     """Returns the exit code of the benchmark."""
-    cluster_path, report_path = directory / "data/cluster.json", directory / "report.json"
-    dev_log, bench_log = directory / "dev.log", directory / "bench.log"
 
     def forward_flags(*names: str) -> list[str]:
         values = {name: getattr(arguments, name.replace("-", "_")) for name in names}
         return [f"--{name}={value}" for name, value in values.items() if value is not None]
 
-    dev_command = [arguments.program, "dev", f"--data-dir={cluster_path.parent}", f"--base-port={CLIENT_PORTS.start}"]
-    dev_command += ["--loss-percent=1", *(f"--set={line}" for line in ["memory_mib = 2400", *arguments.set])]
-    dev_command += forward_flags("regions", "nodes-per-region", "fsync-delay-ms", "rtt-matrix")
-    bench_command = [arguments.program, "bench", f"--cluster={cluster_path}", f"--report={report_path}"]
-    bench_command += forward_flags("workload", "rate", "warmup-s", "duration-s")
-    with run_process(dev_command, dev_log) as dev:
-        wait_until(cluster_path.exists, dev, dev_log)
-        pids = [node["pid"] for node in json.loads(cluster_path.read_text())["nodes"]]
+    flags = [f"--base-port={CLIENT_PORTS.start}", "--loss-percent=1"]
+    flags += [f"--set={line}" for line in ["memory_mib = 2400", *arguments.set]]
+    flags += forward_flags("regions", "nodes-per-region", "fsync-delay-ms", "rtt-matrix")
+    with run_dev_cluster(arguments.program, *flags) as cluster:
         if not arguments.no_pinning:
-            cores = sorted(os.sched_getaffinity(0))
-            for pid, core in zip(pids, cores):
-                pin_process(pid, core)
-            os.sched_setaffinity(0, cores[len(pids) :])
-        with run_process(bench_command, bench_log) as bench:
-            wait_until(lambda: "measuring" in bench_log.read_text(), bench, bench_log)
-            before = read_counters(pids)
+            cluster.pin_nodes(cores_per_node=1)
+            os.sched_setaffinity(0, cluster.load_cpus)
+        with cluster.run_bench("bench", *forward_flags("workload", "rate", "warmup-s", "duration-s")) as bench:
+            bench.wait_for_warmup()
+            before = read_counters(cluster.pids)
             time.sleep(arguments.duration_s - 1)
-            after = read_counters(pids)
-            exit_code = bench.wait()
-            wait_until(report_path.exists, bench, bench_log)
-    print_summary(json.loads(report_path.read_text()), before, after)
+            after = read_counters(cluster.pids)
+            report = bench.wait_for_report(allows_violations=True)
+    print_summary(report, before, after)
     if arguments.report:
-        shutil.copy(report_path, arguments.report)
-    return exit_code
+        arguments.report.write_text(json.dumps(report, indent=2))
+    return bench.process.returncode
 
 
 def main() -> int:
@@ -161,8 +127,7 @@ def main() -> int:
     if not arguments.in_namespace:
         os.execvp("unshare", ["unshare", "--net", "--map-root-user", sys.executable, *sys.argv, "--in-namespace"])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    with tempfile.TemporaryDirectory(prefix="kuroshio-pinned.", dir=os.environ.get("TMPDIR", "/var/tmp")) as directory:
-        return measure_cluster(arguments, Path(directory))
+    return measure_cluster(arguments)
 
 
 if __name__ == "__main__":

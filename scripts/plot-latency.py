@@ -16,13 +16,13 @@ LATENCY_TICKS_MS = [8, 15, 30, 60, 120, 250, 500, 1000, 2500, 5000, 10000]
 LATENCY_RANGE_MS = (7, 10000)
 
 
-def read_curves(path):
+def read_curves(path: Path) -> list[list[float]]:
     """Returns the latencies in ms of each `curve` line."""
     rows = [line.split() for line in path.read_text().splitlines()]
     return [[float(value) for value in row[1].split(",")] for row in rows if row[:1] == ["curve"]]
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("current", type=Path, help="the output for the current version")
     parser.add_argument("baseline", type=Path, help="the output for the baseline")
