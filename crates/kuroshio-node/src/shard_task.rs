@@ -1,32 +1,37 @@
 //! The task that runs the turns of one shard's loop, on a thread of its own while it is busy.
+//!
+//! That thread is the serial section of the shard's databases. It leaves the encoding of appends, the routing of results and
+//! the start of jobs to a task on the event loops, so a turn copies no entry and wakes at most that task and the log.
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kuroshio_core::{ShardInput, ShardLoop};
-use kuroshio_proto::{ShardId, ShardReply};
-use kuroshio_replica::ReplicaOutput;
+use kuroshio_core::{ShardHandle, ShardInput, ShardLoop};
+use kuroshio_proto::ShardReply;
+use kuroshio_replica::{MessagePriority, ReplicaOutput};
 use tokio::runtime::Handle;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
 use crate::tick::record_requests;
 
-/// Routing this many replies costs more than waking another thread.
-const MIN_OFFLOADED_REPLY_COUNT: usize = 64;
-
 /// Runs `shard_loop` until its replica is removed.
 pub(crate) async fn run_shard_task(node: Arc<Node>, mut shard_loop: ShardLoop) {
-    while run_turns(&node, &mut shard_loop, ThreadMode::Shared).await.is_continue() {
+    while run_turns(&node, &mut shard_loop, None).await.is_continue() {
+        // The replica bounds its unacknowledged appends, and the routers their pending requests.
+        let (sender, receiver) = unbounded_channel();
+        let output_task =
+            tokio::spawn(run_output_task(node.clone(), shard_loop.get_handle().clone(), receiver));
         let node = node.clone();
-        let run_dedicated = move || {
-            (Handle::current().block_on(run_turns(&node, &mut shard_loop, ThreadMode::Dedicated)), shard_loop)
-        };
+        let run_dedicated =
+            move || (Handle::current().block_on(run_turns(&node, &mut shard_loop, Some(sender))), shard_loop);
         let flow;
         (flow, shard_loop) =
             tokio::task::spawn_blocking(run_dedicated).await.expect("a panic ends the process");
+        output_task.await.expect("a panic ends the process");
         if flow.is_break() {
             break;
         }
@@ -35,7 +40,12 @@ pub(crate) async fn run_shard_task(node: Arc<Node>, mut shard_loop: ShardLoop) {
 }
 
 /// Returns `Continue` when the load calls for the other mode, and `Break` when the replica is removed.
-async fn run_turns(node: &Arc<Node>, shard_loop: &mut ShardLoop, mode: ThreadMode) -> ControlFlow<()> {
+async fn run_turns(
+    node: &Arc<Node>,
+    shard_loop: &mut ShardLoop,
+    output_sender: Option<UnboundedSender<Vec<ReplicaOutput>>>,
+) -> ControlFlow<()> {
+    let mode = if output_sender.is_some() { ThreadMode::Dedicated } else { ThreadMode::Shared };
     let handle = shard_loop.get_handle().clone();
     let mut meter = LoadMeter::new(mode, node.clock.read_now().monotonic_us);
     let (mut inputs, mut replica_outputs) = (Vec::new(), Vec::new());
@@ -52,12 +62,14 @@ async fn run_turns(node: &Arc<Node>, shard_loop: &mut ShardLoop, mode: ThreadMod
         if let Err(error) = shard_loop.run_turn(now, &mut inputs, &mut replica_outputs) {
             node.stop_on_storage_error(&error);
         }
-        if mode == ThreadMode::Dedicated {
-            offload_replies(node, handle.shard, &mut replica_outputs);
+        if let Some(sender) = &output_sender {
+            let offloaded_outputs: Vec<_> =
+                replica_outputs.extract_if(.., |output| is_offloaded(output)).collect();
+            if !offloaded_outputs.is_empty() {
+                sender.send(offloaded_outputs).expect("the output task outlives its sender");
+            }
         }
-        node.update_core(|core, now, outputs| {
-            core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
-        })?;
+        perform_outputs(node, &handle, &mut replica_outputs)?;
         // A node with one thread has no core to spare, and would count its preemption as load.
         if node.config.worker_thread_count.get() > 1 && meter.choose_mode(now.monotonic_us) != mode {
             return ControlFlow::Continue(());
@@ -83,17 +95,36 @@ async fn run_turns(node: &Arc<Node>, shard_loop: &mut ShardLoop, mode: ThreadMod
     }
 }
 
-/// Leaves the routing of many results to another thread. Redirects stay in order.
-fn offload_replies(node: &Arc<Node>, shard: ShardId, replica_outputs: &mut [ReplicaOutput]) {
-    for output in replica_outputs {
-        if let ReplicaOutput::Replies(replies) = output
-            && replies.len() >= MIN_OFFLOADED_REPLY_COUNT
-            && replies.iter().all(|(_, reply)| matches!(reply, ShardReply::Done(_)))
-        {
-            let (node, replies) = (node.clone(), std::mem::take(replies));
-            tokio::spawn(async move {
-                node.update_core(|core, now, outputs| core.route_replies(now, shard, replies, outputs))
-            });
+/// Returns whether a dedicated thread leaves `output` to its output task. Redirects stay in order with the changes of the
+/// group, and heartbeats and votes wait for nothing.
+fn is_offloaded(output: &ReplicaOutput) -> bool {
+    match output {
+        ReplicaOutput::Send { priority, .. } => *priority == MessagePriority::Replication,
+        ReplicaOutput::Replies(replies) => {
+            replies.iter().all(|(_, reply)| matches!(reply, ShardReply::Done(_)))
         }
+        ReplicaOutput::RunJob(_) => true,
+        _ => false,
     }
+}
+
+async fn run_output_task(
+    node: Arc<Node>,
+    handle: Arc<ShardHandle>,
+    mut receiver: UnboundedReceiver<Vec<ReplicaOutput>>,
+) {
+    while let Some(mut replica_outputs) = receiver.recv().await {
+        let flow = perform_outputs(&node, &handle, &mut replica_outputs);
+        assert!(flow.is_continue(), "the removal of shard {} must not be offloaded", handle.shard);
+        // The tasks that write these outputs to their sockets are queued on this thread.
+        tokio::task::yield_now().await;
+    }
+}
+
+fn perform_outputs(
+    node: &Node,
+    handle: &Arc<ShardHandle>,
+    replica_outputs: &mut Vec<ReplicaOutput>,
+) -> ControlFlow<()> {
+    node.update_core(|core, now, outputs| core.handle_replica_outputs(now, handle, replica_outputs, outputs))
 }

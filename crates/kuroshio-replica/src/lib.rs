@@ -46,6 +46,6 @@ mod write_queue;
 pub use config::{ReplicaConfig, Timing};
 pub use inspection::{EntryContent, decode_log_entry};
 pub use job::{Job, JobKind, JobResult};
-pub use message::should_open_replica;
+pub use message::{OutgoingMessage, should_open_replica};
 pub use outbox::{MessagePriority, ReplicaOutput};
 pub use replica::{Replica, ReplicaMetrics, ReplicaStatus, Role};

@@ -204,12 +204,24 @@ pub fn should_open_replica(message: &[u8]) -> bool {
     message.get(1) == Some(&1)
 }
 
-pub(crate) fn encode_message(header: Header, body: &Body) -> Bytes {
-    let opens_replica = matches!(
-        body,
-        Body::Heartbeat(_) | Body::Recover(_) | Body::MembershipNotice { is_invitation: true, .. }
-    );
-    codec::encode(&(WIRE_VERSION, u8::from(opens_replica), header, body))
+/// A message whose serialized form is the input of `Replica::handle_message`. It shares the entries of an append, so the
+/// host copies them once, behind its own header and on a thread of its choice.
+#[derive(Debug, Serialize)]
+pub struct OutgoingMessage {
+    version: u8,
+    opens_replica: bool,
+    header: Header,
+    body: Box<Body>,
+}
+
+impl OutgoingMessage {
+    pub(crate) fn new(header: Header, body: &Body) -> Self {
+        let opens_replica = matches!(
+            body,
+            Body::Heartbeat(_) | Body::Recover(_) | Body::MembershipNotice { is_invitation: true, .. }
+        );
+        Self { version: WIRE_VERSION, opens_replica, header, body: Box::new(body.clone()) }
+    }
 }
 
 /// The entries of an append are slices of `input`.

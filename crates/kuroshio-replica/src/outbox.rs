@@ -1,12 +1,11 @@
 //! The outputs that accumulate until the next `Replica::poll_outputs`.
 
-use bytes::Bytes;
 use kuroshio_proto::{Flow, MoveAssignment, NodeId, ReplyAddress, ShardReply, Unknown, UnknownReason};
 use kuroshio_storage::{LogRecord, StorageError};
 
 use crate::job::{Completion, Job, JobKind};
 use crate::membership::{Address, ReplicaId};
-use crate::message::{Body, Header, encode_message};
+use crate::message::{Body, Header, OutgoingMessage};
 
 /// How the host schedules a message among its other traffic to the same node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,8 +31,8 @@ pub enum ReplicaOutput {
         to: NodeId,
         /// The scheduling class.
         priority: MessagePriority,
-        /// The encoded message.
-        message: Bytes,
+        /// The message.
+        message: OutgoingMessage,
     },
     /// Appends to the node's log, in the order of the outputs.
     AppendLog {
@@ -102,7 +101,7 @@ impl Outbox {
         self.outputs.push(ReplicaOutput::Send {
             to: to.node,
             priority,
-            message: encode_message(header, body),
+            message: OutgoingMessage::new(header, body),
         });
     }
 

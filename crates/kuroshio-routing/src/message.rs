@@ -194,8 +194,8 @@ pub fn encode_control_message(message: &[u8]) -> Bytes {
 }
 
 /// Wraps a replica's `message`, so that the receiving node delivers it to its replica of `shard`.
-pub fn encode_replica_message(shard: ShardId, message: &[u8]) -> Bytes {
-    Header::Replica(shard).encode_message(message)
+pub fn encode_replica_message(shard: ShardId, message: &impl Serialize) -> Bytes {
+    codec::encode(&(Header::Replica(shard), message))
 }
 
 /// Wraps `message`, so that the receiving node delivers it to its status survey.
