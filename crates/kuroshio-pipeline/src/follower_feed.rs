@@ -3,8 +3,11 @@
 //! A committed event never changes, so any replica that has one may return it. A follower applies entries late, and
 //! therefore also takes events from its committed, unapplied entries, under the applier's epoch and predecessor test.
 //! Every answer that is not a page with events is left to the leader.
+//!
+//! [`FeedIndex`] decodes each of those entries once, so a poll costs only the events that it returns.
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use kuroshio_proto::{ChangesRequest, DatabaseId, ShardId, ShardReply};
 use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot};
 
@@ -15,52 +18,116 @@ use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::job::convert_blocking_error;
 use crate::result_meter::ResultLimit;
 
-fn has_feed_after(descriptor: &Descriptor, after: u64, min_revision: u64) -> bool {
-    let Descriptor { header, contents, .. } = descriptor;
-    header.is_active_since(min_revision)
-        && header.settings.load_id.is_none()
-        && after >= contents.feed_trimmed_sequence
+/// The polls that a follower may answer, in one or more consecutive states of a database.
+#[derive(Clone, Copy)]
+struct FeedBounds {
+    is_servable: bool,
+    revision: u64,
+    trimmed_sequence: u64,
 }
 
-/// Returns a page with at least one event, or `None` if only the leader can answer `request`. `entries` are
-/// consecutive committed entries with their Raft terms; `snapshot` includes every earlier entry, and possibly the first
-/// of these. May block on the disk.
+impl FeedBounds {
+    fn new(Descriptor { header, contents, .. }: &Descriptor) -> Self {
+        Self {
+            is_servable: header.is_active() && header.settings.load_id.is_none(),
+            revision: header.revision,
+            trimmed_sequence: contents.feed_trimmed_sequence,
+        }
+    }
+
+    fn intersect_with(&mut self, other: Self) {
+        self.is_servable &= other.is_servable;
+        self.revision = self.revision.min(other.revision);
+        self.trimmed_sequence = self.trimmed_sequence.max(other.trimmed_sequence);
+    }
+
+    fn contains_poll(self, after: u64, min_revision: u64) -> bool {
+        self.is_servable && self.revision >= min_revision && after >= self.trimmed_sequence
+    }
+}
+
+/// The feed records of a database's consecutive unapplied batches, which lead from `start` to `end`.
+pub struct UnappliedFeed {
+    start: DatabasePosition,
+    end: DatabasePosition,
+    bounds: FeedBounds,
+    /// Each with the sequence number of its last event, in ascending order.
+    records: Vec<(u64, Bytes)>,
+}
+
+impl UnappliedFeed {
+    /// Returns whether one of the batches follows `position`. Otherwise the store already includes them all.
+    fn has_successor(&self, position: DatabasePosition) -> bool {
+        (self.start.generation..=self.end.generation).contains(&position.generation)
+            && (self.start.batch_count..self.end.batch_count).contains(&position.batch_count)
+            && (self.start.sequence..=self.end.sequence).contains(&position.sequence)
+    }
+}
+
+/// The batches of consecutive committed entries, by database.
+#[derive(Default)]
+pub struct FeedIndex {
+    feeds: HashMap<DatabaseId, UnappliedFeed>,
+}
+
+impl FeedIndex {
+    /// Adds the next committed `entry`, and returns the number of its valid batches.
+    pub fn add_entry(&mut self, raft_term: u64, entry: &Bytes) -> Result<usize, StorageError> {
+        let (evaluation_term, batches) = decode_entry(entry)?;
+        let mut batch_count = 0;
+        for batch in batches.take_while(|_| evaluation_term == raft_term) {
+            let batch = batch?;
+            let descriptor = Descriptor::decode_record(batch.descriptor)?;
+            let (start, bounds) = (batch.predecessor, FeedBounds::new(&descriptor));
+            let empty_feed = UnappliedFeed { start, end: start, bounds, records: Vec::new() };
+            let feed = self.feeds.entry(batch.database).or_insert(empty_feed);
+            feed.bounds.intersect_with(bounds);
+            feed.bounds.is_servable &= batch.kind == BatchKind::Ordinary && batch.predecessor == feed.end;
+            feed.end = DatabasePosition::from(&descriptor);
+            for write in iter_writes(batch.writes) {
+                if let (Section::Feed, _, Some(record)) = write? {
+                    feed.records.push((feed.end.sequence, entry.slice_ref(record)));
+                }
+            }
+            batch_count += 1;
+        }
+        Ok(batch_count)
+    }
+
+    /// Returns the batches of `database`, without the records that precede the position of `request`.
+    pub fn select_feed(&self, database: DatabaseId, request: &ChangesRequest) -> Option<UnappliedFeed> {
+        let (feed, after) = (self.feeds.get(&database)?, request.after?);
+        let first_index = feed.records.partition_point(|&(last_sequence, _)| last_sequence <= after);
+        Some(UnappliedFeed { records: feed.records[first_index..].to_vec(), ..*feed })
+    }
+}
+
+/// Returns a page with at least one event, or `None` if only the leader can answer `request`. `snapshot` includes every
+/// entry before those of the [`FeedIndex`] that selected `unapplied_feed`, and possibly more. May block on the disk.
 pub fn serve_follower_changes(
     shard: ShardId,
     snapshot: &dyn StoreSnapshot,
-    entries: &[(u64, Bytes)],
+    unapplied_feed: Option<UnappliedFeed>,
     database: DatabaseId,
     request: &ChangesRequest,
     limit: ResultLimit,
 ) -> Result<Option<ShardReply>, StorageError> {
     let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
-    let mut descriptor = Descriptor::load_record(view).map_err(convert_blocking_error)?;
-    let Some(after) = request.after.filter(|&after| has_feed_after(&descriptor, after, request.min_revision))
-    else {
+    let descriptor = Descriptor::load_record(view).map_err(convert_blocking_error)?;
+    let applied_sequence = descriptor.header.sequence;
+    let (mut bounds, mut committed_sequence) = (FeedBounds::new(&descriptor), applied_sequence);
+    let mut unapplied_records = Vec::new();
+    if let Some(feed) = unapplied_feed.filter(|feed| feed.has_successor(DatabasePosition::from(&descriptor)))
+    {
+        bounds.intersect_with(feed.bounds);
+        committed_sequence = feed.end.sequence;
+        let records = feed.records.into_iter().filter(|&(last_sequence, _)| last_sequence > applied_sequence);
+        unapplied_records.extend(records.map(|(_, record)| record));
+    }
+    let Some(after) = request.after.filter(|&after| bounds.contains_poll(after, request.min_revision)) else {
         return Ok(None);
     };
-    let (applied_sequence, mut unapplied_records) = (descriptor.header.sequence, Vec::new());
-    for (raft_term, entry) in entries {
-        let (evaluation_term, batches) = decode_entry(entry)?;
-        for batch in batches.take_while(|_| evaluation_term == *raft_term) {
-            let batch = batch?;
-            // A batch with another predecessor is already in the snapshot.
-            if batch.database != database || batch.predecessor != DatabasePosition::from(&descriptor) {
-                continue;
-            }
-            descriptor = Descriptor::decode_record(batch.descriptor)?;
-            if batch.kind != BatchKind::Ordinary || !has_feed_after(&descriptor, after, request.min_revision)
-            {
-                return Ok(None);
-            }
-            for write in iter_writes(batch.writes).take_while(|_| descriptor.header.sequence > after) {
-                if let (Section::Feed, _, Some(record)) = write? {
-                    unapplied_records.push(entry.slice_ref(record));
-                }
-            }
-        }
-    }
-    let last_sequence = descriptor.header.sequence.min(after.saturating_add(request.limit.into()));
+    let last_sequence = committed_sequence.min(after.saturating_add(request.limit.into()));
     if last_sequence <= after {
         return Ok(None);
     }
@@ -110,7 +177,12 @@ mod tests {
     ) -> Option<OperationResult> {
         let limit = host.budget.build_result_limit(NodeId(1), false);
         let snapshot = host.replica.store.take_snapshot();
-        match serve_follower_changes(SHARD, &*snapshot, entries, DATABASE, request, limit).unwrap()? {
+        let mut index = FeedIndex::default();
+        for (raft_term, entry) in entries {
+            index.add_entry(*raft_term, entry).unwrap();
+        }
+        let feed = index.select_feed(DATABASE, request);
+        match serve_follower_changes(SHARD, &*snapshot, feed, DATABASE, request, limit).unwrap()? {
             ShardReply::Done(reply) => Some(codec::decode(&reply).unwrap()),
             reply => panic!("reply is {reply:?}, expected a result"),
         }
@@ -132,6 +204,40 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn poll_takes_only_the_later_records_of_its_database() {
+        let mut index = FeedIndex::default();
+        for (raft_term, entry) in &start_unapplied_host().committed {
+            assert_eq!(index.add_entry(*raft_term, entry).unwrap(), 2);
+        }
+        for (after, expected_count) in [(0, 4), (5, 2), (6, 1), (8, 0)] {
+            let feed = index.select_feed(DATABASE, &build_request(after, 100)).unwrap();
+            assert_eq!(feed.records.len(), expected_count, "after is {after}");
+        }
+    }
+
+    #[test]
+    fn batch_without_its_predecessor_has_no_events() {
+        let host = start_unapplied_host();
+        for missing_index in [0, 1] {
+            let mut entries = host.committed.clone();
+            entries.remove(missing_index);
+            assert_eq!(fetch_page(&host, &entries, &build_request(4, 100)), None);
+        }
+    }
+
+    #[test]
+    fn snapshot_may_be_ahead_of_the_index() {
+        let mut host = start_unapplied_host();
+        let entries = host.committed.clone();
+        host.write_entries(3);
+        let page = fetch_page(&host, &entries[..1], &build_request(0, 100));
+        assert!(
+            matches!(page, Some(Ok(Response::Changes(ChangesResponse { next_after: 6, .. })))),
+            "{page:?}"
+        );
     }
 
     #[test]

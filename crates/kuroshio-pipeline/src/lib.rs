@@ -52,7 +52,7 @@ mod writer;
 pub use applier::Applier;
 pub use budget::NodeBudget;
 pub use config::PipelineConfig;
-pub use follower_feed::serve_follower_changes;
+pub use follower_feed::{FeedIndex, UnappliedFeed, serve_follower_changes};
 pub use inspection::{DatabaseDigest, compute_database_digest, list_move_statuses, list_request_sizes};
 pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};

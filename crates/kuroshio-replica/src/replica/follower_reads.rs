@@ -1,25 +1,26 @@
 //! Serves eventual reads and pages of the change feed from the committed state of a replica that does not lead.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use kuroshio_pipeline::{ResultLimit, exceeds_revision, serve_eventual_read, serve_follower_changes};
+use kuroshio_pipeline::{
+    FeedIndex, ResultLimit, UnappliedFeed, exceeds_revision, serve_eventual_read, serve_follower_changes,
+};
 use kuroshio_proto::{
     ChangesRequest, Consistency, FencedRoute, Operation, ReadRequest, ReplyAddress, ShardReply, ShardRequest,
     codec,
 };
 
 use crate::Replica;
-use crate::entry_log::collect_entries;
+use crate::context::Context;
 use crate::job::{Completion, JobKind};
 
 const MAX_READ_COUNT: usize = 1 << 13;
 const READS_PER_JOB: usize = 64;
+/// The batches after which a turn indexes no further entry.
+const INDEXED_BATCHES_PER_TURN: usize = 2048;
 
 /// A request that a follower may answer.
 enum FollowerRead {
     Keys(ReadRequest),
-    Changes(ChangesRequest),
+    Changes(ChangesRequest, Option<UnappliedFeed>),
 }
 
 impl FollowerRead {
@@ -33,7 +34,7 @@ impl FollowerRead {
                 Some((Self::Keys(read), is_small_only))
             }
             Operation::Changes(changes) | Operation::SmallChanges(changes) => {
-                Some((Self::Changes(changes), is_small_only))
+                Some((Self::Changes(changes, None), is_small_only))
             }
             _ => None,
         }
@@ -45,6 +46,34 @@ pub(super) struct FollowerReads {
     /// The reads that are not yet in a job.
     queued: Vec<(ReplyAddress, FencedRoute, FollowerRead, ResultLimit)>,
     unanswered_count: usize,
+    unapplied_entries: UnappliedEntries,
+}
+
+/// The index of the first `entry_count` entries after `applied_index`. Only feed polls extend it.
+#[derive(Default)]
+struct UnappliedEntries {
+    applied_index: u64,
+    entry_count: u64,
+    feed_index: FeedIndex,
+}
+
+impl UnappliedEntries {
+    fn index_committed_entries(&mut self, context: &Context) {
+        let last_index = self.applied_index + self.entry_count;
+        let entries = context.raft.store().iter_cached(last_index + 1).expect("unapplied entries are cached");
+        let mut batch_count = 0;
+        for entry in entries.take(context.raft.raft_log.committed.saturating_sub(last_index) as usize) {
+            match entry.get_data().map_or(Ok(0), |data| self.feed_index.add_entry(entry.get_term(), &data)) {
+                Ok(added_count) => batch_count += added_count,
+                // The applier reports the malformed entry.
+                Err(_) => return *self = Self { applied_index: self.applied_index, ..Self::default() },
+            }
+            self.entry_count += 1;
+            if batch_count >= INDEXED_BATCHES_PER_TURN {
+                return;
+            }
+        }
+    }
 }
 
 impl Replica {
@@ -65,6 +94,12 @@ impl Replica {
     }
 
     pub(super) fn start_follower_reads(&mut self) {
+        let applied_index = self.context.store.applied.index;
+        if self.follower_reads.unapplied_entries.applied_index != applied_index
+            || !self.context.is_caught_up()
+        {
+            self.follower_reads.unapplied_entries = UnappliedEntries { applied_index, ..Default::default() };
+        }
         if self.follower_reads.queued.is_empty() {
             return;
         }
@@ -75,11 +110,18 @@ impl Replica {
         }
         // The view is taken here, so that an install or a removal that begins later does not affect it.
         let (shard, view) = (self.context.config.shard, self.context.store.handle.take_snapshot());
-        let has_feed_read = reads.iter().any(|(_, _, read, _)| matches!(read, FollowerRead::Changes(_)));
-        let entries = if has_feed_read { self.list_unapplied_data() } else { Arc::default() };
+        let entries = &mut self.follower_reads.unapplied_entries;
+        if reads.iter().any(|(_, _, read, _)| matches!(read, FollowerRead::Changes(..))) {
+            entries.index_committed_entries(&self.context);
+        }
+        for (_, route, read, _) in &mut reads {
+            if let FollowerRead::Changes(changes, feed) = read {
+                *feed = entries.feed_index.select_feed(route.route.database, changes);
+            }
+        }
         while !reads.is_empty() {
             let reads = reads.split_off(reads.len().saturating_sub(READS_PER_JOB));
-            let (view, entries) = (view.clone(), entries.clone());
+            let view = view.clone();
             self.context.outbox.start_job(JobKind::Read, move || {
                 let replies = reads.into_iter().map(|(address, route, read, limit)| {
                     let database = route.route.database;
@@ -93,8 +135,8 @@ impl Replica {
                         FollowerRead::Keys(read) => {
                             serve_eventual_read(shard, &*view, database, &read, limit)
                         }
-                        FollowerRead::Changes(changes) => {
-                            serve_follower_changes(shard, &*view, &entries, database, &changes, limit)
+                        FollowerRead::Changes(changes, feed) => {
+                            serve_follower_changes(shard, &*view, feed, database, &changes, limit)
                         }
                     };
                     reply.map(|reply| (address, reply))
@@ -102,17 +144,6 @@ impl Replica {
                 replies.collect::<Result<_, _>>().map(Completion::ReadsServed)
             });
         }
-    }
-
-    /// Returns the terms and the data of the first committed entries that are not applied.
-    fn list_unapplied_data(&self) -> Arc<[(u64, Bytes)]> {
-        let applied_index = self.context.store.applied.index;
-        let entries =
-            self.context.raft.store().iter_cached(applied_index + 1).expect("unapplied entries are cached");
-        let entries =
-            entries.take(self.context.raft.raft_log.committed.saturating_sub(applied_index) as usize);
-        let entries = collect_entries(entries, 2 * self.context.config.apply_threshold_bytes);
-        entries.iter().filter_map(|entry| Some((entry.get_term(), entry.get_data()?))).collect()
     }
 
     pub(super) fn handle_reads_served(&mut self, replies: Vec<(ReplyAddress, Option<ShardReply>)>) {
