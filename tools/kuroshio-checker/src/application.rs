@@ -82,7 +82,11 @@ impl From<&Outcome> for WriteResult {
 impl History {
     /// Adds a call that has ended or was abandoned. The database's feed must not be trimmed.
     pub fn record_application_call(&mut self, call: ApplicationCall) {
-        assert!(!self.options.allows_feed_trimming, "allows_feed_trimming is true, expected false");
+        assert!(
+            !self.options.has_short_feed_retention(),
+            "feed_retention_ms is {}, expected at least the default",
+            self.options.feed_retention_ms
+        );
         if let Exchange::Write { request_id, bundle, result } = &call.exchange {
             let build_call = |result| {
                 let request_id =

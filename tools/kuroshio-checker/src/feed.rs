@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, FeedEvent, KeyRange, Operation, RequestError, Response, UnknownReason,
+    ChangesRequest, ChangesResponse, FeedEvent, KeyRange, Operation, Outcome, RequestError, Response,
+    UnknownReason,
 };
 
 use crate::report::require;
+use crate::requests::RequestIndex;
 use crate::timeline::describe_call;
 use crate::{Call, History, Summary, Violation};
 
@@ -17,20 +19,8 @@ pub(crate) fn merge_feed_pages<'a>(
 ) -> Result<BTreeMap<u64, &'a FeedEvent>, Violation> {
     let mut pages = Vec::new();
     for call in &history.calls {
-        let Operation::Changes(request) = &call.operation else { continue };
-        match &call.result {
-            Ok(Response::Changes(page)) => pages.push((call, request, page)),
-            Err(RequestError::Unknown(unknown)) if unknown.reason == UnknownReason::FeedTrimmed => {
-                let positions = request.after.zip(unknown.oldest_sequence);
-                require!(
-                    history.options.allows_feed_trimming
-                        && positions.is_some_and(|(after, oldest)| after + 1 < oldest),
-                    WrongFeed,
-                    "{} reports trimming, but the next event must be retained",
-                    describe_call(call)
-                );
-            }
-            _ => {}
+        if let (Operation::Changes(request), Ok(Response::Changes(page))) = (&call.operation, &call.result) {
+            pages.push((call, request, page));
         }
     }
     // Unfiltered pages come first, because filtered ones are only compared with them.
@@ -58,6 +48,53 @@ pub(crate) fn merge_feed_pages<'a>(
         }
     }
     Ok(events)
+}
+
+/// Checks every `FeedTrimmed` answer.
+pub(crate) fn check_feed_retention(history: &History, requests: &RequestIndex) -> Result<(), Violation> {
+    for call in &history.calls {
+        if let (Operation::Changes(request), Err(RequestError::Unknown(unknown))) =
+            (&call.operation, &call.result)
+            && unknown.reason == UnknownReason::FeedTrimmed
+        {
+            check_trimming(call, request.after.zip(unknown.oldest_sequence), history, requests)?;
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the event after `after` is among those before `oldest`, and that their retention can have passed.
+fn check_trimming(
+    call: &Call,
+    positions: Option<(u64, u64)>,
+    History { options, .. }: &History,
+    requests: &RequestIndex,
+) -> Result<(), Violation> {
+    let (after, oldest) = positions.unwrap_or_default();
+    require!(
+        after + 1 < oldest,
+        WrongFeed,
+        "{} reports trimming, but the next event is retained",
+        describe_call(call)
+    );
+    // Commit times never decrease, so the last trimmed event is no older than the last trimmed outcome.
+    let last_outcome = requests.resolved.range(..oldest).rev().find_map(|(_, request)| request.outcome);
+    let commit_time_ms = last_outcome.map(Outcome::get_time_ms);
+    let max_time_ms = options.clock.map(|clock| clock.get_max_time_ms(call.end_us));
+    let can_be_trimmed = match commit_time_ms.zip(max_time_ms) {
+        Some((commit_time_ms, max_time_ms)) => {
+            max_time_ms.saturating_sub(commit_time_ms) >= options.feed_retention_ms
+        }
+        None => options.has_short_feed_retention(),
+    };
+    require!(
+        can_be_trimmed,
+        WrongFeed,
+        "{} reports trimming within feed_retention_ms {} of commit_time_ms {commit_time_ms:?}; max_time_ms is {max_time_ms:?}",
+        describe_call(call),
+        options.feed_retention_ms
+    );
+    Ok(())
 }
 
 fn check_page_bounds(call: &Call, request: &ChangesRequest, page: &ChangesResponse) -> Result<(), Violation> {

@@ -86,25 +86,26 @@ pub struct HistoryOptions {
     pub initial_sequence: u64,
     /// The database's setting.
     pub request_retention_ms: u64,
-    /// Whether the feed's retention or size cap can be reached. Every request id must then be resolved,
-    /// because the effects of an unresolved one could not be recovered from the feed.
-    pub allows_feed_trimming: bool,
+    /// The database's setting, or 0 if the feed can reach `max_feed_bytes`. If events are trimmed, every request
+    /// id must be resolved, because the effects of an unresolved one could not be recovered from the feed.
+    pub feed_retention_ms: u64,
     /// `None` skips the checks that compare commit times with real time.
     pub clock: Option<ClockBounds>,
     /// A bound on the moves of the database. The seal of each takes a sequence number and changes nothing.
     pub max_move_count: usize,
 }
 
+impl HistoryOptions {
+    /// Returns whether events can be trimmed while the clocks are correct. No history lasts the default retention.
+    pub fn has_short_feed_retention(&self) -> bool {
+        self.feed_retention_ms < Self::default().feed_retention_ms
+    }
+}
+
 impl Default for HistoryOptions {
     fn default() -> Self {
-        let request_retention_ms = DatabaseSettings::default().request_retention_ms;
-        Self {
-            initial_sequence: 0,
-            request_retention_ms,
-            allows_feed_trimming: false,
-            clock: None,
-            max_move_count: 0,
-        }
+        let DatabaseSettings { request_retention_ms, feed_retention_ms, .. } = DatabaseSettings::default();
+        Self { initial_sequence: 0, request_retention_ms, feed_retention_ms, clock: None, max_move_count: 0 }
     }
 }
 
@@ -191,7 +192,9 @@ impl History {
     /// Without the feed, only a retry tells which of several bundles under one request id took effect.
     fn plan_identifying_retries(&self) -> Vec<Operation> {
         let mut commits_by_id = BTreeMap::<_, Vec<&Call>>::new();
-        for call in self.calls.iter().filter(|_| self.options.allows_feed_trimming) {
+        let can_lack_events = self.options.has_short_feed_retention()
+            || self.find_trimmed_sequence() > self.options.initial_sequence;
+        for call in self.calls.iter().filter(|_| can_lack_events) {
             if let Operation::Commit { request_id, .. } = &call.operation {
                 commits_by_id.entry(request_id).or_default().push(call);
             }

@@ -12,7 +12,7 @@ use kuroshio_proto::{
 };
 
 use crate::application::{ApplicationWrite, collect_writes, index_commits};
-use crate::feed::merge_feed_pages;
+use crate::feed::{check_feed_retention, merge_feed_pages};
 use crate::matching::Matching;
 use crate::model::{Model, Writes, convert_to_changes};
 use crate::observations::Observations;
@@ -30,6 +30,7 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
     let mut requests = RequestIndex::build_checked(history, &timeline, &mut summary)?;
     let writes = collect_writes(history, &mut requests)?;
     let mut commits = index_commits(&writes, &requests)?;
+    check_feed_retention(history, &requests)?;
     let events = merge_feed_pages(history, &mut summary)?;
     let mut reads = BTreeMap::<_, Vec<_>>::new();
     for call in &history.calls {

@@ -130,7 +130,7 @@ impl Workload {
                     definition.settings.request_retention_ms = Some(SHORT_RETENTION_MS);
                 }
                 1 if index != BACKED_UP_INDEX => {
-                    options.allows_feed_trimming = true;
+                    options.feed_retention_ms = SHORT_RETENTION_MS;
                     definition.settings.feed_retention_ms = Some(SHORT_RETENTION_MS);
                 }
                 _ => {}
@@ -160,8 +160,8 @@ impl Workload {
             let is_moved = run.regions.len() > 1 && random.random_ratio(1, 6);
             loads.push(Arc::new(DatabaseLoad {
                 run: run.clone(),
-                has_event_stream: !options.allows_feed_trimming && random.random_ratio(1, 4),
-                has_applications: !options.allows_feed_trimming && index != RECREATED_INDEX,
+                has_event_stream: !options.has_short_feed_retention() && random.random_ratio(1, 4),
+                has_applications: !options.has_short_feed_retention() && index != RECREATED_INDEX,
                 backup_delay: (index == BACKED_UP_INDEX)
                     .then(|| self.round_duration.mul_f64(random.random())),
                 move_delay: is_moved.then(|| self.round_duration.mul_f64(random.random())),

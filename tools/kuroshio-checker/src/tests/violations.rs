@@ -4,7 +4,7 @@ use kuroshio_proto::*;
 
 use super::server::*;
 use crate::ViolationKind::{self, *};
-use crate::{Call, Generator, GeneratorOptions, History, check_history, check_restored_state};
+use crate::{Call, ClockBounds, Generator, GeneratorOptions, History, check_history, check_restored_state};
 
 #[track_caller]
 fn assert_violation(history: &History, expected: ViolationKind) {
@@ -236,14 +236,33 @@ fn strong_read_of_overdue_key_is_reported() {
     assert_violation(&server.close_history(true), CommitTime);
 }
 
+fn trim_all_events(history: &mut History) {
+    let trimmed =
+        Unknown { oldest_sequence: Some(4), ..Unknown::new(UnknownReason::FeedTrimmed, "injected") };
+    history.calls[6].result = Err(trimmed.into());
+}
+
+#[test]
+fn trimming_is_reported_unless_the_clocks_of_a_quorum_can_have_passed_the_retention() {
+    let mut history = build_corrupt_history(trim_all_events);
+    assert_violation(&history, WrongFeed);
+    let clock = ClockBounds { max_lead_ms: 0, ..history.options.clock.unwrap() };
+    let age_ms = clock.get_max_time_ms(history.calls[6].end_us) - get_commit(&mut history.calls[3]).time_ms;
+    for feed_retention_ms in [100, history.options.feed_retention_ms] {
+        history.options.feed_retention_ms = feed_retention_ms;
+        history.set_clock_bounds(ClockBounds { max_lead_ms: feed_retention_ms - age_ms - 1, ..clock });
+        assert_violation(&history, WrongFeed);
+        history.set_clock_bounds(ClockBounds { max_lead_ms: feed_retention_ms - age_ms, ..clock });
+        assert_eq!(check_history(&history).unwrap().committed_count, 3);
+    }
+    history.options.clock = None;
+    assert_violation(&history, WrongFeed);
+}
+
 #[test]
 fn trimmed_events_are_replayed_from_their_outcomes() {
-    let mut history = build_corrupt_history(|history| {
-        let trimmed =
-            Unknown { oldest_sequence: Some(4), ..Unknown::new(UnknownReason::FeedTrimmed, "injected") };
-        history.calls[6].result = Err(trimmed.into());
-        history.options.allows_feed_trimming = true;
-    });
+    let mut history = build_corrupt_history(trim_all_events);
+    history.options.feed_retention_ms = 0;
     assert_eq!(check_history(&history).unwrap().committed_count, 3);
     get_commit(&mut history.calls[3]).results.clear();
     assert_violation(&history, WrongOutcome);

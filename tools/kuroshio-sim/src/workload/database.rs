@@ -150,11 +150,11 @@ impl DatabaseClient {
     pub fn check_history(&self, simulation: &mut Simulation) -> Summary {
         self.follow_automatic_moves(simulation);
         let settings = &self.0.settings;
+        let can_fill_feed = settings.max_feed_bytes < DatabaseSettings::default().max_feed_bytes;
         let mut history = History::new(HistoryOptions {
             initial_sequence: settings.initial_sequence,
             request_retention_ms: settings.request_retention_ms,
-            allows_feed_trimming: settings.feed_retention_ms < settings.request_retention_ms
-                || settings.max_feed_bytes < DatabaseSettings::default().max_feed_bytes,
+            feed_retention_ms: if can_fill_feed { 0 } else { settings.feed_retention_ms },
             clock: None,
             max_move_count: 0,
         });
