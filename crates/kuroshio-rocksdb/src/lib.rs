@@ -6,6 +6,7 @@
 
 mod error;
 mod file_format;
+mod file_reads;
 mod options;
 mod reclamation;
 mod snapshot;

@@ -15,9 +15,12 @@ use rocksdb::{
 
 use crate::error::convert_error;
 use crate::file_format::{CHECKSUM_TYPE, TABLE_FORMAT_VERSION};
+use crate::file_reads::get_environment;
 
 const MIN_MEMORY_BYTES: usize = 8 << 20;
 const MAX_BACKGROUND_THREAD_COUNT: usize = 256;
+/// A block of this size fits in a page, with its trailer.
+const PAGE_BLOCK_BYTES: usize = 4096 - 8;
 const MAX_OPEN_FILES: i32 = 512;
 /// Larger memtables make each insertion slower, and each flush longer.
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
@@ -92,6 +95,7 @@ impl RocksOptions {
             256 << 20
         );
         let mut options = Options::default().get_options_from_string(settings).map_err(convert_error)?;
+        options.set_env(&get_environment());
         options.create_if_missing(true);
         options.create_missing_column_families(true);
         options.set_atomic_flush(true);
@@ -167,6 +171,10 @@ impl RocksOptions {
             // Each insertion of a sorted batch resumes the skip list search at the shard's previous key. The
             // write option for this applies only to writers that insert concurrently.
             "memtable_insert_with_hint_prefix_extractor=fixed:4",
+            // A block that would cross a page boundary starts at it instead, if that wastes less than a sixth of a page.
+            // `block_align` always pads, which doubles the size of 2 KiB rows.
+            "block_based_table_factory={super_block_alignment_size=4096;\
+             super_block_alignment_space_overhead_ratio=6;block_size_deviation=16}",
         ];
         options.get_options_from_string(settings.join(";")).map_err(convert_error)
     }
@@ -195,6 +203,7 @@ fn build_block_options(table: Table, cache: &Cache) -> BlockBasedOptions {
     if table == Table::Feed {
         options.set_block_size(32 << 10);
     } else {
+        options.set_block_size(PAGE_BLOCK_BYTES);
         options.set_bloom_filter(10.0, false);
         options.set_partition_filters(true);
     }

@@ -4,13 +4,14 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use kuroshio_storage::{
-    Direction, GapIndex, LiveScan, LiveScanner, ReadError, ReadMode, ScanEnd, ScanLimits, ScanVisitor,
-    StoreSnapshot, Table,
+    Direction, GapIndex, LiveScan, LiveScanner, LookupStep, ReadError, ReadMode, ScanEnd, ScanLimits,
+    ScanVisitor, StoreSnapshot, Table,
 };
 use rocksdb::{DB, ReadOptions, ReadTier, Snapshot};
 use self_cell::self_cell;
 
 use crate::error::convert_read_error;
+use crate::file_reads::run_lookup;
 use crate::store::get_family;
 
 /// The number of tombstones and obsolete versions that one step of a `CachedOnly` scan may skip. It bounds
@@ -94,6 +95,11 @@ impl StoreSnapshot for RocksSnapshot {
         let options = state.point_options[mode as usize].get_or_init(|| state.build_read_options(mode));
         let value = database.get_pinned_cf_opt(get_family(database, table), key, options);
         Ok(value.map_err(convert_read_error)?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    fn advance_lookup(&self, key: &[u8], step: LookupStep) -> Result<Option<Bytes>, ReadError> {
+        run_lookup(step, || self.get_value(Table::Data, key, ReadMode::Blocking))
+            .unwrap_or(Err(ReadError::NotCached))
     }
 
     fn scan_range(

@@ -6,6 +6,7 @@ mod live_scan;
 mod log;
 mod log_writer;
 mod memory_store;
+mod prefetch;
 mod state_store;
 
 pub use file_system::*;
@@ -14,4 +15,5 @@ pub use live_scan::*;
 pub use log::*;
 pub use log_writer::*;
 pub use memory_store::*;
+pub use prefetch::Prefetch;
 pub use state_store::*;

@@ -170,6 +170,15 @@ pub enum ReadMode {
     Bulk,
 }
 
+/// A call of [`StoreSnapshot::advance_lookup`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LookupStep {
+    /// The first one for a key. It may block briefly, but waits for no read of a row.
+    Start,
+    /// A later one, which waits for the disk read that the previous one started.
+    Resume,
+}
+
 /// The failure of a read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
@@ -188,6 +197,13 @@ pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 pub trait StoreSnapshot: Send + Sync {
     /// Returns the value of `key`.
     fn get_value(&self, table: Table, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError>;
+
+    /// Returns the value of `key` in [`Table::Data`], or starts the next disk read for it and fails with
+    /// [`ReadError::NotCached`]. One thread can thus have the reads of many keys in flight.
+    fn advance_lookup(&self, key: &[u8], step: LookupStep) -> Result<Option<Bytes>, ReadError> {
+        let mode = if step == LookupStep::Start { ReadMode::CachedOnly } else { ReadMode::Blocking };
+        self.get_value(Table::Data, key, mode)
+    }
 
     /// Visits the entries in `start..end` until `visitor` breaks. It visits none if `start >= end`.
     fn scan_range(

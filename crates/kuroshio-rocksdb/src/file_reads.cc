@@ -1,0 +1,98 @@
+// A RocksDB environment that passes the reads of table files to `file_reads.rs`. The C API has no such extension point.
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <system_error>
+
+#include "rocksdb/env.h"
+#include "rocksdb/file_system.h"
+
+// The handle of the C API, as `db/c.cc` defines it.
+struct rocksdb_env_t {
+  rocksdb::Env* rep;
+  bool is_default;
+};
+
+struct FileCallbacks {
+  void (*handle_open)();
+  // Returns the number of bytes, or a negated error number.
+  ssize_t (*read_file)(int descriptor, char* buffer, size_t size_bytes, uint64_t offset);
+};
+
+namespace {
+
+using namespace rocksdb;
+
+IOStatus ConvertError(const char* action, const std::string& path, int error_number) {
+  const std::string context = action + path, cause = std::generic_category().message(error_number);
+  return error_number == ENOENT ? IOStatus::PathNotFound(context, cause) : IOStatus::IOError(context, cause);
+}
+
+class TableFile final : public FSRandomAccessFile {
+ public:
+  TableFile(std::string path, int descriptor, FileCallbacks callbacks)
+      : path_(std::move(path)), descriptor_(descriptor), callbacks_(callbacks) {}
+  ~TableFile() override { close(descriptor_); }
+
+  IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions&, Slice* result, char* buffer,
+                IODebugContext*) const override {
+    const ssize_t read_bytes = callbacks_.read_file(descriptor_, buffer, size_bytes, offset);
+    *result = Slice(buffer, read_bytes < 0 ? 0 : read_bytes);
+    // Every cache miss returns this error, so it allocates no message.
+    if (read_bytes == -EAGAIN) return IOStatus::IOError();
+    return read_bytes < 0 ? ConvertError("While reading ", path_, -read_bytes) : IOStatus::OK();
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions&, IODebugContext*) override {
+    posix_fadvise(descriptor_, offset, size_bytes, POSIX_FADV_WILLNEED);
+    return IOStatus::OK();
+  }
+
+  void Hint(AccessPattern pattern) override {
+    posix_fadvise(descriptor_, 0, 0, pattern == kRandom ? POSIX_FADV_RANDOM : POSIX_FADV_NORMAL);
+  }
+
+  IOStatus GetFileSize(uint64_t* size_bytes) override {
+    struct stat status;
+    if (fstat(descriptor_, &status) != 0) return ConvertError("While reading the size of ", path_, errno);
+    *size_bytes = status.st_size;
+    return IOStatus::OK();
+  }
+
+ private:
+  const std::string path_;
+  const int descriptor_;
+  const FileCallbacks callbacks_;
+};
+
+class TableFileSystem final : public FileSystemWrapper {
+ public:
+  explicit TableFileSystem(FileCallbacks callbacks) : FileSystemWrapper(FileSystem::Default()), callbacks_(callbacks) {}
+
+  const char* Name() const override { return "KuroshioTableFileSystem"; }
+
+  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
+                               std::unique_ptr<FSRandomAccessFile>* file, IODebugContext* context) override {
+    callbacks_.handle_open();
+    if (options.use_direct_reads) return target()->NewRandomAccessFile(path, options, file, context);
+    const int descriptor = TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (descriptor < 0) return ConvertError("While opening ", path, errno);
+    *file = std::make_unique<TableFile>(path, descriptor, callbacks_);
+    return IOStatus::OK();
+  }
+
+ private:
+  const FileCallbacks callbacks_;
+};
+
+}  // namespace
+
+// Returns a new handle of one environment, which is never destroyed. It shares the threads of the default one.
+extern "C" rocksdb_env_t* kuroshio_get_environment(FileCallbacks callbacks) {
+  static Env* const environment = NewCompositeEnv(std::make_shared<TableFileSystem>(callbacks)).release();
+  return new rocksdb_env_t{environment, true};
+}

@@ -1,0 +1,105 @@
+//! Lets a RocksDB lookup start a disk read without waiting for it, so that one thread keeps many in flight.
+//!
+//! RocksDB reads its table files through [`read_file`]. Inside [`run_lookup`], a read that misses the page cache makes
+//! the kernel load its pages in the background, and fails. The lookup's result is then discarded. RocksDB keeps nothing of
+//! a failed block read, so the lookup can be repeated.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::io;
+
+use kuroshio_storage::LookupStep;
+use librocksdb_sys::rocksdb_env_t;
+use rocksdb::Env;
+
+/// What the next file read of a thread does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadState {
+    Wait,
+    /// It waits, because an earlier attempt of the lookup has started it. The read after it does not.
+    WaitOnce,
+    Start,
+    /// It fails, because the lookup is void. Without its filter block, RocksDB would load blocks that it does not need.
+    Started,
+}
+
+thread_local! {
+    static READ_STATE: Cell<ReadState> = const { Cell::new(ReadState::Wait) };
+    static HAS_OPENED_FILE: Cell<bool> = const { Cell::new(false) };
+}
+
+#[repr(C)]
+struct FileCallbacks {
+    handle_open: extern "C" fn(),
+    read_file: unsafe extern "C" fn(c_int, *mut u8, usize, u64) -> isize,
+}
+
+unsafe extern "C" {
+    fn kuroshio_get_environment(callbacks: FileCallbacks) -> *mut rocksdb_env_t;
+}
+
+/// Returns the environment whose file reads obey [`run_lookup`].
+pub(crate) fn get_environment() -> Env {
+    // SAFETY: `file_reads.cc` declares the same types, and returns a new handle that `rocksdb_env_destroy` can free.
+    unsafe { Env::from_raw(kuroshio_get_environment(FileCallbacks { handle_open, read_file })) }
+}
+
+/// Returns the result of `lookup`, or `None` if it has started a disk read.
+pub(crate) fn run_lookup<T>(step: LookupStep, lookup: impl FnOnce() -> T) -> Option<T> {
+    READ_STATE.set(match step {
+        LookupStep::Start => ReadState::Start,
+        LookupStep::Resume => ReadState::WaitOnce,
+    });
+    HAS_OPENED_FILE.set(false);
+    let result = lookup();
+    (READ_STATE.replace(ReadState::Wait) != ReadState::Started).then_some(result)
+}
+
+/// A table that met a failed read while it was opened would stay without its filter, so the rest of the lookup waits.
+extern "C" fn handle_open() {
+    HAS_OPENED_FILE.set(true);
+}
+
+/// Returns the number of bytes, which is short only at the end of the file, or a negated error number.
+///
+/// # Safety
+/// `buffer` must be valid for writes of `size_bytes`.
+unsafe extern "C" fn read_file(descriptor: c_int, buffer: *mut u8, size_bytes: usize, offset: u64) -> isize {
+    let read_from = |start: usize, flags| {
+        let vector = libc::iovec { iov_base: buffer.wrapping_add(start).cast(), iov_len: size_bytes - start };
+        // SAFETY: `vector` lies within `buffer`.
+        let result = unsafe { libc::preadv2(descriptor, &vector, 1, offset as i64 + start as i64, flags) };
+        usize::try_from(result).map_err(|_| io::Error::last_os_error())
+    };
+    let would_block = -libc::EAGAIN as isize;
+    match READ_STATE.get() {
+        _ if HAS_OPENED_FILE.get() => {}
+        ReadState::Wait => {}
+        ReadState::WaitOnce => READ_STATE.set(ReadState::Start),
+        ReadState::Started => return would_block,
+        ReadState::Start => {
+            match read_from(0, libc::RWF_NOWAIT) {
+                Ok(read_bytes) if read_bytes == size_bytes => return size_bytes as isize,
+                // A file system without this flag cannot tell what is cached. The waiting read reports any other error.
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                    let (offset, length) = (offset as i64, size_bytes as i64);
+                    // SAFETY: `posix_fadvise` takes no pointer.
+                    unsafe { libc::posix_fadvise(descriptor, offset, length, libc::POSIX_FADV_WILLNEED) };
+                }
+                _ => {}
+            }
+            READ_STATE.set(ReadState::Started);
+            return would_block;
+        }
+    }
+    let mut total_bytes = 0;
+    while total_bytes < size_bytes {
+        match read_from(total_bytes, 0) {
+            Ok(0) => break,
+            Ok(read_bytes) => total_bytes += read_bytes,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return -error.raw_os_error().unwrap_or(libc::EIO) as isize,
+        }
+    }
+    total_bytes as isize
+}
