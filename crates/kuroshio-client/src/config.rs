@@ -17,8 +17,8 @@ pub struct ClientConfig {
     pub attempt_timeout: Duration,
     /// The time after which a call ends with the unknown reason `Timeout`, or with that of its last refusal.
     pub total_timeout: Duration,
-    /// The time for which a call to an overloaded database waits for a credit before it ends with `Overloaded`. A bulk load
-    /// should raise it to `total_timeout`.
+    /// The time for which the backlog of one database may keep growing before its excess ends with `Overloaded`. A burst, a
+    /// stall and a fixed concurrency cause no lasting growth.
     pub overload_timeout: Duration,
     /// The time to open a stream to one gateway.
     pub connect_timeout: Duration,
@@ -46,7 +46,7 @@ impl ClientConfig {
             allow_plaintext: false,
             attempt_timeout: Duration::from_secs(2),
             total_timeout: Duration::from_secs(30),
-            overload_timeout: Duration::from_millis(500),
+            overload_timeout: Duration::from_millis(700),
             connect_timeout: Duration::from_secs(5),
             silence_timeout: Duration::from_millis(300),
             min_retries_per_s: 1000,

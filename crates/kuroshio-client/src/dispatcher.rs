@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 use crate::ClientConfig;
 use crate::affinity::Affinity;
 use crate::retry::{RetryBudget, draw_backoff};
-use crate::throttle::{Throttle, ThrottleKey, UNLIMITED_CREDIT_COUNT};
+use crate::throttle::{Throttle, ThrottleKey};
 
 /// A batch holds one request of any size, or several within this size.
 const MAX_BATCH_BYTES: usize = 256 * 1024;
@@ -79,8 +79,6 @@ struct Call {
     attempt_timeout_ms: u64,
     start_ms: u64,
     deadline_ms: u64,
-    /// The time from which the call no longer waits in a throttle. Its first wait sets it.
-    overload_deadline_ms: Option<u64>,
     /// The bucket of the call's one valid timer. It is at most `deadline_ms`.
     timer_ms: u64,
     attempt_count: u32,
@@ -189,7 +187,7 @@ impl Dispatcher {
             return Err(Unknown::new(UnknownReason::Overloaded, message));
         }
         let was_idle = self.timers.is_empty();
-        let mut call = Call {
+        let call = Call {
             throttle_key,
             request,
             sender,
@@ -197,7 +195,6 @@ impl Dispatcher {
             attempt_timeout_ms: convert_to_ms(self.config.attempt_timeout).max(1) + u64::from(wait_ms),
             start_ms: now_ms,
             deadline_ms: now_ms + convert_to_ms(self.config.total_timeout) + u64::from(wait_ms),
-            overload_deadline_ms: None,
             timer_ms: 0,
             attempt_count: 0,
             backoff_count: 0,
@@ -206,17 +203,11 @@ impl Dispatcher {
         };
         self.metrics.call_count += 1;
         let preferred_index = self.affinity.choose_gateway(now_ms, &call.throttle_key.database);
-        if let Some(throttle) = self.throttles.get_mut(&call.throttle_key) {
-            throttle.tags.insert(tag);
-            throttle_call(
-                &self.config,
-                &mut self.timers,
-                now_ms,
-                tag,
-                &mut call,
-                preferred_index.unwrap_or(self.next_gateway),
-            );
-            self.calls.insert(tag, call);
+        if let Some((throttle_index, _, throttle)) = self.throttles.get_full_mut(&call.throttle_key) {
+            throttle.add_new_call(now_ms, tag);
+            let call = self.calls.entry(tag).insert_entry(call).into_mut();
+            throttle_call(&mut self.timers, now_ms, tag, call, preferred_index.unwrap_or(self.next_gateway));
+            self.serve_throttle(now_ms, throttle_index);
             return Ok(was_idle);
         }
         self.calls.insert(tag, call);
@@ -332,6 +323,7 @@ impl Dispatcher {
         let (was_connected, stream_number) = (gateway.is_connected, gateway.stream_number + 1);
         *gateway = Gateway { stream_number, last_failure: Some(failure.clone()), ..Gateway::default() };
         if !failure.reason.is_retryable() && self.get_total_failure().is_some() {
+            self.throttles.clear();
             for (_, call) in self.calls.drain() {
                 let _ = call.sender.send(Err(failure.clone()));
             }
@@ -362,12 +354,14 @@ impl Dispatcher {
             } else if let Some(call) = self.calls.remove(&reply.tag) {
                 self.affinity.record_reply(&call.throttle_key.database, &reply);
                 self.retry_budget.record_answer(call.has_taken_token);
-                self.spend_credits(
-                    now_ms,
-                    index,
-                    &call.throttle_key,
-                    reply.credit_count.unwrap_or(UNLIMITED_CREDIT_COUNT),
-                );
+                if let Some(throttle_index) =
+                    self.find_throttle(now_ms, call.throttle_key, reply.credit_count)
+                {
+                    let throttle = &mut self.throttles[throttle_index];
+                    throttle.remove_call(reply.tag);
+                    throttle.record_reply(now_ms, index, reply.credit_count, true);
+                    self.serve_throttle(now_ms, throttle_index);
+                }
                 completions.push((call.sender, reply));
             }
         }
@@ -380,69 +374,76 @@ impl Dispatcher {
         self.metrics.refusal_count += 1;
         // In any other state, a later attempt is already under way.
         let is_latest_attempt = call.state == CallState::Sent(index);
-        if is_latest_attempt && credit_count == Some(0) {
-            let throttle = self
-                .throttles
-                .entry(call.throttle_key.clone())
-                .or_insert_with(|| Throttle::new(now_ms, refusal.clone()));
-            throttle.last_refusal_ms = now_ms;
-            throttle.tags.insert(tag);
-            throttle_call(&self.config, &mut self.timers, now_ms, tag, call, index);
+        call.last_refusal = Some(Box::new(refusal));
+        let must_wait = is_latest_attempt && credit_count == Some(0);
+        if must_wait {
+            throttle_call(&mut self.timers, now_ms, tag, call, index);
         } else if is_latest_attempt {
             call.state = CallState::Refused(index);
             start_backoff(&mut self.timers, now_ms, tag, call);
         }
-        call.last_refusal = Some(Box::new(refusal));
-        if let Some(credit_count @ 1..) = credit_count {
-            let key = call.throttle_key.clone();
-            self.spend_credits(now_ms, index, &key, credit_count);
+        let (key, start_ms) = (call.throttle_key.clone(), call.start_ms);
+        if credit_count.is_some()
+            && let Some(throttle_index) = self.find_throttle(now_ms, key, credit_count)
+        {
+            let throttle = &mut self.throttles[throttle_index];
+            if must_wait {
+                throttle.add_refused_call(tag, start_ms);
+            }
+            throttle.record_reply(now_ms, index, credit_count, false);
+            self.serve_throttle(now_ms, throttle_index);
         }
     }
 
-    /// Sends up to `credit_count` calls in the throttle of `key` to gateway `index`, which granted the credits.
-    fn spend_credits(&mut self, now_ms: u64, index: usize, key: &ThrottleKey, credit_count: u32) {
-        for _ in 0..credit_count {
-            let Some((tag, _)) = self.pop_throttled_call(now_ms, key) else { return };
+    /// Returns the index of the throttle of `key`. A reply with a `credit_count` of 0 starts one.
+    fn find_throttle(&mut self, now_ms: u64, key: ThrottleKey, credit_count: Option<u32>) -> Option<usize> {
+        self.throttles.get_index_of(&key).or_else(|| {
+            (credit_count == Some(0)).then(|| {
+                let throttle = Throttle::new(now_ms, convert_to_ms(self.config.overload_timeout));
+                self.throttles.insert_full(key, throttle).0
+            })
+        })
+    }
+
+    /// Refuses the excess of the throttle at `throttle_index`, and sends the calls for which it has credits.
+    fn serve_throttle(&mut self, now_ms: u64, throttle_index: usize) {
+        while let Some(tag) = self.throttles[throttle_index].pop_excess_call(now_ms) {
+            let call = self.calls.remove(&tag).expect("a call that ends leaves its throttle");
+            let _ =
+                call.sender.send(Err(call.last_refusal.map_or_else(describe_overload, |refusal| *refusal)));
+        }
+        while let Some((tag, index)) = self.throttles[throttle_index].pop_credited_call() {
             self.assign_call(now_ms, tag, index);
         }
     }
 
-    /// Returns the next call in the throttle of `key` with its preferred gateway, or ends the throttle if it has none.
-    fn pop_throttled_call(&mut self, now_ms: u64, key: &ThrottleKey) -> Option<(u64, usize)> {
-        let tags = &mut self.throttles.get_mut(key)?.tags;
-        let max_age_ms = convert_to_ms(self.config.overload_timeout.min(self.config.total_timeout)) / 2;
-        while let Some(oldest_tag) = tags.first() {
-            let is_head_overdue =
-                self.calls.get(oldest_tag).is_some_and(|call| call.start_ms + max_age_ms < now_ms);
-            let tag = if is_head_overdue { tags.pop_last()? } else { tags.pop_first()? };
-            if let Some(&Call { state: CallState::Throttled(first_index), .. }) = self.calls.get(&tag) {
-                return Some((tag, first_index));
-            }
-        }
-        self.throttles.swap_remove(key);
-        None
+    /// Sends the next call of the throttle at `throttle_index` without a credit, and returns it.
+    fn release_call(&mut self, now_ms: u64, throttle_index: usize) -> Option<&mut Call> {
+        let tag = self.throttles[throttle_index].pop_call()?;
+        let CallState::Throttled(first_index) = self.calls[&tag].state else {
+            unreachable!("a call in a throttle has the state Throttled")
+        };
+        self.assign_call(now_ms, tag, first_index);
+        self.calls.get_mut(&tag)
     }
 
-    /// Releases the calls that need no credit, in a random sample of the throttles.
+    /// Serves a random sample of the throttles, and releases their calls that need no credit.
     fn resume_throttles(&mut self, now_ms: u64) {
-        let split_index = rand::random_range(0..=self.throttles.len());
-        let (tail, head) = self.throttles.as_mut_slice().split_at_mut(split_index);
-        let sample = head.iter_mut().chain(tail).take(MAX_RESUMED_THROTTLE_COUNT);
-        let due_throttles: Vec<_> = sample
-            .filter_map(|(key, throttle)| {
-                throttle.take_probe(now_ms).then(|| (key.clone(), throttle.is_expired(now_ms)))
-            })
-            .collect();
-        for (key, is_expired) in due_throttles {
-            if is_expired {
-                while let Some((tag, first_index)) = self.pop_throttled_call(now_ms, &key) {
-                    self.assign_call(now_ms, tag, first_index);
-                }
-            } else if self.retry_budget.take_token(now_ms)
-                && let Some((tag, first_index)) = self.pop_throttled_call(now_ms, &key)
+        let throttle_count = self.throttles.len();
+        let sample_count = throttle_count.min(MAX_RESUMED_THROTTLE_COUNT);
+        let mut indexes = rand::seq::index::sample(&mut rand::rng(), throttle_count, sample_count).into_vec();
+        indexes.sort_unstable();
+        // A removal changes only higher indexes.
+        for throttle_index in indexes.into_iter().rev() {
+            self.serve_throttle(now_ms, throttle_index);
+            if self.throttles[throttle_index].is_expired(now_ms) {
+                while self.release_call(now_ms, throttle_index).is_some() {}
+                self.throttles.swap_remove_index(throttle_index);
+            } else if self.throttles[throttle_index].take_probe(now_ms)
+                && self.retry_budget.take_token(now_ms)
+                && let Some(call) = self.release_call(now_ms, throttle_index)
             {
-                self.calls.get_mut(&tag).expect("the call is throttled").has_taken_token = true;
-                self.assign_call(now_ms, tag, first_index);
+                call.has_taken_token = true;
             }
         }
     }
@@ -488,14 +489,15 @@ impl Dispatcher {
 
     fn handle_call_timer(&mut self, now_ms: u64, tag: u64, timer_ms: u64) {
         let Some(call) = self.calls.get_mut(&tag).filter(|call| call.timer_ms == timer_ms) else { return };
-        let is_shed =
-            matches!(call.state, CallState::Throttled(_)) && call.overload_deadline_ms <= Some(now_ms);
-        if now_ms >= call.deadline_ms || is_shed || call.sender.is_closed() {
+        if now_ms >= call.deadline_ms || call.sender.is_closed() {
             let call = self.calls.remove(&tag).expect("found above");
-            let cause = match (call.last_refusal, self.throttles.get(&call.throttle_key)) {
+            if let Some(throttle) = self.throttles.get_mut(&call.throttle_key) {
+                throttle.remove_call(tag);
+            }
+            let cause = match (call.last_refusal, call.state) {
                 (Some(refusal), _) => *refusal,
-                (None, Some(throttle)) => throttle.first_refusal.clone(),
-                (None, None) => self.describe_timeout(call.attempt_count),
+                (None, CallState::Throttled(_)) => describe_overload(),
+                (None, _) => self.describe_timeout(call.attempt_count),
             };
             let _ = call.sender.send(Err(cause));
             return;
@@ -522,15 +524,12 @@ impl Dispatcher {
 }
 
 fn set_timer(timers: &mut BTreeMap<u64, Vec<u64>>, tag: u64, call: &mut Call, time_ms: u64) {
-    let overload_deadline_ms =
-        call.overload_deadline_ms.filter(|_| matches!(call.state, CallState::Throttled(_)));
-    call.timer_ms = time_ms.min(call.deadline_ms).min(overload_deadline_ms.unwrap_or(u64::MAX));
+    call.timer_ms = time_ms.min(call.deadline_ms);
     timers.entry(call.timer_ms).or_default().push(tag);
 }
 
-/// Makes `call` wait for a credit. Its timer then only tests its deadlines and whether the caller still waits.
+/// Makes `call` wait for a credit. Its timer then only tests its deadline and whether the caller still waits.
 fn throttle_call(
-    config: &ClientConfig,
     timers: &mut BTreeMap<u64, Vec<u64>>,
     now_ms: u64,
     tag: u64,
@@ -538,8 +537,14 @@ fn throttle_call(
     first_index: usize,
 ) {
     call.state = CallState::Throttled(first_index);
-    call.overload_deadline_ms.get_or_insert(now_ms + convert_to_ms(config.overload_timeout));
     set_timer(timers, tag, call, now_ms + call.attempt_timeout_ms);
+}
+
+fn describe_overload() -> Unknown {
+    Unknown::new(
+        UnknownReason::Overloaded,
+        "the database is overloaded, and no gateway granted a credit for the call",
+    )
 }
 
 fn start_backoff(timers: &mut BTreeMap<u64, Vec<u64>>, now_ms: u64, tag: u64, call: &mut Call) {
@@ -575,8 +580,7 @@ mod tests {
         dispatcher.handle_connected(0, 0, 0);
         for tag in 0..database_count {
             let key = ThrottleKey { database: tag.to_string().into(), class: RequestClass::Commit };
-            let refusal = Unknown::new(UnknownReason::Overloaded, "refused");
-            dispatcher.throttles.insert(key.clone(), Throttle::new(0, refusal));
+            dispatcher.throttles.insert(key.clone(), Throttle::new(0, 700));
             dispatcher.start_call(0, tag, key, Bytes::new(), 0, oneshot::channel().0).unwrap();
         }
         dispatcher
@@ -598,8 +602,8 @@ mod tests {
             if needs_token {
                 dispatcher.resume_throttles(10);
             }
-            for key in dispatcher.throttles.keys().cloned().collect::<Vec<_>>() {
-                dispatcher.spend_credits(10, 0, &key, 1);
+            for throttle_index in 0..dispatcher.throttles.len() {
+                dispatcher.release_call(10, throttle_index);
             }
             while dispatcher.retry_budget.take_token(1) {}
             let replies = (0..100).map(|tag| StreamReply { tag, ..StreamReply::default() }).collect();
@@ -643,42 +647,31 @@ mod tests {
     }
 
     #[test]
-    fn credits_release_the_oldest_calls_until_those_are_overdue() {
-        for (now_ms, credit_count, expected_tags) in [
-            (250, Some(1), vec![1]),
-            (250, Some(2), vec![1, 2]),
-            (251, Some(2), vec![3, 2]),
-            (5, None, vec![1, 2, 3]),
-        ] {
+    fn credits_release_the_newest_calls_of_a_growing_backlog() {
+        for (credit_count, expected_tags) in
+            [(Some(0), vec![]), (Some(1), vec![3]), (Some(2), vec![3, 2]), (None, vec![3, 2, 1])]
+        {
             let (mut dispatcher, _receivers) = build_refused_dispatcher(Some(0));
-            send_reply(&mut dispatcher, now_ms, StreamReply::default(), credit_count);
-            assert_eq!(take_sent_tags(&mut dispatcher, now_ms), expected_tags);
+            send_reply(&mut dispatcher, 5, StreamReply::default(), credit_count);
+            assert_eq!(take_sent_tags(&mut dispatcher, 5), expected_tags);
         }
     }
 
     #[test]
-    fn overload_timeout_ends_only_the_calls_that_wait_for_a_credit() {
-        for (credit_count, expected_reason) in [(Some(0), Some(UnknownReason::Overloaded)), (None, None)] {
-            let (mut dispatcher, mut receivers) = build_refused_dispatcher(credit_count);
-            let mut list_reasons = |now_ms| -> Vec<_> {
-                dispatcher.handle_timers(now_ms);
-                receivers
-                    .iter_mut()
-                    .map(|receiver| Some(receiver.try_recv().ok()?.unwrap_err().reason))
-                    .collect()
-            };
-            // This run of the timers sends the newest call as a probe.
-            assert_eq!(list_reasons(499), [None; 4]);
-            assert_eq!(list_reasons(500), [None, expected_reason, expected_reason, None]);
-        }
+    fn answer_without_a_credit_starts_a_throttle_that_keeps_unspent_credits() {
+        let (mut dispatcher, mut receivers) = build_refused_dispatcher(None);
+        assert_eq!(take_sent_tags(&mut dispatcher, 0), [2, 3]);
+        send_reply(&mut dispatcher, 1, StreamReply::default(), Some(0));
+        send_reply(&mut dispatcher, 1, StreamReply { tag: 2, ..StreamReply::default() }, Some(2));
+        receivers.extend((4..8).map(|tag| start_commit(&mut dispatcher, 2, tag)));
+        assert_eq!(take_sent_tags(&mut dispatcher, 2), [4, 5]);
     }
 
     #[test]
-    fn throttle_ends_after_a_second_without_a_refusal() {
-        let (mut dispatcher, mut receivers) = build_refused_dispatcher(Some(0));
-        receivers.extend((4..8).map(|tag| start_commit(&mut dispatcher, 900, tag)));
+    fn throttle_ends_after_a_second_without_a_reply_that_names_credits() {
+        let (mut dispatcher, _receivers) = build_refused_dispatcher(Some(0));
         dispatcher.handle_timers(1000);
-        assert_eq!(take_sent_tags(&mut dispatcher, 1000), [4, 5, 6, 7]);
+        assert_eq!(take_sent_tags(&mut dispatcher, 1000), [3, 2, 1]);
         assert!(dispatcher.throttles.is_empty());
     }
 

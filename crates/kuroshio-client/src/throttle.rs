@@ -1,23 +1,30 @@
-//! The calls that wait for the credits of an overloaded database.
+//! The calls of one database and class that wait for credits.
 //!
-//! A refusal costs a gateway almost as much as a commit, so the excess must not leave the client. From a refusal that
-//! names credits until the backlog is empty, the calls of that database and class pass through a queue. Each reply
-//! releases as many calls as it returns credits. A timer releases a few more, so that a client without credits gains some.
+//! A refusal costs a gateway almost as much as a commit, so the excess must not leave the client. From the first reply without
+//! a credit, the calls pass through a queue, and each credit releases one. A timer releases a few more, so that a client
+//! without credits gains some.
 //!
-//! Calls leave the queue in order until its head is half of `overload_timeout` old, and then newest first. A short backlog
-//! thus completes whole. In a lasting overload the released calls are fast, and the others end after `overload_timeout`.
+//! The backlog of a burst or a failover shrinks, and that of callers with a fixed concurrency is constant. Those complete
+//! whole, in order. While the backlog grows, the newest call goes first, so that the released calls are fast. Once it has grown for
+//! `overload_timeout`, the calls that get no credit quickly are refused.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kuroshio_proto::{RequestClass, Unknown};
+use kuroshio_proto::RequestClass;
 
-/// The calls that an answer releases if its gateway needs no credits.
-pub(crate) const UNLIMITED_CREDIT_COUNT: u32 = 8;
+/// The credits of an answer that names none, because its gateway does not limit the flow.
+const UNLIMITED_CREDIT_COUNT: u32 = 8;
 /// The interval at which the timer releases a call.
 const PROBE_INTERVAL_MS: u64 = 10;
-/// The time without a refusal after which the overload has ended, and the timer releases all calls.
+/// The time without a reply that names credits after which the throttle ends, and without an excess after which an overload does.
 const EXPIRY_MS: u64 = 1000;
+/// The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall of any length counts once.
+const GROWTH_INTERVAL_MS: u64 = 100;
+/// The backlog has grown if it exceeds its maximum by more than one call for this many answers.
+const ANSWERS_PER_EXCESS_CALL: i64 = 32;
+/// The longest wait for a credit during an overload.
+const MAX_OVERLOAD_WAIT_MS: u64 = 40;
 
 /// The calls that share a throttle.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -26,29 +33,221 @@ pub(crate) struct ThrottleKey {
     pub(crate) class: RequestClass,
 }
 
+#[derive(Default)]
 pub(crate) struct Throttle {
-    /// The tags of the waiting calls, which ascend with their start. Calls that have ended are skipped.
-    pub(crate) tags: BTreeSet<u64>,
-    pub(crate) first_refusal: Unknown,
-    pub(crate) last_refusal_ms: u64,
+    overload_timeout_ms: u64,
+    /// The start times of the waiting calls by their tags, which ascend with the start.
+    waiting_calls: BTreeMap<u64, u64>,
+    /// The unspent credits, by the index of the gateway that granted them. No count is 0.
+    credit_counts: BTreeMap<usize, u32>,
+    /// The time of the latest reply that named credits.
+    last_limit_ms: u64,
     last_probe_ms: u64,
+    /// The started calls minus the answered ones, and the highest value of that at the end of an interval.
+    excess_count: i64,
+    max_excess_count: i64,
+    interval_start_ms: u64,
+    interval_answer_count: i64,
+    /// The duration of the intervals with growth, minus that of the others. It is at most `overload_timeout_ms`.
+    growth_ms: u64,
+    overload_end_ms: u64,
 }
 
 impl Throttle {
-    pub(crate) fn new(now_ms: u64, first_refusal: Unknown) -> Self {
-        Self { tags: BTreeSet::new(), first_refusal, last_refusal_ms: now_ms, last_probe_ms: now_ms }
+    pub(crate) fn new(now_ms: u64, overload_timeout_ms: u64) -> Self {
+        Self {
+            overload_timeout_ms,
+            last_limit_ms: now_ms,
+            last_probe_ms: now_ms,
+            interval_start_ms: now_ms,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn add_new_call(&mut self, now_ms: u64, tag: u64) {
+        self.excess_count += 1;
+        self.waiting_calls.insert(tag, now_ms);
+    }
+
+    pub(crate) fn add_refused_call(&mut self, tag: u64, start_ms: u64) {
+        self.waiting_calls.insert(tag, start_ms);
+    }
+
+    pub(crate) fn remove_call(&mut self, tag: u64) {
+        self.waiting_calls.remove(&tag);
+    }
+
+    /// Records an answer or a refusal from the gateway with `gateway_index`.
+    pub(crate) fn record_reply(
+        &mut self,
+        now_ms: u64,
+        gateway_index: usize,
+        credit_count: Option<u32>,
+        is_answer: bool,
+    ) {
+        if credit_count.is_some() {
+            self.last_limit_ms = now_ms;
+        }
+        // A gateway that withholds a credit has enough requests, so its earlier credits are obsolete.
+        let unspent_count = self.credit_counts.remove(&gateway_index).unwrap_or(0);
+        if let count @ 1.. = credit_count.unwrap_or(UNLIMITED_CREDIT_COUNT) {
+            self.credit_counts.insert(gateway_index, unspent_count.saturating_add(count));
+        }
+        self.excess_count -= i64::from(is_answer);
+        self.interval_answer_count += i64::from(is_answer);
+        if now_ms >= self.interval_start_ms + GROWTH_INTERVAL_MS {
+            self.finish_interval(now_ms);
+        }
+    }
+
+    fn finish_interval(&mut self, now_ms: u64) {
+        let answer_count = std::mem::take(&mut self.interval_answer_count);
+        self.interval_start_ms = now_ms;
+        if self.waiting_calls.is_empty() {
+            (self.growth_ms, self.max_excess_count) = (0, self.excess_count);
+            return;
+        }
+        let has_grown = self.excess_count > self.max_excess_count + answer_count / ANSWERS_PER_EXCESS_CALL;
+        self.max_excess_count = self.max_excess_count.max(self.excess_count);
+        if !has_grown && answer_count > 0 {
+            self.growth_ms = self.growth_ms.saturating_sub(GROWTH_INTERVAL_MS);
+            return;
+        }
+        self.growth_ms = self.overload_timeout_ms.min(self.growth_ms + GROWTH_INTERVAL_MS);
+        if self.growth_ms == self.overload_timeout_ms {
+            self.overload_end_ms = now_ms + EXPIRY_MS;
+        }
+    }
+
+    /// Removes a call that ends as `Overloaded`.
+    pub(crate) fn pop_excess_call(&mut self, now_ms: u64) -> Option<u64> {
+        let oldest_call = self.waiting_calls.first_entry()?;
+        (now_ms < self.overload_end_ms && now_ms > oldest_call.get() + MAX_OVERLOAD_WAIT_MS).then(|| {
+            self.overload_end_ms = now_ms + EXPIRY_MS;
+            oldest_call.remove_entry().0
+        })
+    }
+
+    /// Spends a credit on a call, and returns its tag with the index of the gateway that granted the credit.
+    pub(crate) fn pop_credited_call(&mut self) -> Option<(u64, usize)> {
+        let (&gateway_index, &credit_count) = self.credit_counts.iter().max_by_key(|&(_, count)| count)?;
+        let tag = self.pop_call()?;
+        match credit_count {
+            1 => self.credit_counts.remove(&gateway_index),
+            _ => self.credit_counts.insert(gateway_index, credit_count - 1),
+        };
+        Some((tag, gateway_index))
+    }
+
+    /// Removes the call that is sent next.
+    pub(crate) fn pop_call(&mut self) -> Option<u64> {
+        let is_growing = self.growth_ms > 0 || self.excess_count > self.max_excess_count;
+        let call = if is_growing { self.waiting_calls.pop_last() } else { self.waiting_calls.pop_first() };
+        call.map(|(tag, _)| tag)
     }
 
     pub(crate) fn is_expired(&self, now_ms: u64) -> bool {
-        now_ms >= self.last_refusal_ms + EXPIRY_MS
+        now_ms >= self.last_limit_ms + EXPIRY_MS
     }
 
     /// Returns whether the timer releases a call without a credit now.
     pub(crate) fn take_probe(&mut self, now_ms: u64) -> bool {
-        let is_due = now_ms >= self.last_probe_ms + PROBE_INTERVAL_MS;
+        let is_due = now_ms >= self.last_probe_ms + PROBE_INTERVAL_MS && !self.waiting_calls.is_empty();
         if is_due {
             self.last_probe_ms = now_ms;
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY_PER_MS: u64 = 10;
+    const OVERLOAD_TIMEOUT_MS: u64 = 700;
+
+    /// A throttle in front of a gateway that returns one credit per answer.
+    struct Model {
+        throttle: Throttle,
+        now_ms: u64,
+        /// By tag.
+        start_times_ms: Vec<u64>,
+        sent_waits_ms: Vec<u64>,
+        refused_waits_ms: Vec<u64>,
+    }
+
+    impl Model {
+        fn new() -> Self {
+            Self {
+                throttle: Throttle::new(0, OVERLOAD_TIMEOUT_MS),
+                now_ms: 0,
+                start_times_ms: Vec::new(),
+                sent_waits_ms: Vec::new(),
+                refused_waits_ms: Vec::new(),
+            }
+        }
+
+        fn run_load(&mut self, duration_ms: u64, calls_per_ms: u64, answers_per_ms: u64) {
+            for _ in 0..duration_ms {
+                self.now_ms += 1;
+                for _ in 0..calls_per_ms {
+                    self.throttle.add_new_call(self.now_ms, self.start_times_ms.len() as u64);
+                    self.start_times_ms.push(self.now_ms);
+                }
+                (0..answers_per_ms).for_each(|_| self.throttle.record_reply(self.now_ms, 0, Some(1), true));
+                while let Some(tag) = self.throttle.pop_excess_call(self.now_ms) {
+                    self.refused_waits_ms.push(self.now_ms - self.start_times_ms[tag as usize]);
+                }
+                while let Some((tag, _)) = self.throttle.pop_credited_call() {
+                    self.sent_waits_ms.push(self.now_ms - self.start_times_ms[tag as usize]);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn overload_sends_only_recent_calls_and_refuses_the_others_within_the_timeout() {
+        for calls_per_ms in [CAPACITY_PER_MS + 1, 3 * CAPACITY_PER_MS] {
+            let mut model = Model::new();
+            model.run_load(3000, calls_per_ms, CAPACITY_PER_MS);
+            model.run_load(100, 1, CAPACITY_PER_MS);
+            assert_eq!(model.sent_waits_ms.len() + model.refused_waits_ms.len(), model.start_times_ms.len());
+            assert!(model.sent_waits_ms.len() as u64 >= 3000 * CAPACITY_PER_MS);
+            assert!(model.sent_waits_ms.iter().all(|&wait_ms| wait_ms <= MAX_OVERLOAD_WAIT_MS));
+            assert_eq!(model.refused_waits_ms.iter().max(), Some(&(OVERLOAD_TIMEOUT_MS - 1)));
+        }
+    }
+
+    #[test]
+    fn burst_stall_and_fixed_concurrency_cause_no_refusal() {
+        let mut model = Model::new();
+        model.run_load(500, 200, CAPACITY_PER_MS);
+        model.run_load(5000, CAPACITY_PER_MS, CAPACITY_PER_MS);
+        for _ in 0..10 {
+            model.run_load(3000, 8, 0);
+            model.run_load(1000, 8, CAPACITY_PER_MS);
+        }
+        model.run_load(40_000, 0, CAPACITY_PER_MS);
+        assert_eq!(model.sent_waits_ms.len(), model.start_times_ms.len());
+    }
+
+    #[test]
+    fn constant_backlog_is_served_in_order() {
+        let mut model = Model::new();
+        model.run_load(1, 1000 * CAPACITY_PER_MS, 0);
+        model.run_load(10_000, CAPACITY_PER_MS, CAPACITY_PER_MS);
+        assert_eq!(model.sent_waits_ms.last(), Some(&1000));
+    }
+
+    #[test]
+    fn burst_after_the_end_of_an_overload_causes_no_refusal() {
+        let mut model = Model::new();
+        model.run_load(2000, 3 * CAPACITY_PER_MS, CAPACITY_PER_MS);
+        model.run_load(1100, 1, 1);
+        model.refused_waits_ms.clear();
+        model.run_load(1, 2000 * CAPACITY_PER_MS, 0);
+        model.run_load(2000, 0, CAPACITY_PER_MS);
+        assert_eq!((model.refused_waits_ms.len(), model.throttle.pop_call()), (0, None));
     }
 }

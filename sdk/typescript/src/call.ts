@@ -56,7 +56,7 @@ export class Call {
   carriers: readonly Carrier[] = [];
   readonly deadlineMs: number;
   /** Set by its first wait for a credit. Later attempts use the batch route, whose replies carry credits. */
-  overloadDeadlineMs: number | undefined;
+  throttleStartMs: number | undefined;
   /** The gateway that granted the credit for the queued attempt. */
   creditGateway: Gateway | undefined;
   /** The links of the `CallList`. */
@@ -117,7 +117,8 @@ export class Call {
     if (hasUntriedGateway) return this.#retryCall();
     if (creditCount === 0 && this.carriers.length === 0) {
       if (this.#context.throttleCall(this, result)) return;
-      if (this.#getRemainingOverloadMs() <= 0) return this.#failCall(result);
+      const waitMs = performance.now() - (this.throttleStartMs ??= performance.now());
+      if (waitMs >= this.#context.config.overloadTimeoutMs) return this.#failCall(result);
     }
     this.#startBackoff();
   }
@@ -125,14 +126,13 @@ export class Call {
   waitForCredit(refusal: RequestError): void {
     this.state = "throttled";
     this.#lastError = refusal;
-    this.#setTimer(Math.max(Math.ceil(this.#getRemainingOverloadMs()), 0));
+    this.throttleStartMs ??= performance.now();
+    this.#setTimer(Infinity);
   }
 
-  /** The first use starts the overload timeout. */
-  #getRemainingOverloadMs(): number {
-    const nowMs = performance.now();
-    this.overloadDeadlineMs ??= nowMs + this.#context.config.overloadTimeoutMs;
-    return this.overloadDeadlineMs - nowMs;
+  /** Ends a call that waits for a credit. */
+  failWithRefusal(): void {
+    this.#failCall(this.#lastError);
   }
 
   queueAttempt(creditGateway?: Gateway): void {
@@ -172,7 +172,7 @@ export class Call {
 
   #handleTimer(isDeadline: boolean): void {
     if (this.state === "sent") this.carriers.at(-1)!.gateway.isSuspected = true;
-    if (!isDeadline && this.state !== "throttled") return this.#retryCall();
+    if (!isDeadline) return this.#retryCall();
     const message = `no reply within ${this.#context.config.totalTimeoutMs + (this.options.waitMs ?? 0)} ms`;
     this.#failCall(this.#lastError ?? new RequestError("timeout", message, { retryable: true }));
   }

@@ -6,7 +6,6 @@ import type { Gateway, GatewayPool } from "./gateways.js";
 import type { Exchange, HttpResponse, StartExchange } from "./http.js";
 import { parseJson } from "./json.js";
 import { describeBatchFailure, interpretReply, interpretResponse } from "./response.js";
-import { UNLIMITED_CREDIT_COUNT } from "./throttle.js";
 
 /** Silence is counted in ticks of a timer, so that one pause of this process does not look like it. */
 const SILENCE_TICK_COUNT = 3;
@@ -17,7 +16,7 @@ export interface CarrierContext {
   readonly startExchange: StartExchange;
   readonly silenceTimeoutMs: number;
   /** Handles the credits in the reply of `gateway` to `call`. */
-  spendCredits(call: Call, creditCount: number, gateway: Gateway): void;
+  recordReply(call: Call, gateway: Gateway, creditCount: number | undefined, isAnswer: boolean): void;
   /** Handles a `gateway` that has sent nothing for `silenceTimeoutMs`, although it got a batch with `calls`. */
   handleSilence(gateway: Gateway, calls: Call[]): void;
 }
@@ -51,7 +50,7 @@ export class HttpCarrier implements Carrier {
     this.#calls = calls;
     this.#unansweredCount = this.#waitingCount = calls.length;
     for (const call of calls) call.startAttempt(this);
-    this.#isBatch = calls.length > 1 || calls[0]!.overloadDeadlineMs !== undefined;
+    this.#isBatch = calls.length > 1 || calls[0]!.throttleStartMs !== undefined;
     this.#exchange = this.#isBatch ? this.#startBatch(calls) : context.startExchange(gateway.url, calls[0]!.request);
     this.#exchange.response.then(
       (response) => this.#handleResponse(response),
@@ -135,6 +134,6 @@ export class HttpCarrier implements Carrier {
     if (database && !(result instanceof RequestError)) this.#context.pool.recordPreference(database, preferredId);
     call.handleResult(this, result, isFromNode, creditCount);
     const isRefusal = result instanceof RequestError && result.retryable;
-    this.#context.spendCredits(call, creditCount ?? (isRefusal ? 0 : UNLIMITED_CREDIT_COUNT), this.gateway);
+    if (!isRefusal || creditCount !== undefined) this.#context.recordReply(call, this.gateway, creditCount, !isRefusal);
   }
 }

@@ -24,8 +24,8 @@ export interface ClientConfig {
   /** The time after which a call ends with `timeout`, or with its last refusal. The default is 30,000. */
   totalTimeoutMs?: number;
   /**
-   * The time for which a call to an overloaded database waits for a credit before it fails with `overloaded`. The
-   * default is 500. A bulk load should raise it to `totalTimeoutMs`.
+   * The time for which the backlog of one database may keep growing before its excess fails with `overloaded`. The
+   * default is 700. A burst, a stall and a fixed concurrency cause no lasting growth.
    */
   overloadTimeoutMs?: number;
   /** The retries per second that are permitted while no call succeeds. The default is 100. */
@@ -110,7 +110,7 @@ export function resolveConfig(config: ClientConfig) {
     token: fields.token,
     attemptTimeoutMs: fields.attemptTimeoutMs ?? 2000,
     totalTimeoutMs: fields.totalTimeoutMs ?? 30_000,
-    overloadTimeoutMs: fields.overloadTimeoutMs ?? 500,
+    overloadTimeoutMs: fields.overloadTimeoutMs ?? 700,
     minRetriesPerS: fields.minRetriesPerS ?? 100,
     maxPendingCallCount: fields.maxPendingCallCount ?? 20_000,
     transactionCacheBytes: fields.transactionCacheBytes ?? 16 << 20,

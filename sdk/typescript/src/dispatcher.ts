@@ -43,7 +43,10 @@ export class Dispatcher implements CallContext {
       pool: this.#pool,
       startExchange,
       silenceTimeoutMs: Math.max(config.attemptTimeoutMs * SILENCE_TIMEOUT_RATIO, MIN_SILENCE_TIMEOUT_MS),
-      spendCredits: (call, creditCount, gateway) => this.#findThrottle(call)?.releaseCalls(creditCount, gateway),
+      recordReply: (call, gateway, creditCount, isAnswer) => {
+        const throttle = creditCount === 0 ? this.#startThrottle(call) : this.#findThrottle(call);
+        throttle?.recordReply(gateway, creditCount, isAnswer);
+      },
       handleSilence: (gateway, calls) => this.#handleSilence(gateway, calls),
     });
   }
@@ -78,15 +81,19 @@ export class Dispatcher implements CallContext {
   }
 
   throttleCall(call: Call, refusal: RequestError): boolean {
-    // A reply to one incoming request would send the calls of another.
-    if (!HAS_SHARED_IO) return false;
+    const throttle = this.#startThrottle(call);
+    throttle?.addCall(call, refusal);
+    return throttle !== undefined;
+  }
+
+  #startThrottle(call: Call): Throttle | undefined {
+    // Without shared I/O, a reply to one incoming request would send the calls of another.
+    if (!HAS_SHARED_IO || this.#calls.size === 0) return undefined;
     const key = call.request.throttleKey;
     const throttle =
-      this.#throttles.get(key) ??
-      new Throttle(refusal, this.config.overloadTimeoutMs, () => this.#throttles.delete(key));
+      this.#throttles.get(key) ?? new Throttle(this.config.overloadTimeoutMs, () => this.#throttles.delete(key));
     this.#throttles.set(key, throttle);
-    throttle.addCall(call);
-    return true;
+    return throttle;
   }
 
   #findThrottle(call: Call): Throttle | undefined {
@@ -95,6 +102,8 @@ export class Dispatcher implements CallContext {
 
   removeCall(call: Call): void {
     if (this.#calls.removeCall(call) && call.request.batchLine) this.#batcher.pendingCount--;
+    // Their timers would keep the process alive.
+    if (this.#calls.size === 0) for (const throttle of this.#throttles.values()) throttle.releaseCalls();
   }
 
   /** An edge runtime drops the timers and the I/O of an incoming request that has ended, so its calls never finish. */

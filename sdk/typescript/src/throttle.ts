@@ -2,66 +2,138 @@
  * The calls of one database and class that wait for credits (docs/overload.md).
  *
  * A refusal costs the cluster a large part of a commit, so the excess of an overloaded database waits in the client.
- * Each reply releases as many calls as it has credits, and a timer releases probes. Calls leave in order until the
- * oldest has used half of its time, and then newest first, so that the admitted calls stay fast in a lasting overload.
+ * Each credit releases one call, and a timer releases probes. A backlog that shrinks or is constant completes whole, in
+ * order. While it grows, the newest call goes first. Once it has grown for `overloadTimeoutMs`, the calls that get no
+ * credit quickly fail.
  */
 
 import type { Call } from "./call.js";
-import type { RequestError } from "./errors.js";
+import { RequestError } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 
-/** The credits of an answer that names none, because its gateway no longer limits the database. */
-export const UNLIMITED_CREDIT_COUNT = 8;
+/** The credits of an answer that names none, because its gateway does not limit the flow. */
+const UNLIMITED_CREDIT_COUNT = 8;
 const PROBE_INTERVAL_MS = 10;
-/** The probes without a refusal after which the overload has ended, and the timer releases all calls. */
+/** The probes without a reply that names credits after which the throttle ends, and releases all calls. */
 const MAX_PROBE_COUNT = 100;
+/** The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall counts once. */
+const GROWTH_INTERVAL_MS = 100;
+/** The backlog has grown if it exceeds its maximum by more than one call for this many answers. */
+const ANSWERS_PER_EXCESS_CALL = 32;
+/** The longest wait for a credit during an overload. */
+const MAX_OVERLOAD_WAIT_MS = 40;
+/** The time without an excess after which an overload has ended. */
+const OVERLOAD_EXPIRY_MS = 1000;
 
 export class Throttle {
   /** Oldest first, from `#headIndex` on. Calls that have finished are skipped. */
   #calls: Call[] = [];
   #headIndex = 0;
+  /** The unspent credits, by the gateway that granted them. No count is 0. */
+  readonly #creditCounts = new Map<Gateway, number>();
+  /** The started calls minus the answered ones, and the highest value of that at the end of an interval. */
+  #excessCount = 0;
+  #maxExcessCount = 0;
+  #intervalStartMs = performance.now();
+  #intervalAnswerCount = 0;
+  /** The duration of the intervals with growth, minus that of the others. It is at most `overloadTimeoutMs`. */
+  #growthMs = 0;
+  #overloadEndMs = 0;
   #probeCount = 0;
-  readonly #probeTimer = setInterval(
-    () => this.releaseCalls(++this.#probeCount < MAX_PROBE_COUNT ? 1 : Infinity, undefined),
-    PROBE_INTERVAL_MS,
+  readonly #probeTimer = setInterval(() => this.#handleTimer(), PROBE_INTERVAL_MS);
+  /** Shared, because the stack trace of an error costs more than a call. */
+  readonly #refusal = new RequestError(
+    "overloaded",
+    "the database is overloaded, and no gateway granted a credit for the call",
+    { retryable: true },
   );
 
-  /** `handleEnd` is called when a credit finds no call. The throttle must not be used afterwards. */
+  /** The throttle must not be used after it has called `handleEnd`. */
   constructor(
-    private readonly refusal: RequestError,
     private readonly overloadTimeoutMs: number,
     private readonly handleEnd: () => void,
   ) {}
 
-  /** Adds a new call or a refused one. */
-  addCall(call: Call): void {
-    if (call.attemptCount > 0) this.#probeCount = 0;
-    call.waitForCredit(this.refusal);
+  /** Adds a new call, or one that got `refusal`. */
+  addCall(call: Call, refusal?: RequestError): void {
+    call.waitForCredit(refusal ?? this.#refusal);
     this.#calls.push(call);
+    if (refusal) return;
+    this.#excessCount++;
+    this.#serveCalls();
   }
 
-  /** Sends up to `creditCount` calls, to the `gateway` that granted the credits if there is one. */
-  releaseCalls(creditCount: number, gateway: Gateway | undefined): void {
-    for (let index = 0; index < creditCount; index++) {
-      const call = this.#takeCall();
-      if (!call) {
-        clearInterval(this.#probeTimer);
-        return this.handleEnd();
-      }
-      call.queueAttempt(gateway);
+  /** Records an answer or a refusal from `gateway`, and spends its credits. */
+  recordReply(gateway: Gateway, creditCount: number | undefined, isAnswer: boolean): void {
+    if (creditCount !== undefined) this.#probeCount = 0;
+    const unspentCount = this.#creditCounts.get(gateway) ?? 0;
+    // A gateway that withholds a credit has enough requests, so its earlier credits are obsolete.
+    if (creditCount === 0) this.#creditCounts.delete(gateway);
+    else this.#creditCounts.set(gateway, unspentCount + (creditCount ?? UNLIMITED_CREDIT_COUNT));
+    this.#excessCount -= Number(isAnswer);
+    this.#intervalAnswerCount += Number(isAnswer);
+    const nowMs = performance.now();
+    if (nowMs >= this.#intervalStartMs + GROWTH_INTERVAL_MS) this.#finishInterval(nowMs);
+    this.#serveCalls(nowMs);
+  }
+
+  /** Sends all calls, and ends the throttle. */
+  releaseCalls(): void {
+    clearInterval(this.#probeTimer);
+    this.handleEnd();
+    while (this.#findOldestCall()) this.#takeCall().queueAttempt();
+  }
+
+  #finishInterval(nowMs: number): void {
+    const answerCount = this.#intervalAnswerCount;
+    [this.#intervalStartMs, this.#intervalAnswerCount] = [nowMs, 0];
+    if (!this.#findOldestCall()) {
+      [this.#growthMs, this.#maxExcessCount] = [0, this.#excessCount];
+      return;
+    }
+    const hasGrown = this.#excessCount > this.#maxExcessCount + answerCount / ANSWERS_PER_EXCESS_CALL;
+    this.#maxExcessCount = Math.max(this.#maxExcessCount, this.#excessCount);
+    if (!hasGrown && answerCount > 0) {
+      this.#growthMs = Math.max(this.#growthMs - GROWTH_INTERVAL_MS, 0);
+      return;
+    }
+    this.#growthMs = Math.min(this.#growthMs + GROWTH_INTERVAL_MS, this.overloadTimeoutMs);
+    if (this.#growthMs === this.overloadTimeoutMs) this.#overloadEndMs = nowMs + OVERLOAD_EXPIRY_MS;
+  }
+
+  #handleTimer(): void {
+    this.#serveCalls();
+    if (++this.#probeCount >= MAX_PROBE_COUNT) this.releaseCalls();
+    else if (this.#findOldestCall()) this.#takeCall().queueAttempt();
+  }
+
+  /** Fails the excess of an overload, and sends the calls for which there are credits. */
+  #serveCalls(nowMs = performance.now()): void {
+    for (let call; nowMs < this.#overloadEndMs && (call = this.#findOldestCall()); call.failWithRefusal()) {
+      if (nowMs <= call.throttleStartMs! + MAX_OVERLOAD_WAIT_MS) break;
+      this.#overloadEndMs = nowMs + OVERLOAD_EXPIRY_MS;
+    }
+    while (this.#creditCounts.size > 0 && this.#findOldestCall()) {
+      // The credits of one gateway are spent before those of the next, which keeps batches large.
+      const [gateway, creditCount] = this.#creditCounts.entries().next().value!;
+      if (creditCount > 1) this.#creditCounts.set(gateway, creditCount - 1);
+      else this.#creditCounts.delete(gateway);
+      this.#takeCall().queueAttempt(gateway);
     }
   }
 
-  #takeCall(): Call | undefined {
+  #findOldestCall(): Call | undefined {
+    while (this.#headIndex < this.#calls.length && this.#calls[this.#headIndex]!.state !== "throttled")
+      this.#headIndex++;
     if (this.#headIndex > this.#calls.length / 2)
       [this.#calls, this.#headIndex] = [this.#calls.slice(this.#headIndex), 0];
-    while (this.#headIndex < this.#calls.length) {
-      const head = this.#calls[this.#headIndex]!;
-      const isOverdue =
-        head.state === "throttled" && head.overloadDeadlineMs! - performance.now() < this.overloadTimeoutMs / 2;
-      const call = isOverdue ? this.#calls.pop()! : this.#calls[this.#headIndex++]!;
-      if (call.state === "throttled") return call;
-    }
-    return undefined;
+    return this.#calls[this.#headIndex];
+  }
+
+  /** `#findOldestCall` must have returned a call. */
+  #takeCall(): Call {
+    if (this.#growthMs === 0 && this.#excessCount <= this.#maxExcessCount) return this.#calls[this.#headIndex++]!;
+    while (this.#calls.at(-1)!.state !== "throttled") this.#calls.pop();
+    return this.#calls.pop()!;
   }
 }

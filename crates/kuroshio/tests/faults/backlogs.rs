@@ -1,0 +1,83 @@
+//! Backlogs that are no overload refuse nothing. The clients have the default settings, except for a `total_timeout` that suits
+//! a loaded machine.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kuroshio_client::{BundleBuilder, Client, ClientConfig, Database, key};
+use kuroshio_node::Faults;
+use rustix::process::Signal;
+use tokio::task::JoinSet;
+use tokio::time::{interval, sleep};
+
+use crate::common::{TestCluster, WAIT_TIMEOUT, expect_commit};
+
+const DATABASE_NAME: &str = "game";
+const OUTAGE_DURATION: Duration = Duration::from_secs(3);
+
+async fn open_database(cluster: &TestCluster, region: &str) -> Database {
+    let config = ClientConfig { total_timeout: WAIT_TIMEOUT, ..cluster.file.build_client_config(region) };
+    Client::connect(config).await.unwrap().get_database(DATABASE_NAME)
+}
+
+async fn commit_increment(database: Database) {
+    expect_commit(database.commit(BundleBuilder::new().add_to_counter(key!["total"], 1)).await);
+}
+
+async fn assert_total(database: &Database, expected_total: usize) {
+    let entry = database.get_entry(key!["total"]).await.unwrap().unwrap();
+    assert_eq!(entry.value, (expected_total as i64).into());
+}
+
+#[tokio::test]
+async fn burst_of_100000_commits_completes_whole() {
+    const COMMIT_COUNT: usize = 100_000;
+    let cluster = TestCluster::start(&["--regions=2", "--rtt-ms=100", "--fsync-delay-ms=8"]).await;
+    cluster.create_database(DATABASE_NAME, &cluster.file.regions[0]).await;
+    for (index, region) in cluster.file.regions.iter().enumerate() {
+        let database = open_database(&cluster, region).await;
+        join_all((0..COMMIT_COUNT).map(|_| commit_increment(database.clone()))).await;
+        assert_total(&database, (index + 1) * COMMIT_COUNT).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pause_link_outage_and_failover_refuse_no_commit_of_a_fixed_rate() {
+    let cluster = TestCluster::start(&["--regions=2", "--rtt-ms=100", "--fsync-delay-ms=8"]).await;
+    let regions = &cluster.file.regions;
+    cluster.create_database(DATABASE_NAME, &regions[0]).await;
+    let databases = join_all(regions.iter().map(|region| open_database(&cluster, region))).await;
+    let names = cluster.list_node_names();
+    let (home_names, remote_names) = names.split_at(3);
+
+    let inject_faults = async {
+        sleep(OUTAGE_DURATION / 3).await;
+        for signal in [Signal::STOP, Signal::CONT] {
+            home_names.iter().for_each(|name| cluster.signal_node(name, signal));
+            sleep(OUTAGE_DURATION).await;
+        }
+        for is_blocked in [true, false] {
+            for (senders, receivers) in [(home_names, remote_names), (remote_names, home_names)] {
+                for sender in senders {
+                    let blocked_peers = if is_blocked { receivers.to_vec() } else { Vec::new() };
+                    cluster.inject_faults(sender, Faults { blocked_peers, ..Faults::default() }).await;
+                }
+            }
+            sleep(OUTAGE_DURATION).await;
+        }
+        cluster.kill_node(&cluster.find_leader(DATABASE_NAME).await).await;
+        sleep(OUTAGE_DURATION).await;
+    };
+    let (mut commits, mut ticks) = (JoinSet::new(), interval(Duration::from_millis(1)));
+    let generate_load = async {
+        loop {
+            ticks.tick().await;
+            databases.iter().for_each(|database| drop(commits.spawn(commit_increment(database.clone()))));
+        }
+    };
+    tokio::select! {
+        () = inject_faults => {}
+        () = generate_load => {}
+    }
+    assert_total(&databases[0], commits.join_all().await.len()).await;
+}
