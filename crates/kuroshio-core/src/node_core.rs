@@ -274,7 +274,7 @@ impl NodeCore {
         for (shard, mut requests) in requests.0 {
             let size_bytes: usize = requests.iter().map(|(_, request)| request.operation.len()).sum();
             if self.config.has_several_cores() && size_bytes >= MIN_DECODED_AHEAD_BYTES {
-                requests.iter_mut().for_each(|(_, request)| request.decode_ahead());
+                IncomingRequest::decode_commits(&mut requests);
             }
             self.send_shard_input(shard, ShardInput::Requests(requests), outputs);
         }

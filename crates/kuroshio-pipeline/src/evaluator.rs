@@ -78,6 +78,9 @@ pub(crate) trait RowSource {
     /// Returns `None` if it is not known whether `key` has a row.
     fn get_row(&self, key: &[u8]) -> Option<Option<&Row>>;
 
+    /// Like [`Self::get_row`], but the value may be omitted even if it is in memory.
+    fn get_row_metadata(&self, key: &[u8]) -> Option<Option<&Row>>;
+
     /// Returns a key up to which the live rows of the non-empty `range` are known, and rows that include them.
     fn scan_rows(&self, range: &KeyRange) -> (Key, RowIterator<'_>);
 }
@@ -509,7 +512,8 @@ impl<S: RowSource> Transaction<'_, S> {
 
     fn write_row(&mut self, key: &Key, row: Option<Row>) -> Result<(), Abort> {
         let get_quota_bytes = |row: Option<&Row>| row.map_or(0, |row| row.get_quota_bytes(key) as i64);
-        let old_row = self.get_stored_row(key)?;
+        let old_row = self.writes.get_row(key).or_else(|| self.source.get_row_metadata(key));
+        let old_row = old_row.ok_or_else(|| Abort::for_missing_key(key, false))?;
         if old_row.is_some() || row.is_some() {
             self.size_change_bytes += get_quota_bytes(row.as_ref()) - get_quota_bytes(old_row);
             if let Some(keys) = &mut self.live_written_keys {

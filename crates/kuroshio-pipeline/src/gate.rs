@@ -9,10 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, ReadRequest, ReplyAddress, RequestId,
-    ShardReply, Unknown, UnknownReason, codec,
+    ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, OrderedSlab, ReadRequest, ReplyAddress,
+    RequestId, ShardReply, Unknown, UnknownReason, codec,
 };
-use slab::Slab;
 
 /// The right to send one reply.
 #[derive(Debug)]
@@ -55,7 +54,7 @@ struct WaiterState {
 
 #[derive(Default)]
 pub(crate) struct Gate {
-    waiters: Slab<WaiterState>,
+    waiters: OrderedSlab<WaiterState>,
     arrival_count: u64,
     replies: Vec<(ReplyAddress, ShardReply)>,
     /// In barrier order.
@@ -133,8 +132,8 @@ impl Gate {
     }
 
     /// Returns the addresses of the replies that were not taken, then the other waiters in arrival order.
-    pub fn into_addresses(mut self) -> Vec<ReplyAddress> {
-        let mut waiters: Vec<_> = self.waiters.drain().collect();
+    pub fn into_addresses(self) -> Vec<ReplyAddress> {
+        let mut waiters: Vec<_> = self.waiters.iter_values().collect();
         waiters.sort_unstable_by_key(|waiter| waiter.arrival_number);
         let answered = self.replies.into_iter().map(|(address, _)| address);
         answered.chain(waiters.into_iter().map(|waiter| waiter.address)).collect()

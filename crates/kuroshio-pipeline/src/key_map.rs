@@ -5,16 +5,19 @@
 //! some bits of a key's hash to a table of bounded size, and a full table splits in two. The hash has a random seed, but the
 //! cursor follows the list, so its order is deterministic.
 
+mod index_table;
+
 use std::hash::BuildHasher;
 use std::ops::Index;
 
 use foldhash::quality::RandomState;
-use hashbrown::hash_table::{HashTable, OccupiedEntry};
 use kuroshio_proto::prefetch_memory;
 use smallvec::{SmallVec, smallvec};
 
+use self::index_table::{Bucket, IndexTable};
+
 /// The capacity of a table with 16,384 buckets.
-const MAX_SEGMENT_ENTRY_COUNT: usize = 14_336;
+const MAX_SEGMENT_ENTRY_COUNT: usize = 10_240;
 /// Bounds the directory to 2^16 elements. Segments of this depth grow without splitting.
 const MAX_DEPTH: u32 = 16;
 const CHUNK_ENTRY_COUNT: usize = 4096;
@@ -29,25 +32,13 @@ impl KeyHash {
     fn get_directory_bits(self) -> usize {
         self.0 as usize >> (u32::BITS - MAX_DEPTH)
     }
-
-    /// A table takes its bucket from the low bits, and its tag from the high bits.
-    fn get_table_hash(self) -> u64 {
-        u64::from(self.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    }
 }
 
 #[derive(Default)]
 struct Segment {
-    /// The hash and the index of each entry.
-    table: HashTable<(KeyHash, u32)>,
+    table: IndexTable,
     /// The number of low directory bits on which the hashes of all its keys agree.
     depth: u32,
-}
-
-impl Segment {
-    fn insert_index(&mut self, (hash, index): (KeyHash, u32)) {
-        self.table.insert_unique(hash.get_table_hash(), (hash, index), |(hash, _)| hash.get_table_hash());
-    }
 }
 
 pub(crate) struct KeyMap<V> {
@@ -100,20 +91,21 @@ impl<V> KeyMap<V> {
 
     /// Loads the entries of `keys` into the CPU cache, if the map is too large to be there.
     ///
-    /// A lookup waits for three cache misses in a row. These loops compare no key and are short, so the CPU
+    /// A lookup waits for two cache misses in a row. These loops compare no key and are short, so the CPU
     /// overlaps the misses of many iterations.
     pub fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
         if self.entry_count <= CHUNK_ENTRY_COUNT {
             return;
         }
-        let locate_key = |key| {
+        let prefetch_bucket = |key| {
             let hash = self.hash_key(key);
-            (&self.segments[self.find_segment(hash)].table, hash.get_table_hash())
+            let table = &self.segments[self.find_segment(hash)].table;
+            table.prefetch_bucket(hash.0);
+            (table, hash.0)
         };
-        let locations: Vec<_> = keys.map(locate_key).collect();
-        let buckets = locations.iter().filter_map(|(table, hash)| table.iter_hash(*hash).next());
-        let buckets: Vec<_> = buckets.inspect(|bucket| prefetch_memory(*bucket)).collect();
-        buckets.into_iter().for_each(|&(_, index)| prefetch_memory(self.get_entry(index as usize)));
+        let locations: SmallVec<[_; 64]> = keys.map(prefetch_bucket).collect();
+        let indexes = locations.iter().filter_map(|(table, hash)| table.find_index(*hash, |_| true));
+        indexes.for_each(|index| prefetch_memory(self.get_entry(index)));
     }
 
     /// Passes the entry at the cursor to `is_retained`, removes it if that returns `false`, and advances the
@@ -140,10 +132,9 @@ impl<V> KeyMap<V> {
     }
 
     fn find_index(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
-        let has_key = |&(other_hash, index): &(KeyHash, u32)| {
-            other_hash == hash && *self.get_entry(index as usize).0 == *key
-        };
-        Some(self.segments[self.find_segment(hash)].table.find(hash.get_table_hash(), has_key)?.1 as usize)
+        self.segments[self.find_segment(hash)]
+            .table
+            .find_index(hash.0, |index| *self.get_entry(index).0 == *key)
     }
 
     fn get_entry(&self, index: usize) -> &(InlineKey, V) {
@@ -163,24 +154,23 @@ impl<V> KeyMap<V> {
         }
         self.chunks[index / CHUNK_ENTRY_COUNT].push((InlineKey::from_slice(key), value));
         let segment = &self.segments[self.find_segment(hash)];
-        if segment.table.len() >= MAX_SEGMENT_ENTRY_COUNT && segment.depth < MAX_DEPTH {
+        if segment.table.get_entry_count() >= MAX_SEGMENT_ENTRY_COUNT && segment.depth < MAX_DEPTH {
             self.split_segment(hash);
         }
         let segment_index = self.find_segment(hash);
-        self.segments[segment_index]
-            .insert_index((hash, u32::try_from(index).expect("the cache budget bounds the number of keys")));
+        let short_index = u32::try_from(index).expect("the cache budget bounds the number of keys");
+        self.segments[segment_index].table.insert_bucket(Bucket { hash: hash.0, index: short_index });
         index
     }
 
     /// Replaces the entry at `index` with the last one.
     fn remove_entry(&mut self, index: usize) {
         let last_index = self.entry_count - 1;
-        let table = self.find_bucket(index).remove().1.into_table();
-        if table.len() < table.capacity() / 4 {
-            table.shrink_to_fit(|(hash, _)| hash.get_table_hash());
-        }
+        let (table, bucket) = self.find_bucket(index);
+        table.remove_bucket(bucket);
         if index < last_index {
-            self.find_bucket(last_index).into_mut().1 = index as u32;
+            let (table, bucket) = self.find_bucket(last_index);
+            table.replace_index(bucket, index as u32);
         }
         self.entry_count = last_index;
         let chunk = &mut self.chunks[last_index / CHUNK_ENTRY_COUNT];
@@ -195,13 +185,10 @@ impl<V> KeyMap<V> {
         }
     }
 
-    fn find_bucket(&mut self, index: usize) -> OccupiedEntry<'_, (KeyHash, u32)> {
+    fn find_bucket(&mut self, index: usize) -> (&mut IndexTable, Bucket) {
         let hash = self.hash_key(&self.get_entry(index).0);
         let segment_index = self.find_segment(hash);
-        let bucket = self.segments[segment_index]
-            .table
-            .find_entry(hash.get_table_hash(), |bucket| bucket.1 as usize == index);
-        bucket.unwrap_or_else(|_| panic!("entry {index} is not in the table of its hash"))
+        (&mut self.segments[segment_index].table, Bucket { hash: hash.0, index: index as u32 })
     }
 
     /// Splits the segment to which the directory maps `hash`.
@@ -209,11 +196,13 @@ impl<V> KeyMap<V> {
         let new_index = u16::try_from(self.segments.len()).expect("MAX_DEPTH bounds the number of segments");
         let segment_index = self.find_segment(hash);
         let Segment { table, depth } = std::mem::take(&mut self.segments[segment_index]);
-        let mut halves = [(); 2]
-            .map(|()| Segment { table: HashTable::with_capacity(MAX_SEGMENT_ENTRY_COUNT), depth: depth + 1 });
-        table
-            .into_iter()
-            .for_each(|bucket| halves[bucket.0.get_directory_bits() >> depth & 1].insert_index(bucket));
+        let mut halves = [(); 2].map(|()| Segment {
+            table: IndexTable::with_capacity(MAX_SEGMENT_ENTRY_COUNT),
+            depth: depth + 1,
+        });
+        table.iter_buckets().for_each(|bucket| {
+            halves[KeyHash(bucket.hash).get_directory_bits() >> depth & 1].table.insert_bucket(bucket)
+        });
         let [first_half, second_half] = halves;
         self.segments[segment_index] = first_half;
         self.segments.push(second_half);
@@ -251,7 +240,9 @@ mod tests {
             map.visit_next_entry(|key, value| step % 3 != 0 || expected.remove(key) != Some(*value));
         }
         assert!(map.segments.len() > 8, "segment count is {}", map.segments.len());
-        assert!(map.segments.iter().all(|segment| segment.table.len() <= MAX_SEGMENT_ENTRY_COUNT));
+        assert!(
+            map.segments.iter().all(|segment| segment.table.get_entry_count() <= MAX_SEGMENT_ENTRY_COUNT)
+        );
         assert!(expected.iter().all(|(key, value)| map.get_value(key) == Some(value)));
         while map.get_entry_count() > 0 {
             map.visit_next_entry(|key, value| expected.remove(key) != Some(*value));

@@ -92,6 +92,13 @@ impl RowSource for Overlay {
         }
     }
 
+    fn get_row_metadata(&self, key: &[u8]) -> Option<Option<&Row>> {
+        match self.slots.get_value(key).and_then(|slot| slot.version.as_ref()) {
+            Some(version) => Some(version.row.as_ref()),
+            None => self.get_row(key),
+        }
+    }
+
     fn scan_rows(&self, range: &KeyRange) -> (Key, RowIterator<'_>) {
         let known_end = self.get_known_end(range);
         let rows = self.coverage.iter_keys(&range.start, &known_end);

@@ -10,9 +10,8 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use kuroshio_proto::{Bundle, BundleHash, DatabaseId, RequestId, UnknownReason};
+use kuroshio_proto::{Bundle, BundleHash, DatabaseId, OrderedSlab, RequestId, UnknownReason};
 use kuroshio_storage::StorageError;
-use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::evaluator::Work;
@@ -142,7 +141,7 @@ pub(crate) struct RequestTable {
     /// The keys of `requests`, by the hash of their id. Without the ids it is small enough for the CPU cache.
     indexes: HashTable<u32>,
     hasher: RandomState,
-    requests: Slab<Request>,
+    requests: OrderedSlab<Request>,
 }
 
 impl RequestTable {

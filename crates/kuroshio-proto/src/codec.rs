@@ -23,7 +23,33 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a Vec cannot fail");
+    postcard::serialize_with_flavor(value, Appender(output)).expect("writing to a Vec cannot fail");
+}
+
+/// The output of [`encode_into`]. The flavors of `postcard` call `memcpy` for every tag and length.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the size of the encoding of `value`.

@@ -2,8 +2,16 @@
 
 use std::ops::Deref;
 
+use bytes::Bytes;
+
 use crate::codec::DecodeError;
 use crate::{Bundle, Operation, RequestClass, ShardRequest, prefetch_memory};
+
+/// The commits that share a buffer, and the size of each. They bound the memory that one of them retains.
+const GROUP_REQUEST_COUNT: usize = 8;
+const MAX_GROUPED_OPERATION_BYTES: usize = 512;
+/// The start of an encoded commit, which holds its id and its first keys. The leader's loop reads few values.
+const PREFETCHED_KEY_BYTES: usize = 96;
 
 /// A [`ShardRequest`], with its operation if that is already decoded.
 #[derive(Debug)]
@@ -30,19 +38,41 @@ impl IncomingRequest {
     /// The number of requests by which a loop should call [`Self::prefetch_operation`] ahead of their use.
     pub const PREFETCH_DISTANCE: usize = 4;
 
-    /// Decodes a commit on the calling thread, so that the leader's loop need not. That loop reports any error.
-    pub fn decode_ahead(&mut self) {
-        if self.class == RequestClass::Commit {
-            self.decoded_operation = Operation::decode_request(&self.operation).ok();
+    /// Decodes the commits among `requests` on the calling thread, so that the leader's loop need not. That loop reports any
+    /// error.
+    ///
+    /// Consecutive small commits of one database are first copied into one buffer. The loop then reads their keys
+    /// sequentially, and has one reference count to load for all of them.
+    pub fn decode_commits<T>(requests: &mut [(T, Self)]) {
+        let is_small_commit = |request: &Self| {
+            request.class == RequestClass::Commit && request.operation.len() <= MAX_GROUPED_OPERATION_BYTES
+        };
+        let runs = requests.chunk_by_mut(|(_, first), (_, second)| {
+            first.route == second.route && is_small_commit(first) && is_small_commit(second)
+        });
+        for group in runs.flat_map(|run| run.chunks_mut(GROUP_REQUEST_COUNT)).filter(|group| group.len() > 1)
+        {
+            let mut buffer =
+                Vec::with_capacity(group.iter().map(|(_, request)| request.operation.len()).sum());
+            group.iter().for_each(|(_, request)| buffer.extend_from_slice(&request.operation));
+            let mut buffer = Bytes::from(buffer);
+            for (_, Self { request, .. }) in group {
+                request.operation = buffer.split_to(request.operation.len());
+            }
+        }
+        for (_, request) in requests.iter_mut().filter(|(_, request)| request.class == RequestClass::Commit) {
+            request.decoded_operation = Operation::decode_request(&request.operation).ok();
         }
     }
 
-    /// Starts to load the operation, which another core wrote, into the CPU cache.
+    /// Starts to load the request, which another core wrote, into the CPU cache.
     pub fn prefetch_operation(&self) {
+        prefetch_memory(self);
         match self.get_decoded_bundle() {
             Some(Bundle { checks, mutations }) => {
                 prefetch_memory(&checks[..]);
                 prefetch_memory(&mutations[..]);
+                prefetch_memory(&self.operation[..self.operation.len().min(PREFETCHED_KEY_BYTES)]);
             }
             None => prefetch_memory(&self.operation[..]),
         }

@@ -9,7 +9,7 @@ use std::collections::hash_map::Entry;
 use std::ops::Index;
 
 use foldhash::fast::FixedState;
-use slab::Slab;
+use kuroshio_proto::OrderedSlab;
 
 const PAGE_TOKEN_COUNT: u64 = 32;
 const NO_INDEX: u32 = u32::MAX;
@@ -22,12 +22,12 @@ struct Page {
 pub(crate) struct TokenMap<V> {
     /// No page is empty.
     pages: HashMap<u64, Page, FixedState>,
-    entries: Slab<(u64, V)>,
+    entries: OrderedSlab<(u64, V)>,
 }
 
 impl<V> Default for TokenMap<V> {
     fn default() -> Self {
-        Self { pages: HashMap::default(), entries: Slab::new() }
+        Self { pages: HashMap::default(), entries: OrderedSlab::default() }
     }
 }
 
@@ -73,7 +73,7 @@ impl<V> TokenMap<V> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&u64, &V)> {
-        self.entries.iter().map(|(_, (token, value))| (token, value))
+        self.entries.iter_values().map(|(token, value)| (token, value))
     }
 
     fn find_index(&self, token: u64) -> Option<usize> {

@@ -8,10 +8,9 @@ use std::task::Waker;
 
 use bytes::Bytes;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{NodeId, OperationResult, Response, ShardRequest, Unknown, codec};
+use kuroshio_proto::{NodeId, OperationResult, OrderedSlab, Response, ShardRequest, Unknown, codec};
 use kuroshio_routing::{Delivery, ResultSink, decode_result};
 use parking_lot::Mutex;
-use slab::Slab;
 
 use crate::service::Reservation;
 
@@ -72,7 +71,7 @@ pub struct ReplyQueue(Mutex<QueueState>);
 
 struct QueueState {
     /// Indexed by the tag of the submission. Clients may repeat their own tags.
-    pending_requests: Slab<PendingRequest>,
+    pending_requests: OrderedSlab<PendingRequest>,
     /// Holds the `size_bytes` of `pending_requests` and of `results`.
     reservation: Reservation,
     /// Requests with their results. `size_bytes` is now that of the result.
@@ -86,7 +85,7 @@ impl ReplyQueue {
     /// `reservation` must be empty.
     pub fn new(reservation: Reservation) -> Self {
         Self(Mutex::new(QueueState {
-            pending_requests: Slab::new(),
+            pending_requests: OrderedSlab::default(),
             reservation,
             results: VecDeque::new(),
             result_bytes: 0,
