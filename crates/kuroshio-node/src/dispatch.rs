@@ -76,7 +76,7 @@ impl Node {
                 let pool = if is_awaited { &Handle::current() } else { self.background_pool.handle() };
                 let node = self.share_node();
                 let is_counted = self.ticker.handle_job_start(job.get_kind());
-                let flow = job.get_flow();
+                let (flow, prefetch) = (job.get_flow(), job.get_prefetch());
                 let work = move || {
                     node.send_shard_input(&handle, ShardInput::JobFinished(node.activity.run_job(job)));
                     if is_counted {
@@ -84,7 +84,7 @@ impl Node {
                     }
                 };
                 match flow {
-                    Some(flow) => self.job_pool.submit_job(flow, work),
+                    Some(flow) => self.job_pool.submit_job(flow, prefetch, work),
                     None => drop(pool.spawn_blocking(work)),
                 }
             }

@@ -1,7 +1,11 @@
-//! The threads for the jobs of tenants. When all are busy, flows take turns by the measured duration of their jobs.
+//! The threads for the jobs of tenants. When all are busy, flows take turns by the cost of their jobs.
 //!
-//! A database runs several jobs at once, because cold reads wait for the disk. If its reads use the CPU instead, those jobs
-//! would take most of a small machine from the event loops. They therefore run on threads of a lower priority.
+//! Jobs that only read keys share a few threads, which work in rounds: a thread starts the disk reads of all waiting jobs,
+//! as far as the [`ReadWindow`] allows, and then waits once. A job whose keys are in the page cache ends before that wait.
+//! Any other job has a thread to itself.
+//!
+//! The reads of one database could take most of a small machine from the event loops. Those that use much CPU time
+//! therefore run on threads of a lower priority.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -9,65 +13,127 @@ use std::time::{Duration, Instant};
 
 use kuroshio_proto::{Flow, RequestClass};
 use kuroshio_scheduler::{FairQueue, Terms};
-use parking_lot::Mutex;
+use kuroshio_storage::Prefetch;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::read_window::{ReadWindow, SyncTotals};
 use crate::scheduling::{ThreadClass, set_thread_class};
 
-/// Cold reads wait for the disk, so there are more threads than cores.
-const NORMAL_THREAD_COUNT: usize = 48;
+/// Scans wait for the disk, so there are more threads than cores.
+const NORMAL_THREAD_COUNT: usize = 40;
 const DEMOTED_THREAD_COUNT: usize = 16;
+/// Each priority has one more thread for rounds than there are event loops, up to this number.
+const MAX_ROUND_THREAD_COUNT: usize = 8;
 /// A flow of reads is demoted once it has used `MAX_PERIOD_CPU_TIME` in this or in the previous period.
 const PERIOD: Duration = Duration::from_millis(100);
 const MAX_PERIOD_CPU_TIME: Duration = Duration::from_millis(25);
 /// The pipelines bound the number of jobs, and each must run.
 const TERMS: Terms = Terms { cost_us: 20, size_bytes: 0, deadline_us: u64::MAX, is_refusable: false };
+const LOOKUP_COST_US: u32 = 20;
+/// The lookups of one round, which take about 1 ms to start.
+const MAX_ROUND_LOOKUP_COUNT: u32 = 64;
+/// The disk reads that a round may start even if other rounds fill the window.
+const MIN_ROUND_READ_COUNT: usize = 2;
 
-type Work = Box<dyn FnOnce() + Send>;
+struct PoolJob {
+    flow: Flow,
+    prefetch: Option<Arc<Prefetch>>,
+    work: Box<dyn FnOnce() + Send>,
+}
 
-/// The threads of one priority.
+#[derive(Clone, Copy)]
+struct TierId {
+    is_demoted: bool,
+    has_rounds: bool,
+}
+
+/// The threads of one kind and priority.
 struct Tier {
-    queue: FairQueue<Flow, (Flow, Work)>,
+    queue: FairQueue<Flow, PoolJob>,
     free_thread_count: usize,
+    /// The threads that will add queued jobs to a round before they wait for the disk.
+    collecting_thread_count: usize,
 }
 
 struct PoolState {
-    /// The normal and the demoted tier.
-    tiers: [Tier; 2],
+    /// By `is_demoted`, and then by `has_rounds`.
+    tiers: [[Tier; 2]; 2],
+    window: ReadWindow,
+    get_sync_totals: Box<dyn Fn() -> SyncTotals + Send>,
     period_start: Instant,
     /// The CPU time of the flows of reads in the current period and in the previous one.
     cpu_times: [HashMap<Flow, Duration>; 2],
 }
 
+type SharedState = Arc<Mutex<PoolState>>;
+
 impl PoolState {
-    fn choose_tier(&mut self, now: Instant, flow: Flow) -> usize {
+    fn get_tier(&mut self, id: TierId) -> &mut Tier {
+        &mut self.tiers[usize::from(id.is_demoted)][usize::from(id.has_rounds)]
+    }
+
+    fn advance_period(&mut self, now: Instant) {
         let elapsed = now.saturating_duration_since(self.period_start);
         if elapsed >= PERIOD {
             let [current, _] = std::mem::take(&mut self.cpu_times);
             self.cpu_times[1] = if elapsed < 2 * PERIOD { current } else { HashMap::new() };
             self.period_start = now;
+            self.window.adjust_limit((self.get_sync_totals)());
         }
-        usize::from(self.cpu_times.iter().any(|times| times.get(&flow) >= Some(&MAX_PERIOD_CPU_TIME)))
+    }
+
+    fn is_demoted(&self, flow: Flow) -> bool {
+        self.cpu_times.iter().any(|times| times.get(&flow) >= Some(&MAX_PERIOD_CPU_TIME))
     }
 
     fn record_cpu_time(&mut self, flow: Flow, cpu_time: Duration) {
-        if flow.class == RequestClass::Read {
+        if matches!(flow.class, RequestClass::Read | RequestClass::EventualRead) {
             *self.cpu_times[0].entry(flow).or_default() += cpu_time;
         }
     }
 }
 
+impl Tier {
+    fn pop_job(&mut self) -> Option<PoolJob> {
+        self.queue.pop_item(0, |_| true).map(|(job, _)| job)
+    }
+
+    /// Returns whether the caller must start a thread that performs rounds.
+    fn reserve_round_thread(&mut self) -> bool {
+        let is_needed =
+            self.collecting_thread_count == 0 && self.free_thread_count > 0 && !self.queue.is_empty();
+        self.free_thread_count -= usize::from(is_needed);
+        self.collecting_thread_count += usize::from(is_needed);
+        is_needed
+    }
+}
+
 pub(crate) struct JobPool {
-    state: Arc<Mutex<PoolState>>,
+    state: SharedState,
     demoted_runtime: Runtime,
 }
 
 impl JobPool {
-    pub fn new() -> std::io::Result<Self> {
-        let tiers = [NORMAL_THREAD_COUNT, DEMOTED_THREAD_COUNT]
-            .map(|free_thread_count| Tier { queue: FairQueue::default(), free_thread_count });
-        let state = PoolState { tiers, period_start: Instant::now(), cpu_times: Default::default() };
+    pub fn new(
+        loop_count: usize,
+        get_sync_totals: impl Fn() -> SyncTotals + Send + 'static,
+    ) -> std::io::Result<Self> {
+        let tiers = [NORMAL_THREAD_COUNT, DEMOTED_THREAD_COUNT].map(|thread_count| {
+            [thread_count, MAX_ROUND_THREAD_COUNT.min(loop_count + 1)].map(|free_thread_count| Tier {
+                queue: FairQueue::default(),
+                free_thread_count,
+                collecting_thread_count: 0,
+            })
+        });
+        let state = PoolState {
+            tiers,
+            window: ReadWindow::default(),
+            get_sync_totals: Box::new(get_sync_totals),
+            period_start: Instant::now(),
+            cpu_times: Default::default(),
+        };
         let demoted_runtime = Builder::new_current_thread()
             .thread_name("demoted-read")
             .on_thread_start(|| set_thread_class(ThreadClass::Demoted))
@@ -75,19 +141,35 @@ impl JobPool {
         Ok(Self { state: Arc::new(Mutex::new(state)), demoted_runtime })
     }
 
-    /// Runs `work` once. The threads of normal priority are those of the current runtime.
-    pub fn submit_job(&self, flow: Flow, work: impl FnOnce() + Send + 'static) {
+    /// Runs `work` once, after the lookups of `prefetch`. The threads of normal priority are those of the current runtime.
+    pub fn submit_job(
+        &self,
+        flow: Flow,
+        prefetch: Option<Arc<Prefetch>>,
+        work: impl FnOnce() + Send + 'static,
+    ) {
+        let job = PoolJob { flow, prefetch, work: Box::new(work) };
         let (now, mut state) = (Instant::now(), self.state.lock());
-        let tier_index = state.choose_tier(now, flow);
-        let tier = &mut state.tiers[tier_index];
-        if tier.free_thread_count == 0 {
-            return tier.queue.push_item(0, flow, (flow, Box::new(work)), TERMS);
-        }
-        tier.free_thread_count -= 1;
+        state.advance_period(now);
+        let id = TierId { is_demoted: state.is_demoted(flow), has_rounds: job.prefetch.is_some() };
+        let tier = state.get_tier(id);
+        let first_job = if id.has_rounds || tier.free_thread_count == 0 {
+            tier.queue.push_item(0, flow, job, TERMS);
+            if !tier.reserve_round_thread() {
+                return;
+            }
+            None
+        } else {
+            tier.free_thread_count -= 1;
+            Some(job)
+        };
         drop(state);
-        let runtime = if tier_index == 0 { &Handle::current() } else { self.demoted_runtime.handle() };
+        let runtime = if id.is_demoted { self.demoted_runtime.handle() } else { &Handle::current() };
         let state = self.state.clone();
-        runtime.spawn_blocking(move || run_jobs(&state, tier_index, (flow, Box::new(work))));
+        runtime.spawn_blocking(move || match first_job {
+            Some(job) => run_jobs(&state, id, job),
+            None => run_rounds(&state, id),
+        });
     }
 }
 
@@ -96,65 +178,111 @@ fn read_thread_cpu_time() -> Duration {
 }
 
 /// Runs `job`, and then queued jobs until the tier has none.
-fn run_jobs(state: &Mutex<PoolState>, tier_index: usize, mut job: (Flow, Work)) {
+fn run_jobs(state: &SharedState, id: TierId, mut job: PoolJob) {
     loop {
-        let ((flow, work), start_time, start_cpu_time) = (job, Instant::now(), read_thread_cpu_time());
-        work();
+        let (start_time, start_cpu_time) = (Instant::now(), read_thread_cpu_time());
+        (job.work)();
         let (duration, cpu_time) =
             (start_time.elapsed(), read_thread_cpu_time().saturating_sub(start_cpu_time));
         let mut state = state.lock();
-        state.record_cpu_time(flow, cpu_time);
-        let tier = &mut state.tiers[tier_index];
-        tier.queue.charge_cost(flow, duration.as_micros().try_into().unwrap_or(u32::MAX));
-        match tier.queue.pop_item(0, |_| true) {
-            Some((next_job, _)) => job = next_job,
+        state.record_cpu_time(job.flow, cpu_time);
+        let tier = state.get_tier(id);
+        tier.queue.charge_cost(job.flow, duration.as_micros().try_into().unwrap_or(u32::MAX));
+        match tier.pop_job() {
+            Some(next_job) => job = next_job,
             None => return tier.free_thread_count += 1,
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::sync::mpsc;
+/// The lookups that one thread has started since it last waited for the disk.
+#[derive(Default)]
+struct Round {
+    waiting_jobs: Vec<PoolJob>,
+    lookup_count: u32,
+    read_count: usize,
+}
 
-    use kuroshio_proto::DatabaseId;
-
-    use super::*;
-
-    const READS: Flow = Flow { database: DatabaseId::FIRST_TENANT, class: RequestClass::Read };
-    const COMMITS: Flow = Flow { class: RequestClass::Commit, ..READS };
-
-    #[test]
-    fn only_reads_with_recent_cpu_time_are_demoted() {
-        let pool = JobPool::new().unwrap();
-        let mut state = pool.state.lock();
-        let start = state.period_start;
-        assert_eq!(state.choose_tier(start, READS), 0);
-        [READS, COMMITS].into_iter().for_each(|flow| state.record_cpu_time(flow, MAX_PERIOD_CPU_TIME));
-        assert_eq!(state.choose_tier(start, COMMITS), 0);
-        assert_eq!(
-            [0, 1, 2].map(|period_count| state.choose_tier(start + period_count * PERIOD, READS)),
-            [1, 1, 0]
-        );
+impl Round {
+    fn get_allowed_read_count(&self, window: &ReadWindow) -> usize {
+        window.get_free_read_count().max(MIN_ROUND_READ_COUNT.saturating_sub(self.read_count))
     }
 
-    #[test]
-    fn job_passes_the_backlog_of_another_flow() {
-        let (pool, runtime) = (JobPool::new().unwrap(), Builder::new_current_thread().build().unwrap());
-        let _context = runtime.enter();
-        let occupy_thread = |_| {
-            let (sender, receiver) = mpsc::channel::<()>();
-            pool.submit_job(COMMITS, move || _ = receiver.recv());
-            sender
-        };
-        let mut blockers: Vec<_> = (0..NORMAL_THREAD_COUNT).map(occupy_thread).collect();
-        let (sender, receiver) = mpsc::channel();
-        for flow in [COMMITS; 100].into_iter().chain([READS]) {
-            let sender = sender.clone();
-            pool.submit_job(flow, move || sender.send(flow).unwrap());
+    /// Starts lookups of `job`, and runs it if it needs no disk read. Returns the numbers of lookups and disk reads.
+    fn start_job(&mut self, job: PoolJob, max_read_count: usize) -> (u32, usize) {
+        let prefetch = job.prefetch.as_ref().expect("each job of a round has lookups");
+        let (mut lookup_count, mut read_count) = (0, 0);
+        while lookup_count < MAX_ROUND_LOOKUP_COUNT
+            && read_count < max_read_count
+            && prefetch.has_unstarted_lookup()
+        {
+            lookup_count += 1;
+            read_count += usize::from(prefetch.start_lookup());
         }
-        drop((sender, blockers.pop()));
-        let flows: Vec<_> = receiver.iter().collect();
-        assert_eq!((flows.len(), flows[1]), (101, READS));
+        self.lookup_count += lookup_count;
+        self.read_count += read_count;
+        if read_count > 0 || prefetch.has_unstarted_lookup() {
+            self.waiting_jobs.push(job);
+        } else {
+            (job.work)();
+        }
+        (lookup_count, read_count)
+    }
+
+    /// Waits for the disk, and runs the jobs back to back, so that one turn of an event loop takes their results. The jobs
+    /// with further lookups remain.
+    fn finish_jobs(&mut self) {
+        let mut prefetches: Vec<_> = self.waiting_jobs.iter().flat_map(|job| &job.prefetch).collect();
+        while !prefetches.is_empty() {
+            prefetches.retain(|prefetch| prefetch.resume_lookups());
+        }
+        let is_ready =
+            |job: &mut PoolJob| !job.prefetch.as_deref().is_some_and(Prefetch::has_unstarted_lookup);
+        self.waiting_jobs.extract_if(.., is_ready).for_each(|job| (job.work)());
     }
 }
+
+/// Performs rounds until the tier has no job.
+fn run_rounds(shared_state: &SharedState, id: TierId) {
+    let (mut start_cpu_time, mut lookup_counts) = (read_thread_cpu_time(), Vec::new());
+    let mut state = shared_state.lock();
+    loop {
+        let mut round = Round::default();
+        while round.lookup_count < MAX_ROUND_LOOKUP_COUNT
+            && let max_read_count @ 1.. = round.get_allowed_read_count(&state.window)
+            && let Some(job) = state.get_tier(id).pop_job()
+        {
+            let flow = job.flow;
+            let (lookup_count, read_count) =
+                MutexGuard::unlocked(&mut state, || round.start_job(job, max_read_count));
+            state.window.add_reads(read_count);
+            state.get_tier(id).queue.charge_cost(flow, lookup_count * LOOKUP_COST_US);
+            lookup_counts.push((flow, lookup_count));
+        }
+        state.get_tier(id).collecting_thread_count -= 1;
+        let needs_thread =
+            state.window.get_free_read_count() > 0 && state.get_tier(id).reserve_round_thread();
+        let end_cpu_time = MutexGuard::unlocked(&mut state, || {
+            if needs_thread {
+                let state = shared_state.clone();
+                tokio::task::spawn_blocking(move || run_rounds(&state, id));
+            }
+            round.finish_jobs();
+            read_thread_cpu_time()
+        });
+        state.window.remove_reads(round.read_count);
+        let cpu_time = end_cpu_time.saturating_sub(std::mem::replace(&mut start_cpu_time, end_cpu_time));
+        for (flow, lookup_count) in lookup_counts.drain(..) {
+            state.record_cpu_time(flow, cpu_time * lookup_count / round.lookup_count.max(1));
+        }
+        let tier = state.get_tier(id);
+        round.waiting_jobs.into_iter().for_each(|job| tier.queue.push_item(0, job.flow, job, TERMS));
+        if tier.queue.is_empty() {
+            return tier.free_thread_count += 1;
+        }
+        tier.collecting_thread_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests;

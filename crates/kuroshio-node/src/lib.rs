@@ -29,6 +29,7 @@ mod memory;
 mod metrics;
 mod metrics_latency;
 mod node;
+mod read_window;
 mod scheduling;
 mod server;
 mod shard_task;

@@ -112,13 +112,17 @@ impl Node {
             LogWriterOptions { fsync_delay: config.testing.get_fsync_delay(), ..Default::default() };
         log_options.max_concurrent_syncs =
             config.tuning.max_concurrent_syncs.unwrap_or(log_options.max_concurrent_syncs);
-        let log_writer = LogWriter::start(log, log_options);
+        let log_writer = Arc::new(LogWriter::start(log, log_options));
         set_thread_class(ThreadClass::Latency);
         let memory = MemoryShares::new(config.memory_mib);
         let (store, budget) = (Arc::new(store), NodeBudget::new(memory.pipeline_bytes));
         let core_config = build_core_config(id, directory.get_disk(), &config, &memory);
         let core = NodeCore::new(core_config, store.clone(), log_writer.get_reader(), budget.clone());
-        let job_pool = JobPool::new()?;
+        let observed_writer = log_writer.clone();
+        let job_pool = JobPool::new(config.worker_thread_count.get(), move || {
+            let statistics = observed_writer.get_statistics();
+            (statistics.sync_count, statistics.sync_time)
+        })?;
         let background_pool = tokio::runtime::Builder::new_current_thread()
             .thread_name("background")
             .on_thread_start(|| set_thread_class(ThreadClass::Throughput))
@@ -129,7 +133,7 @@ impl Node {
             clock: Clock::new(),
             directory,
             store,
-            log_writer: Arc::new(log_writer),
+            log_writer,
             ticker,
             background_pool,
             job_pool,

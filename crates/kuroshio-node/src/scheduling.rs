@@ -26,7 +26,9 @@ pub(crate) fn set_thread_class(class: ThreadClass) {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: policy as u32,
         sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0) + nice_increment,
+        // The base is that of the main thread, because a demoted thread may start another.
+        sched_nice: rustix::process::getpriority_process(Some(rustix::process::getpid())).unwrap_or(0)
+            + nice_increment,
         sched_priority: 0,
         sched_runtime: slice_ns,
         sched_deadline: 0,

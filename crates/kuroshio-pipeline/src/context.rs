@@ -54,7 +54,7 @@ impl Context {
 
     pub fn build_job(&mut self, database: DatabaseId, task: Task) -> PipelineJob {
         let snapshot = Arc::clone(self.get_snapshot());
-        PipelineJob { key_space: self.get_key_space(database), snapshot, task: Box::new(task) }
+        PipelineJob::new(self.get_key_space(database), snapshot, task)
     }
 
     pub fn start_job(&mut self, job: PipelineJob) {

@@ -5,13 +5,14 @@
 //! Evaluation requests what it still needs.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use indexmap::IndexMap;
-use kuroshio_proto::{Key, KeyRange};
-use kuroshio_storage::{Direction, ReadError};
+use kuroshio_proto::{DatabaseId, Key, KeyRange, ShardId};
+use kuroshio_storage::{Direction, Prefetch, ReadError, StoreSnapshot};
 
 use crate::evaluator::{Missing, RangeAccess};
-use crate::format::layout::{ScanAllowance, StoreView};
+use crate::format::layout::{KeySpace, ScanAllowance, Section, StoreView};
 use crate::format::row::Row;
 use crate::overlay::{Overlay, SLOT_OVERHEAD_BYTES};
 
@@ -89,6 +90,11 @@ impl Fetch {
         !self.ranges.is_empty()
     }
 
+    /// Returns the keys that remain to be read, unless there is a range too.
+    pub fn list_point_keys(&self) -> Option<impl Iterator<Item = &Key>> {
+        self.ranges.is_empty().then(|| self.keys[self.key_rows.len()..].iter().map(|(key, _)| key))
+    }
+
     pub fn count_fetched_keys(&self) -> usize {
         self.keys.len() + self.range_rows.iter().map(|(_, rows)| rows.len()).sum::<usize>()
     }
@@ -160,6 +166,18 @@ impl Fetch {
             })
             .sum()
     }
+}
+
+/// Returns the lookups of the rows of `keys` in `snapshot`, if there are any.
+pub fn build_prefetch<'a>(
+    shard: ShardId,
+    snapshot: &Arc<dyn StoreSnapshot>,
+    database: DatabaseId,
+    keys: impl IntoIterator<Item = &'a Key>,
+) -> Option<Arc<Prefetch>> {
+    let key_space = KeySpace { shard, database };
+    let keys: Vec<_> = keys.into_iter().map(|key| key_space.build_key(Section::Rows, key).to_vec()).collect();
+    (!keys.is_empty()).then(|| Prefetch::new(snapshot.clone(), keys))
 }
 
 fn count_range_reads(access: &RangeAccess) -> usize {

@@ -4,12 +4,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{DatabaseId, Flow, MoveStatus, ReadRequest, RequestClass, RequestId, Response, Value};
-use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
+use kuroshio_proto::{
+    DatabaseId, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response, Value,
+};
+use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use crate::export::ChunkRead;
 use crate::feed::FeedRead;
-use crate::fetch::Fetch;
+use crate::fetch::{Fetch, build_prefetch};
 use crate::format::descriptor::Descriptor;
 use crate::format::layout::{KeySpace, StoreView};
 use crate::format::request_record::{RequestRecord, find_records};
@@ -45,6 +47,8 @@ pub(crate) enum Task {
         read: CapturedRead,
         output: ReadOutput,
     },
+    /// Reads without ranges that share a job.
+    ReadGroup(Vec<Task>),
     ReadFeed {
         query: Query,
         read: FeedRead,
@@ -68,6 +72,16 @@ pub(crate) enum Task {
 }
 
 impl Task {
+    /// Returns the keys of the rows that the task reads, if it reads nothing else.
+    fn list_point_keys(&self) -> Vec<&Key> {
+        match self {
+            Self::Fetch { fetch, .. } => fetch.list_point_keys().into_iter().flatten().collect(),
+            Self::Read { request, read, .. } => read.list_point_keys(request).into_iter().flatten().collect(),
+            Self::ReadGroup(tasks) => tasks.iter().flat_map(Self::list_point_keys).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// A task that was tried inline may be executed again after `ReadError::NotCached`.
     pub fn execute_task(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         match self {
@@ -80,6 +94,7 @@ impl Task {
             Self::Read { request, read, output, .. } => {
                 *output = read.execute_read(request, view)?;
             }
+            Self::ReadGroup(tasks) => tasks.iter_mut().try_for_each(|task| task.execute_task(view))?,
             Self::ReadFeed { read, reply, .. } => *reply = read.read_page(view)?,
             Self::Lookup { id, initial_sequence, reply, .. } => {
                 let record = find_records(view, std::slice::from_ref(id))?.pop().flatten();
@@ -103,17 +118,30 @@ impl Task {
 
 /// Blocking or CPU-heavy work. Pass its result to the pipeline that created it, or drop both.
 pub struct PipelineJob {
-    pub(crate) key_space: KeySpace,
-    pub(crate) snapshot: Arc<dyn StoreSnapshot>,
+    key_space: KeySpace,
+    /// It is `prefetch`, if there is one.
+    snapshot: Arc<dyn StoreSnapshot>,
+    prefetch: Option<Arc<Prefetch>>,
     pub(crate) task: Box<Task>,
 }
 
 impl PipelineJob {
+    pub(crate) fn new(key_space: KeySpace, snapshot: Arc<dyn StoreSnapshot>, task: Task) -> Self {
+        let prefetch = build_prefetch(key_space.shard, &snapshot, key_space.database, task.list_point_keys());
+        let snapshot = prefetch.clone().map_or(snapshot, |prefetch| prefetch);
+        Self { key_space, snapshot, prefetch, task: Box::new(task) }
+    }
+
+    /// Returns the lookups after which the job is short. The host may perform any part of them beforehand.
+    pub fn get_prefetch(&self) -> Option<Arc<Prefetch>> {
+        self.prefetch.clone()
+    }
+
     /// Returns the flow whose requests wait for the job, if they are those of one tenant. All reads count as strong ones.
     pub fn get_flow(&self) -> Option<Flow> {
         let class = match *self.task {
             Task::FindRequests { .. } | Task::Fetch { .. } => RequestClass::Commit,
-            Task::Read { .. } | Task::Lookup { .. } => RequestClass::Read,
+            Task::Read { .. } | Task::ReadGroup(_) | Task::Lookup { .. } => RequestClass::Read,
             Task::ReadFeed { .. } => RequestClass::Feed,
             _ => return None,
         };

@@ -167,6 +167,12 @@ impl CapturedRead {
         self.range_overlays.iter().map(|overlay| size_of_val(&overlay[..])).sum()
     }
 
+    /// Returns the keys that the snapshot provides, unless there is a range too.
+    pub fn list_point_keys<'a>(&self, request: &'a ReadRequest) -> Option<impl Iterator<Item = &'a Key>> {
+        let keys = request.keys.iter().zip(&self.key_rows).filter(|(_, row)| row.is_none());
+        request.ranges.is_empty().then(|| keys.map(|(key, _)| key))
+    }
+
     /// Estimates the cost in point reads.
     pub fn count_reads(&self, request: &ReadRequest) -> usize {
         let range_read_count =

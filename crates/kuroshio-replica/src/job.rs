@@ -1,11 +1,12 @@
 //! The blocking work that a replica hands to its host.
 
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_pipeline::{Applier, PipelineJobResult};
 use kuroshio_proto::{Flow, ReplyAddress, ShardReply};
-use kuroshio_storage::StorageError;
+use kuroshio_storage::{Prefetch, StorageError};
 
 use crate::entry_log::EntryPosition;
 use crate::membership::ReplicaId;
@@ -35,6 +36,7 @@ pub(crate) type Work = Box<dyn FnOnce() -> Result<Completion, StorageError> + Se
 pub struct Job {
     pub(crate) kind: JobKind,
     pub(crate) flow: Option<Flow>,
+    pub(crate) prefetch: Option<Arc<Prefetch>>,
     pub(crate) instance: u64,
     pub(crate) work: Work,
 }
@@ -48,6 +50,11 @@ impl Job {
     /// Returns the flow to which the host charges the job, or `None` if the job must not wait behind tenants.
     pub fn get_flow(&self) -> Option<Flow> {
         self.flow
+    }
+
+    /// Returns the lookups after which the job is short. The host may perform any part of them beforehand.
+    pub fn get_prefetch(&self) -> Option<Arc<Prefetch>> {
+        self.prefetch.clone()
     }
 
     /// Performs the work. The host passes the result to `Replica::handle_job_result`.

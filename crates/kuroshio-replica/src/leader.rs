@@ -259,7 +259,7 @@ impl Leader {
             self.job_count += 1;
             let job_number = self.job_count;
             self.running_jobs.insert(job_number, time_us);
-            context.outbox.start_flow_job(JobKind::Evaluate, job.get_flow(), move || {
+            context.outbox.start_flow_job(JobKind::Evaluate, job.get_flow(), job.get_prefetch(), move || {
                 Ok(Completion::Evaluated { term, job_number, result: job.perform_work() })
             });
         }

@@ -1,7 +1,9 @@
 //! The outputs that accumulate until the next `Replica::poll_outputs`.
 
+use std::sync::Arc;
+
 use kuroshio_proto::{Flow, MoveAssignment, NodeId, ReplyAddress, ShardReply, Unknown, UnknownReason};
-use kuroshio_storage::{LogRecord, StorageError};
+use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 
 use crate::job::{Completion, Job, JobKind};
 use crate::membership::{Address, ReplicaId};
@@ -110,18 +112,20 @@ impl Outbox {
         kind: JobKind,
         work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
     ) {
-        self.start_flow_job(kind, None, work);
+        self.start_flow_job(kind, None, None, work);
     }
 
     pub fn start_flow_job(
         &mut self,
         kind: JobKind,
         flow: Option<Flow>,
+        prefetch: Option<Arc<Prefetch>>,
         work: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
     ) {
         self.outputs.push(ReplicaOutput::RunJob(Job {
             kind,
             flow,
+            prefetch,
             instance: self.instance,
             work: Box::new(work),
         }));

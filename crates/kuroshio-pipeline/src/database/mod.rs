@@ -10,24 +10,25 @@ mod fetches;
 mod moves;
 mod queries;
 mod reads;
+mod tasks;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use kuroshio_proto::{DatabaseId, Key};
-use kuroshio_storage::{ReadError, ReadMode, StorageError};
+use kuroshio_storage::StorageError;
 
 use self::backlog::ProgressMeter;
 use self::batches::{EvaluatedBatch, UnresolvedBatch};
 use self::moves::MoveState;
 use self::reads::WaitingReads;
+use self::tasks::TaskState;
 use crate::DatabaseLoad;
 use crate::budget::release_bytes;
 use crate::context::{Context, PollKey};
 use crate::fetch::Fetch;
 use crate::format::descriptor::{Descriptor, Header};
-use crate::format::layout::StoreView;
 use crate::gate::Query;
-use crate::job::{PipelineJob, Task};
+use crate::job::Task;
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, MaintenanceScan};
 use crate::overlay::Overlay;
 use crate::recent_ids::RecentIds;
@@ -36,8 +37,6 @@ use crate::sequencer::{Input, Sequencer};
 
 /// The memory of an idle database without rows.
 const DATABASE_OVERHEAD_BYTES: usize = 4096;
-/// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
-const TURN_INLINE_TASK_COUNT: usize = 2;
 /// Under memory pressure, the time after its last use at which a slice of recent ids is dropped.
 const PRESSURE_SLICE_IDLE_US: u64 = 500_000;
 
@@ -80,11 +79,7 @@ pub(crate) struct Database {
     ready_queries: VecDeque<Query>,
     waiting_reads: WaitingReads,
     long_polls: BTreeMap<PollKey, Query>,
-    /// The jobs beyond `max_database_job_count`.
-    waiting_jobs: VecDeque<PipelineJob>,
-    running_job_count: usize,
-    /// The store reads that the current turn performed on the event loop.
-    inline_read_count: usize,
+    tasks: TaskState,
     /// Set from the start of a maintenance run until its batch is applied. Covers the batches that were not
     /// applied at the start.
     maintenance_floors: Option<Floors>,
@@ -129,9 +124,7 @@ impl Database {
             ready_queries: VecDeque::new(),
             waiting_reads: WaitingReads::default(),
             long_polls: BTreeMap::new(),
-            waiting_jobs: VecDeque::new(),
-            running_job_count: 0,
-            inline_read_count: 0,
+            tasks: TaskState::default(),
             maintenance_floors: None,
             has_expiry_backlog: false,
             written_deadline_count: 0,
@@ -147,7 +140,7 @@ impl Database {
 
     /// Performs the work that is possible now. Returns `true` if it stopped early to let other databases run.
     pub fn advance_stages(&mut self, context: &mut Context) -> Result<bool, StorageError> {
-        self.inline_read_count = 0;
+        self.tasks.start_turn();
         if self.load_state == LoadState::Unloaded {
             self.load_state = LoadState::Loading;
             self.dispatch_task(Task::LoadDescriptor(Descriptor::default()), Some(1), context)?;
@@ -157,6 +150,7 @@ impl Database {
         if is_served {
             self.deduplicate_arrivals(context)?;
             has_more_work = self.execute_queries(context)?;
+            self.start_read_group(context);
             self.start_due_maintenance(context)?;
             has_more_work |= self.evaluate_batches(context)?;
         }
@@ -189,14 +183,6 @@ impl Database {
             || self.committed.header.is_moving()
     }
 
-    pub fn handle_job_result(&mut self, task: Task, context: &mut Context) -> Result<(), StorageError> {
-        match self.waiting_jobs.pop_front() {
-            Some(job) => context.start_job(job),
-            None => self.running_job_count -= 1,
-        }
-        self.complete_task(task, false, context)
-    }
-
     /// Advances the CLOCK hand by one row. Returns `false` once the hand has passed the whole database.
     pub fn advance_clock(&mut self, context: &mut Context) -> bool {
         let has_more_rows = self.overlay.advance_clock();
@@ -213,7 +199,7 @@ impl Database {
             && !self.is_ready
             && self.overlay.is_empty()
             && self.in_flight_bytes == 0
-            && self.running_job_count == 0
+            && !self.tasks.has_jobs()
             && self.evaluated_batches.is_empty()
             && !self.has_queued_work();
         if is_unused {
@@ -226,37 +212,6 @@ impl Database {
     pub fn take_load(&mut self) -> Option<DatabaseLoad> {
         let is_loaded = self.load_state == LoadState::Loaded;
         is_loaded.then(|| self.committed.get_load(self.id, std::mem::take(&mut self.request_count)))
-    }
-
-    /// Completes `task` now if `read_count` is small and its data is cached, and otherwise starts a job.
-    fn dispatch_task(
-        &mut self,
-        mut task: Task,
-        read_count: Option<usize>,
-        context: &mut Context,
-    ) -> Result<(), StorageError> {
-        let max_read_count = context.config.job_read_count;
-        if let Some(read_count) = read_count.filter(|read_count| *read_count <= max_read_count)
-            && (read_count == 0 || self.inline_read_count < max_read_count * TURN_INLINE_TASK_COUNT)
-        {
-            self.inline_read_count += read_count;
-            let key_space = context.get_key_space(self.id);
-            let view =
-                StoreView { snapshot: &**context.get_snapshot(), key_space, mode: ReadMode::CachedOnly };
-            match task.execute_task(view) {
-                Ok(()) => return self.complete_task(task, true, context),
-                Err(ReadError::NotCached) => {}
-                Err(ReadError::Storage(error)) => return Err(error),
-            }
-        }
-        let job = context.build_job(self.id, task);
-        if self.running_job_count < context.config.max_database_job_count {
-            self.running_job_count += 1;
-            context.start_job(job);
-        } else {
-            self.waiting_jobs.push_back(job);
-        }
-        Ok(())
     }
 
     fn complete_task(
@@ -281,6 +236,9 @@ impl Database {
             Task::Fetch { batch_number, fetch } => self.complete_fetch(batch_number, fetch, context),
             Task::Read { query, read, output, .. } => {
                 self.complete_read(query, &read, output, is_inline, context)
+            }
+            Task::ReadGroup(tasks) => {
+                tasks.into_iter().try_for_each(|task| self.complete_task(task, is_inline, context))?
             }
             Task::ReadFeed { query, reply, .. }
             | Task::Lookup { query, reply, .. }

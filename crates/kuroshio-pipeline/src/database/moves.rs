@@ -331,7 +331,7 @@ impl Database {
             // The result of an earlier job must not reach the stages after the activation.
             (&MoveStep::BeginImport { source, source_generation }, _)
                 if header.can_begin_import(generation)
-                    && self.running_job_count == 0
+                    && !self.tasks.has_jobs()
                     && self.unresolved_batches.is_empty()
                     && self.evaluated_batches.is_empty() =>
             {

@@ -22,8 +22,6 @@ use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput};
 pub(super) struct WaitingReads {
     /// The reads that have not started. Most databases never need it.
     queued: Option<Box<FairQueue<(), Query>>>,
-    /// The attempts that are jobs.
-    running_count: usize,
     /// Each with the `batch_count` that must be applied first, in ascending order.
     unapplied: VecDeque<(u64, Query, ReadAttempt)>,
     interrupted: VecDeque<(Query, ReadAttempt)>,
@@ -60,7 +58,7 @@ impl WaitingReads {
 impl Database {
     /// Each job has a successor, so that no thread waits for the event loop to prepare one.
     fn has_read_capacity(&self, context: &Context) -> bool {
-        self.waiting_reads.running_count < 2 * context.config.max_database_job_count
+        self.tasks.read_job_count < 2 * context.config.max_database_job_count
     }
 
     /// Queues `query` if it is a read that is ready but cannot start now, and otherwise returns it.
@@ -144,7 +142,6 @@ impl Database {
             return Ok(());
         };
         read.attempt = attempt;
-        self.waiting_reads.running_count += 1;
         self.waiting_reads.resumed_count += usize::from(attempt.interruption_count > 0);
         self.charge_memory(read.get_range_memory_bytes(), context);
         let read_count = read.count_reads(&request);
@@ -161,7 +158,6 @@ impl Database {
         context: &mut Context,
     ) {
         let mut attempt = read.attempt;
-        self.waiting_reads.running_count -= 1;
         self.waiting_reads.resumed_count -= usize::from(attempt.interruption_count > 0);
         self.release_memory(read.get_range_memory_bytes(), context);
         // The result of a job, or of the store alone, may be older than a version that was written meanwhile.

@@ -488,6 +488,14 @@ impl Process {
             environment.coverage.record_path(RarePath::FollowerRead);
         }
         self.meter.record_work(Work::SystemCall, 1);
+        if let Some(prefetch) = job.get_prefetch() {
+            // The job must be right after any part of its lookups.
+            while prefetch.has_unstarted_lookup() && environment.random.random_bool(0.95) {
+                if prefetch.start_lookup() && environment.random.random_bool(0.5) {
+                    prefetch.resume_lookups();
+                }
+            }
+        }
         Some(SliceEnd::ReturnJobResult(handle, job.perform_work()))
     }
 

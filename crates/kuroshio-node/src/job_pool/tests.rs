@@ -1,0 +1,123 @@
+use std::sync::{Barrier, mpsc};
+
+use bytes::Bytes;
+use kuroshio_proto::DatabaseId;
+use kuroshio_storage::{
+    Direction, LiveScan, LookupStep, ReadError, ReadMode, ScanEnd, ScanVisitor, StoreSnapshot, Table,
+};
+
+use super::*;
+
+const READS: Flow = Flow { database: DatabaseId::FIRST_TENANT, class: RequestClass::Read };
+const COMMITS: Flow = Flow { class: RequestClass::Commit, ..READS };
+
+#[test]
+fn only_reads_with_recent_cpu_time_are_demoted() {
+    let pool = JobPool::new(1, SyncTotals::default).unwrap();
+    let mut state = pool.state.lock();
+    let start = state.period_start;
+    assert!(!state.is_demoted(READS));
+    [READS, COMMITS].into_iter().for_each(|flow| state.record_cpu_time(flow, MAX_PERIOD_CPU_TIME));
+    assert!(!state.is_demoted(COMMITS));
+    assert_eq!(
+        [0, 1, 2].map(|period_count| {
+            state.advance_period(start + period_count * PERIOD);
+            state.is_demoted(READS)
+        }),
+        [true, true, false]
+    );
+}
+
+#[test]
+fn job_passes_the_backlog_of_another_flow() {
+    let (pool, runtime) =
+        (JobPool::new(1, SyncTotals::default).unwrap(), Builder::new_current_thread().build().unwrap());
+    let _context = runtime.enter();
+    let occupy_thread = |_| {
+        let (sender, receiver) = mpsc::channel::<()>();
+        pool.submit_job(COMMITS, None, move || _ = receiver.recv());
+        sender
+    };
+    let mut blockers: Vec<_> = (0..NORMAL_THREAD_COUNT).map(occupy_thread).collect();
+    let (sender, receiver) = mpsc::channel();
+    for flow in [COMMITS; 100].into_iter().chain([READS]) {
+        let sender = sender.clone();
+        pool.submit_job(flow, None, move || sender.send(flow).unwrap());
+    }
+    drop((sender, blockers.pop()));
+    let flows: Vec<_> = receiver.iter().collect();
+    assert_eq!((flows.len(), flows[1]), (101, READS));
+}
+
+/// A store in which only the key `cached` needs no disk read. It reports each step, and the key `blocker` waits for the test.
+struct ObservedStore {
+    events: mpsc::Sender<String>,
+    blocker: Arc<Barrier>,
+}
+
+impl StoreSnapshot for ObservedStore {
+    fn advance_lookup(&self, key: &[u8], step: LookupStep) -> Result<Option<Bytes>, ReadError> {
+        if key == b"blocker" {
+            self.blocker.wait();
+            return Ok(None);
+        }
+        self.events.send(format!("{step:?} {}", key.escape_ascii())).unwrap();
+        if step == LookupStep::Start && key != b"cached" { Err(ReadError::NotCached) } else { Ok(None) }
+    }
+
+    fn get_value(&self, _: Table, _: &[u8], _: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        unreachable!("the jobs read nothing")
+    }
+
+    fn scan_range(
+        &self,
+        _: Table,
+        _: &[u8],
+        _: &[u8],
+        _: Direction,
+        _: ReadMode,
+        _: &mut ScanVisitor<'_>,
+    ) -> Result<(), ReadError> {
+        unreachable!("the jobs read nothing")
+    }
+
+    fn scan_live_rows(&self, _: LiveScan<'_>, _: &mut ScanVisitor<'_>) -> Result<ScanEnd, ReadError> {
+        unreachable!("the jobs read nothing")
+    }
+}
+
+/// Returns the events of one thread that finds a job of another database for each element of `jobs`.
+fn list_round_events(jobs: &[&[&'static str]]) -> Vec<String> {
+    let (pool, runtime) =
+        (JobPool::new(0, SyncTotals::default).unwrap(), Builder::new_current_thread().build().unwrap());
+    let _context = runtime.enter();
+    let ((events, receiver), blocker) = (mpsc::channel(), Arc::new(Barrier::new(2)));
+    for (index, keys) in [&["blocker"][..]].iter().chain(jobs).enumerate() {
+        let store = ObservedStore { events: events.clone(), blocker: blocker.clone() };
+        let prefetch = Prefetch::new(Arc::new(store), keys.iter().map(|&key| key.into()).collect());
+        let (events, name) = (events.clone(), keys[0]);
+        let flow = Flow { database: DatabaseId(index as u64), ..COMMITS };
+        pool.submit_job(flow, Some(prefetch), move || events.send(format!("Run {name}")).unwrap());
+    }
+    drop(events);
+    blocker.wait();
+    receiver.iter().skip(1).collect()
+}
+
+#[test]
+fn round_starts_the_reads_of_all_databases_and_a_cached_job_does_not_wait_for_them() {
+    assert_eq!(
+        list_round_events(&[&["a"], &["cached"], &["b"]]).join(", "),
+        "Start a, Start cached, Run cached, Start b, Resume a, Resume b, Run a, Run b"
+    );
+}
+
+#[test]
+fn large_job_obeys_the_window_and_lets_another_database_pass() {
+    let events = list_round_events(&[&["large"; 100], &["small"]]);
+    let max_read_count = ReadWindow::default().get_free_read_count();
+    assert_eq!(events.iter().position(|event| event == "Resume large"), Some(max_read_count));
+    let runs: Vec<_> = events.iter().filter(|event| event.starts_with("Run")).collect();
+    assert_eq!(runs, ["Run small", "Run large"]);
+    assert_eq!(events.len(), 2 * 101 + 2);
+}

@@ -1,0 +1,133 @@
+//! Decides where the tasks of a database run: on the event loop if they are small and cached, and otherwise in a job.
+
+use std::collections::VecDeque;
+
+use kuroshio_storage::{ReadError, ReadMode, StorageError};
+
+use super::Database;
+use crate::context::Context;
+use crate::format::layout::StoreView;
+use crate::job::{PipelineJob, Task};
+
+/// The inline store reads of one turn, in units of `job_read_count`. Further reads become jobs.
+const TURN_INLINE_TASK_COUNT: usize = 2;
+/// After this many consecutive tasks whose rows were not cached, only one in this many is tried on the event loop.
+const COLD_TASK_COUNT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct TaskState {
+    /// The jobs beyond `max_database_job_count`.
+    waiting_jobs: VecDeque<PipelineJob>,
+    running_job_count: usize,
+    /// The waiting and running jobs that are reads.
+    pub read_job_count: usize,
+    /// The reads of the current turn that will share a job, and their store reads.
+    read_group: Vec<Task>,
+    group_read_count: usize,
+    /// The store reads that the current turn performed on the event loop.
+    inline_read_count: usize,
+    /// The tasks that needed stored rows since one found them all cached.
+    cold_task_count: usize,
+}
+
+impl TaskState {
+    pub fn start_turn(&mut self) {
+        self.inline_read_count = 0;
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        self.running_job_count > 0
+    }
+}
+
+fn is_read(task: &Task) -> bool {
+    matches!(task, Task::Read { .. } | Task::ReadGroup(_))
+}
+
+impl Database {
+    /// Completes `task` now if `read_count` is small and its data is cached, and otherwise passes it to a job.
+    pub(super) fn dispatch_task(
+        &mut self,
+        mut task: Task,
+        read_count: Option<usize>,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let max_read_count = context.config.job_read_count;
+        if let Some(read_count) = read_count.filter(|read_count| *read_count <= max_read_count) {
+            if self.try_execute_inline(&mut task, read_count, context)? {
+                return self.complete_task(task, true, context);
+            }
+            if matches!(&task, Task::Read { request, .. } if request.ranges.is_empty()) {
+                self.tasks.read_group.push(task);
+                self.tasks.group_read_count += read_count.max(1);
+                if self.tasks.group_read_count >= max_read_count {
+                    self.start_read_group(context);
+                }
+                return Ok(());
+            }
+        }
+        self.start_job(task, context);
+        Ok(())
+    }
+
+    /// Returns whether `task` has its result.
+    fn try_execute_inline(
+        &mut self,
+        task: &mut Task,
+        read_count: usize,
+        context: &mut Context,
+    ) -> Result<bool, StorageError> {
+        let state = &mut self.tasks;
+        if read_count > 0 && state.inline_read_count >= context.config.job_read_count * TURN_INLINE_TASK_COUNT
+        {
+            return Ok(false);
+        }
+        let needs_rows = read_count > 0 && matches!(task, Task::Fetch { .. } | Task::Read { .. });
+        if needs_rows {
+            state.cold_task_count += 1;
+            if state.cold_task_count > COLD_TASK_COUNT
+                && !state.cold_task_count.is_multiple_of(COLD_TASK_COUNT)
+            {
+                return Ok(false);
+            }
+        }
+        state.inline_read_count += read_count;
+        let key_space = context.get_key_space(self.id);
+        let view = StoreView { snapshot: &**context.get_snapshot(), key_space, mode: ReadMode::CachedOnly };
+        match task.execute_task(view) {
+            Ok(()) if needs_rows => state.cold_task_count = 0,
+            Ok(()) => {}
+            Err(ReadError::NotCached) => return Ok(false),
+            Err(ReadError::Storage(error)) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    /// Must follow the reads of a turn, because they were captured for its snapshot.
+    pub(super) fn start_read_group(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.tasks.group_read_count) > 0 {
+            let tasks = std::mem::take(&mut self.tasks.read_group);
+            self.start_job(Task::ReadGroup(tasks), context);
+        }
+    }
+
+    fn start_job(&mut self, task: Task, context: &mut Context) {
+        self.tasks.read_job_count += usize::from(is_read(&task));
+        let job = context.build_job(self.id, task);
+        if self.tasks.running_job_count < context.config.max_database_job_count {
+            self.tasks.running_job_count += 1;
+            context.start_job(job);
+        } else {
+            self.tasks.waiting_jobs.push_back(job);
+        }
+    }
+
+    pub fn handle_job_result(&mut self, task: Task, context: &mut Context) -> Result<(), StorageError> {
+        self.tasks.read_job_count -= usize::from(is_read(&task));
+        match self.tasks.waiting_jobs.pop_front() {
+            Some(job) => context.start_job(job),
+            None => self.tasks.running_job_count -= 1,
+        }
+        self.complete_task(task, false, context)
+    }
+}
