@@ -78,25 +78,23 @@ impl dyn ClusterClient {
         operation: &Operation,
         timeout: Duration,
     ) -> OperationResult {
-        self.call_with_credits(route.into(), operation, timeout).await.0
+        decode_result(&self.fetch_delivery(route.into(), operation, timeout).await.result)
     }
 
-    /// Like [`Self::call_operation`], and also returns the [`Delivery::credit_count`].
-    pub async fn call_with_credits(
+    /// Like [`Self::call_operation`], and leaves the result encoded.
+    pub async fn fetch_delivery(
         &self,
         route: FencedRoute,
         operation: &Operation,
         timeout: Duration,
-    ) -> (OperationResult, Option<u8>) {
+    ) -> Delivery {
         let (sender, receiver) = oneshot::channel();
         let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
         self.submit_requests(vec![submission], timeout, Arc::new(OneshotSink(Mutex::new(Some(sender)))));
-        match receiver.await {
-            Ok(delivery) => (decode_result(&delivery.result), delivery.credit_count),
-            Err(_) => {
-                (Err(Unknown::new(UnknownReason::Unavailable, "the node is shutting down").into()), None)
-            }
-        }
+        receiver.await.unwrap_or_else(|_| {
+            let error = Unknown::new(UnknownReason::Unavailable, "the node is shutting down");
+            Delivery::new(0, codec::encode::<OperationResult>(&Err(error.into())))
+        })
     }
 }
 

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use kuroshio_grpc::{RequestBatch, convert_to_status, decode_stream_request, v1};
 use kuroshio_proto::Unknown;
 use tonic::{Status, Streaming};
 
+use super::reply_body::encode_message;
 use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
-use crate::service::{Reservation, Service, Session};
+use crate::service::{Service, Session, convert_result};
 
 /// An encoded [`v1::StreamRequest`].
 impl EncodedCall for Bytes {
@@ -31,8 +32,9 @@ pub fn open_exchange(
     service: Arc<Service>,
     session: Session,
     batches: Streaming<RequestBatch>,
-) -> impl Stream<Item = Result<(v1::ReplyBatch, Reservation), Status>> {
-    Exchange::new(service, session, batches.map_ok(convert_requests).boxed()).map_ok(convert_replies)
+) -> impl Stream<Item = Result<Bytes, Status>> {
+    Exchange::new(service, session, batches.map_ok(convert_requests).boxed())
+        .and_then(|batch| convert_result(batch.get_conversion_bytes(), || encode_replies(batch)).map(Ok))
 }
 
 fn convert_requests(RequestBatch { requests, timeout_ms }: RequestBatch) -> CallBatch<Bytes> {
@@ -42,12 +44,15 @@ fn convert_requests(RequestBatch { requests, timeout_ms }: RequestBatch) -> Call
     }
 }
 
-fn convert_replies(batch: ReplyBatch) -> (v1::ReplyBatch, Reservation) {
+fn encode_replies(batch: ReplyBatch) -> Bytes {
     let convert_reply = |reply: Reply| v1::StreamReply {
         preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
         credit_count: reply.credit_count.map(u32::from),
         ..v1::StreamReply::new(reply.client_tag, reply.result)
     };
     let replies = batch.replies.into_iter().map(convert_reply).collect();
-    (v1::ReplyBatch { replies, gateway_id: batch.local_gateway.map(|node| node.0) }, batch.reservation)
+    encode_message(
+        &v1::ReplyBatch { replies, gateway_id: batch.local_gateway.map(|node| node.0) },
+        batch.reservation,
+    )
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::State;
 use axum::middleware::{Next, from_fn_with_state};
+use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use kuroshio_catalog::Access;
 use kuroshio_grpc::{
@@ -21,8 +22,10 @@ use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::exchange::open_exchange;
-use self::reply_body::{EmptyStream, install_reply_body, reply_with_message, reply_with_stream};
-use crate::service::{FeedPage, Reservation, Service, Session, get_required_access};
+use self::reply_body::{
+    EmptyStream, encode_message, install_reply_body, reply_with_message, reply_with_stream,
+};
+use crate::service::{FeedPage, Service, Session, convert_result, get_required_access};
 
 /// The only call with a stream of requests, which it admits in batches.
 const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
@@ -62,9 +65,12 @@ fn split_request<M>(request: Request<M>) -> (Session, M) {
     (extensions.remove().expect("admit_call precedes every call"), message)
 }
 
-fn convert_page(page: FeedPage) -> (v1::ChangesResponse, Reservation) {
-    let (response, reservation) = page.into_response();
-    (response.into(), reservation)
+async fn encode_page(page: FeedPage) -> Bytes {
+    convert_result(page.reservation.get_size_bytes(), || {
+        let (response, reservation) = page.into_response();
+        encode_message(&v1::ChangesResponse::from(response), reservation)
+    })
+    .await
 }
 
 struct GrpcApi(Arc<Service>);
@@ -117,7 +123,10 @@ impl Kuroshio for GrpcApi {
             let database = self.0.resolve_database(&session, &name, Access::Read).await?;
             let mut reservation = self.0.create_reservation(&session);
             let response = self.0.read_entries(&database, read, &mut reservation).await?;
-            Ok(reply_with_message(&response.into(), reservation))
+            let message = convert_result(reservation.get_size_bytes(), || {
+                encode_message(&v1::ReadResponse::from(response), reservation)
+            });
+            Ok(reply_with_message(message.await))
         });
         response.await.map(Response::into_inner)
     }
@@ -125,8 +134,8 @@ impl Kuroshio for GrpcApi {
     async fn get_changes(&self, request: Request<v1::ChangesRequest>) -> CallResult<v1::ChangesResponse> {
         let response = self.handle_call(request, |session, message| async move {
             let (name, changes) = message.parse_request()?;
-            let (page, reservation) = convert_page(self.0.poll_changes(session, &name, changes).await?);
-            Ok(reply_with_message(&page, reservation))
+            let page = self.0.poll_changes(session, &name, changes).await?;
+            Ok(reply_with_message(encode_page(page).await))
         });
         response.await.map(Response::into_inner)
     }
@@ -140,10 +149,10 @@ impl Kuroshio for GrpcApi {
             let (first_page, subscription) =
                 self.0.open_subscription(session, &name, changes.after, changes.prefix).await?;
             let later_pages = stream::try_unfold(subscription, |mut subscription| async move {
-                let page = subscription.receive_page().await.transpose().map_err(convert_to_status)?;
-                Ok(page.map(|page| (convert_page(page), subscription)))
+                let Some(page) = subscription.receive_page().await else { return Ok(None) };
+                Ok(Some((encode_page(page.map_err(convert_to_status)?).await, subscription)))
             });
-            Ok(reply_with_stream(stream::iter([Ok(convert_page(first_page))]).chain(later_pages)))
+            Ok(reply_with_stream(stream::iter([Ok(encode_page(first_page).await)]).chain(later_pages)))
         });
         response.await.map(Response::into_inner)
     }

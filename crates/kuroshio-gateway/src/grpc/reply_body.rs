@@ -27,18 +27,16 @@ pub type EmptyStream<M> = stream::Empty<Result<M, Status>>;
 #[derive(Clone)]
 struct ReplyBody(Arc<Mutex<Body>>);
 
-/// Answers a unary call with `message`.
-pub fn reply_with_message<M: Message + Default>(message: &M, reservation: Reservation) -> Response<M> {
-    build_response(M::default(), stream::iter([Ok(encode_message(message, reservation))]))
+/// Answers a unary call with `message`, an `M` from [`encode_message`].
+pub fn reply_with_message<M: Default>(message: Bytes) -> Response<M> {
+    build_response(M::default(), stream::iter([Ok(message)]))
 }
 
-/// Answers a streaming call with `messages`, which an error ends.
-pub fn reply_with_stream<M: Message>(
-    messages: impl Stream<Item = Result<(M, Reservation), Status>> + Send + 'static,
+/// Answers a streaming call with `messages`, which an error ends. Each is an `M` from [`encode_message`].
+pub fn reply_with_stream<M>(
+    messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
 ) -> Response<EmptyStream<M>> {
-    let buffers =
-        messages.map(|item| item.map(|(message, reservation)| encode_message(&message, reservation)));
-    build_response(stream::empty(), buffers)
+    build_response(stream::empty(), messages)
 }
 
 /// Replaces the placeholder in the `response` of the generated server, if it has one.
@@ -71,7 +69,8 @@ fn build_response<T>(
     response
 }
 
-fn encode_message(message: &impl Message, reservation: Reservation) -> Bytes {
+/// Returns `message` with its prefix, in a buffer that holds `reservation`.
+pub fn encode_message(message: &impl Message, reservation: Reservation) -> Bytes {
     let message_bytes = message.encoded_len();
     let mut buffer = Vec::with_capacity(MESSAGE_PREFIX_BYTES + message_bytes);
     buffer.put_u8(0);

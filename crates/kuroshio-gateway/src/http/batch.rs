@@ -23,8 +23,8 @@ use super::data::{OutcomeRequest, require_request_id};
 use super::extract::parse_body;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::UNBUFFERED_HEADER;
-use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply};
-use crate::service::{Reservation, Service, Session};
+use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
+use crate::service::{Reservation, Service, Session, convert_result};
 
 const MAX_CALL_COUNT: usize = 1024;
 /// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.
@@ -36,7 +36,7 @@ const LINE_FIELDS: &[&str] = &["database", "commit", "cancel", "lookup", "read"]
 
 pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
     // An invalid batch says nothing about its bundles, which may have committed through another request.
-    let ((calls, mut writer), mut reservation) =
+    let ((calls, writer), mut reservation) =
         parse_body(&service, &session, body, parse_batch).await.map_err(HttpError::into_unknown)?;
     // The exchange reserves each call until it is answered, so a slow call holds no memory of the others.
     reservation.resize_to(writer.get_size_bytes())?;
@@ -47,25 +47,26 @@ pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, bo
     );
     // The head waits for the first replies or the first heartbeat, so that they share a packet.
     let first_batch = exchange.next().await.expect("the exchange answers each call, and there is one")?;
-    let first_chunk = match first_batch.replies.is_empty() {
-        true => Bytes::from_static(b"\n"),
-        false => writer.format_replies(first_batch.replies, first_batch.reservation),
+    let local_gateway = first_batch.local_gateway;
+    let (first_chunk, writer) = match first_batch.replies.is_empty() {
+        true => (Bytes::from_static(b"\n"), writer),
+        false => writer.format_batch(first_batch).await,
     };
     // Later heartbeats are omitted: a client can have thousands of batches that wait for an unreachable shard.
-    let later_chunks = exchange
-        .scan(false, move |is_refused, batch| {
-            ready((!*is_refused).then(|| match batch {
-                Ok(batch) => writer.format_replies(batch.replies, batch.reservation),
-                Err(refusal) => {
-                    *is_refused = true;
-                    writer.format_replies(writer.refuse_unanswered(&refusal), reservation.split_off(0))
-                }
-            }))
+    let later_chunks = stream::unfold(Some((exchange, writer, reservation)), async |state| {
+        let (mut exchange, mut writer, reservation) = state?;
+        Some(match exchange.next().await? {
+            Ok(batch) => {
+                let (chunk, writer) = writer.format_batch(batch).await;
+                (chunk, Some((exchange, writer, reservation)))
+            }
+            Err(refusal) => (writer.format_replies(writer.refuse_unanswered(&refusal), reservation), None),
         })
-        .filter(|chunk| ready(!chunk.is_empty()));
+    })
+    .filter(|chunk| ready(!chunk.is_empty()));
     let body = Body::from_stream(stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>));
     let mut response = ([(CONTENT_TYPE, "application/x-ndjson"), UNBUFFERED_HEADER], body).into_response();
-    add_node_header(&mut response, GATEWAY_HEADER, first_batch.local_gateway);
+    add_node_header(&mut response, GATEWAY_HEADER, local_gateway);
     Ok(response)
 }
 
@@ -164,6 +165,13 @@ impl ReplyWriter {
     fn refuse_unanswered(&self, refusal: &Unknown) -> Vec<Reply> {
         let unanswered_calls = (0..).zip(&self.unanswered_ranges).filter(|(_, ranges)| ranges.is_some());
         unanswered_calls.map(|(index, _)| Reply::new_refusal(index, refusal.clone())).collect()
+    }
+
+    async fn format_batch(mut self, batch: ReplyBatch) -> (Bytes, Self) {
+        convert_result(batch.get_conversion_bytes(), move || {
+            (self.format_replies(batch.replies, batch.reservation), self)
+        })
+        .await
     }
 
     /// Returns one line per reply, in a buffer that holds `reservation`.

@@ -24,7 +24,7 @@ use serde::Deserialize;
 use super::extract::{PathParameters, QueryParameters};
 use super::reply::{HttpResult, reply_within_budget};
 use crate::UNBUFFERED_HEADER;
-use crate::service::{FeedPage, Service, Session, Subscription};
+use crate::service::{FeedPage, Service, Session, Subscription, convert_result};
 
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
@@ -57,7 +57,7 @@ pub async fn get_changes(
         let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
         let is_position_in_url = after.is_some() && last_event_id.is_none();
         let first_chunk = if is_position_in_url || !first_page.events.is_empty() {
-            format_page(first_page)
+            format_page(first_page).await
         } else {
             // Some clients ignore the `id` of a message without data.
             format!("event: position\nid: {0}\ndata: {0}\n\n", first_page.next_after).into()
@@ -71,6 +71,10 @@ pub async fn get_changes(
         request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);
     }
     let page = service.poll_changes(session, &name, request).await?;
+    convert_result(page.reservation.get_size_bytes(), || reply_with_page(page)).await
+}
+
+fn reply_with_page(page: FeedPage) -> HttpResult {
     let mut json_text = Vec::new();
     write_object(&mut json_text, |object| {
         write_array(object.begin_field("events"), &page.events, |event, output| {
@@ -100,14 +104,18 @@ fn stream_events(first_chunk: Bytes, subscription: Subscription) -> Body {
     let later_chunks = stream::unfold(Some(subscription), |subscription| async {
         let mut subscription = subscription?;
         Some(match subscription.receive_page().await? {
-            Ok(page) => (format_page(page), Some(subscription)),
+            Ok(page) => (format_page(page).await, Some(subscription)),
             Err(error) => (format_error(error), None),
         })
     });
     Body::from_stream(stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>))
 }
 
-fn format_page(page: FeedPage) -> Bytes {
+async fn format_page(page: FeedPage) -> Bytes {
+    convert_result(page.reservation.get_size_bytes(), || format_events(page)).await
+}
+
+fn format_events(page: FeedPage) -> Bytes {
     if page.events.is_empty() {
         return format!(": after {}\n\n", page.next_after).into();
     }

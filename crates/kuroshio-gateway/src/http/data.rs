@@ -14,7 +14,7 @@ use super::reply::{
     GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_json,
     reply_within_budget,
 };
-use crate::service::{Service, Session};
+use crate::service::{Service, Session, convert_result};
 
 /// Names this gateway and the preferred one for `route` in the headers of `response`.
 fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Response) -> Response {
@@ -83,6 +83,8 @@ pub async fn read_entries(
     let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
     let ranges = request.ranges.clone();
     let response = service.read_entries(&database, request, &mut reservation).await?;
-    let json_text = format_json(&ReadReply { ranges: &ranges, response: &response });
-    Ok(add_gateway_hint(&service, database.route, reply_within_budget(json_text, reservation)?))
+    let reply = convert_result(reservation.get_size_bytes(), move || {
+        reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
+    });
+    Ok(add_gateway_hint(&service, database.route, reply.await?))
 }

@@ -8,11 +8,11 @@ use denokv_proto::datapath::{
     ReadRange, ReadRangeOutput, SnapshotRead, SnapshotReadOutput, SnapshotReadStatus,
 };
 use kuroshio_catalog::Access;
-use kuroshio_proto::{Consistency, InvalidRequest, Key, KeyRange, RangeRead, ReadRequest};
+use kuroshio_proto::{Consistency, InvalidRequest, Key, KeyRange, RangeRead, ReadRequest, ReadResponse};
 use prost::Message;
 
 use super::{AdmittedRequest, KvError, admit_request, encode_entry, reply_with_protobuf};
-use crate::service::Service;
+use crate::service::{Service, convert_result};
 
 /// The sum of the limits of a read's ranges, which bounds its unpaged result.
 const MAX_ENTRY_COUNT: i64 = 1000;
@@ -38,6 +38,13 @@ pub(super) async fn read_snapshot(
     }
 
     let response = service.read_entries(&database, request, &mut reservation).await?;
+    let body = convert_result(reservation.get_size_bytes(), move || {
+        reservation.hold_buffer(encode_response(response, is_point_read, consistency))
+    });
+    Ok(reply_with_protobuf(body.await))
+}
+
+fn encode_response(response: ReadResponse, is_point_read: Vec<bool>, consistency: Consistency) -> Vec<u8> {
     let (mut point_results, mut range_results) = (response.entries.into_iter(), response.ranges.into_iter());
     let take_result = |is_point| ReadRangeOutput {
         values: if is_point {
@@ -52,7 +59,7 @@ pub(super) async fn read_snapshot(
         read_is_strongly_consistent: consistency == Consistency::Strong,
         status: SnapshotReadStatus::SrSuccess.into(),
     };
-    Ok(reply_with_protobuf(reservation.hold_buffer(output.encode_to_vec())))
+    output.encode_to_vec()
 }
 
 /// Recognizes Deno's `get`, which a point lookup serves without an iterator.

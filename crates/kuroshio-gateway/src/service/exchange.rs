@@ -85,6 +85,23 @@ pub struct ReplyBatch {
     pub reservation: Reservation,
 }
 
+impl ReplyBatch {
+    /// Returns the `size_bytes` for [`convert_result`](super::convert_result). It is 0 unless one reply has many
+    /// entries, because a change of threads delays all later replies of the stream.
+    pub fn get_conversion_bytes(&self) -> usize {
+        const MIN_ENTRY_COUNT: usize = 1000;
+        let count_entries = |reply: &Reply| match &reply.result {
+            Ok(Response::Read(read)) => {
+                read.entries.len() + read.ranges.iter().map(|range| range.entries.len()).sum::<usize>()
+            }
+            Ok(Response::Changes(page)) => page.events.iter().map(|event| event.changes.len().max(1)).sum(),
+            _ => 0,
+        };
+        let has_large_reply = self.replies.iter().any(|reply| count_entries(reply) >= MIN_ENTRY_COUNT);
+        if has_large_reply { self.reservation.get_size_bytes() } else { 0 }
+    }
+}
+
 /// The way in which an authorized request gets its result.
 enum Dispatch {
     Routed(ShardRequest),

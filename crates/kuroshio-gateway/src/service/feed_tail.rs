@@ -61,7 +61,7 @@ impl SharedEvent {
 }
 
 /// The events with the sequence numbers `start_after + 1 ..= get_last_sequence()`.
-pub struct Window {
+pub struct EventWindow {
     /// The confirmed revision of the database before the first poll, or `None` if the catalog had no such database.
     revision: Option<u64>,
     start_after: u64,
@@ -73,7 +73,7 @@ pub struct Window {
     pub has_failed: bool,
 }
 
-impl Window {
+impl EventWindow {
     pub fn get_last_sequence(&self) -> u64 {
         self.start_after + self.events.len() as u64
     }
@@ -115,7 +115,7 @@ impl Window {
 
 /// The running tails, by database name.
 pub struct FeedTails {
-    windows: Mutex<HashMap<Arc<str>, watch::Sender<Window>>>,
+    windows: Mutex<HashMap<Arc<str>, watch::Sender<EventWindow>>>,
     budget: Arc<ByteBudget>,
 }
 
@@ -135,7 +135,7 @@ impl Service {
         &self,
         session: &Session,
         name: &str,
-        tail: &watch::Receiver<Window>,
+        tail: &watch::Receiver<EventWindow>,
     ) -> bool {
         let database =
             self.catalog.get_cached_database(name).map(|record| session.authorize_database(&record));
@@ -150,23 +150,23 @@ impl Service {
     }
 
     /// Returns the tail of the database `name` if it has one.
-    pub(super) fn find_tail(&self, name: &str) -> Option<watch::Receiver<Window>> {
+    pub(super) fn find_tail(&self, name: &str) -> Option<watch::Receiver<EventWindow>> {
         self.feed_tails.windows.lock().get(name).map(watch::Sender::subscribe)
     }
 
     /// Returns the tail of the database `name`, and starts one if it has none. The shard has just reported that
     /// no event follows `after`.
-    pub(super) fn join_tail(self: &Arc<Self>, name: &Arc<str>, after: u64) -> watch::Receiver<Window> {
+    pub(super) fn join_tail(self: &Arc<Self>, name: &Arc<str>, after: u64) -> watch::Receiver<EventWindow> {
         let revision = self.get_cached_revision(name);
         let mut tails = self.feed_tails.windows.lock();
         // A tail that a subscriber started beyond the end of the feed is useless to others, and is replaced.
-        let is_premature = |window: &Window| window.events.is_empty() && window.start_after > after;
-        let is_usable = |window: &Window| window.revision >= revision && !is_premature(window);
+        let is_premature = |window: &EventWindow| window.events.is_empty() && window.start_after > after;
+        let is_usable = |window: &EventWindow| window.revision >= revision && !is_premature(window);
         if let Some(tail) = tails.get(name).filter(|tail| is_usable(&tail.borrow())) {
             return tail.subscribe();
         }
         let reservation = self.feed_tails.budget.create_reservation(None);
-        let window = Window {
+        let window = EventWindow {
             revision,
             start_after: after,
             events: VecDeque::new(),
@@ -180,7 +180,7 @@ impl Service {
         receiver
     }
 
-    async fn run_tail(self: Arc<Self>, name: Arc<str>, window: watch::Sender<Window>) {
+    async fn run_tail(self: Arc<Self>, name: Arc<str>, window: watch::Sender<EventWindow>) {
         let (mut wait_ms, mut next_poll_time) = (POLL_WAIT_MS, None);
         loop {
             if let Some(time) = next_poll_time {

@@ -7,6 +7,7 @@
 
 mod admin;
 mod body;
+mod conversion;
 pub(crate) mod exchange;
 mod feed_tail;
 pub mod query;
@@ -28,6 +29,7 @@ use kuroshio_proto::{
 use kuroshio_routing::ClusterClient;
 use tokio_util::sync::CancellationToken;
 
+pub use self::conversion::convert_result;
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;
 use self::query::WaitQueues;

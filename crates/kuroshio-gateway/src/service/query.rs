@@ -15,10 +15,11 @@ use kuroshio_proto::{
     ChangesRequest, ChangesResponse, FencedRoute, Operation, OperationResult, ReadRequest, ReadResponse,
     RequestError, Response, Unknown, codec,
 };
+use kuroshio_routing::{Delivery, decode_result};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Service, describe_unexpected_response};
+use super::{Service, convert_result, describe_unexpected_response};
 
 /// The number of entries from which a read is probably large.
 const LARGE_READ_ENTRY_COUNT: usize = 128;
@@ -120,10 +121,10 @@ impl Service {
     }
 
     async fn send_attempt(&self, attempts: &mut QueryAttempts, operation: &Operation) -> OperationResult {
-        let (result, credit_count) =
-            self.cluster.call_with_credits(attempts.route, operation, attempts.timeout).await;
+        let Delivery { result, credit_count, .. } =
+            self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout).await;
         attempts.credit_count = credit_count;
-        result
+        convert_result(result.len(), move || decode_result(&result)).await
     }
 
     /// Performs a validated query. Afterwards `reservation` has the size of the result.

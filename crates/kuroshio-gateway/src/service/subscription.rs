@@ -13,7 +13,7 @@ use kuroshio_proto::{ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::feed_tail::{STREAM_PAGE_EVENT_COUNT, SharedEvent, Window};
+use super::feed_tail::{EventWindow, STREAM_PAGE_EVENT_COUNT, SharedEvent};
 use super::stream_pages::{StreamPager, compute_max_page_bytes, take_page_events};
 use super::{Reservation, Service, Session};
 
@@ -65,7 +65,7 @@ pub struct Subscription {
     limit: u32,
     /// Applied by the gateway, because only the size of an unfiltered page shows whether it is the last.
     key_range: Option<KeyRange>,
-    tail: Option<watch::Receiver<Window>>,
+    tail: Option<watch::Receiver<EventWindow>>,
     /// `None` for a long poll, whose page counts as the result of a request.
     pager: Option<StreamPager>,
 }
@@ -214,9 +214,9 @@ impl Subscription {
                 }
             }
         };
-        let has_news = |window: &Window| window.has_failed || window.get_last_sequence() > after;
+        let is_ready = |window: &EventWindow| window.has_failed || window.get_last_sequence() > after;
         // After a timeout, the window yields an empty page.
-        drop(timeout_at(deadline, tail.wait_for(has_news)).await);
+        drop(timeout_at(deadline, tail.wait_for(is_ready)).await);
         let page = self.copy_page(&tail.borrow());
         let page = page.filter(|_| self.service.is_tail_usable(&self.session, &self.name, &tail));
         self.tail = Some(tail);
@@ -255,7 +255,7 @@ impl Subscription {
             .await
     }
 
-    fn copy_page(&self, window: &Window) -> Option<FeedPage> {
+    fn copy_page(&self, window: &EventWindow) -> Option<FeedPage> {
         let events = window.get_events_after(self.after)?.take(self.limit as usize);
         let empty_page = self.build_empty_page();
         let max_page_bytes =
