@@ -96,12 +96,14 @@ impl Record {
 pub struct History {
     /// Indexed by [`DatabaseIndex`].
     pub databases: Vec<Vec<Record>>,
+    /// The earlier records of [`Self::push_record`]. They enter `databases` of the history that merges this one.
+    full_chunks: Vec<(DatabaseIndex, Vec<Record>)>,
 }
 
 impl History {
     /// Creates an empty history for the databases of `plan`.
     pub fn new(plan: &Plan) -> Self {
-        Self { databases: vec![Vec::new(); plan.list_databases().len()] }
+        Self { databases: vec![Vec::new(); plan.list_databases().len()], full_chunks: Vec::new() }
     }
 
     /// Returns the records of `database`.
@@ -109,10 +111,24 @@ impl History {
         &mut self.databases[database as usize]
     }
 
+    /// Adds `record` in bounded time. Doubling a long list would delay a generator's arrivals by tens of milliseconds.
+    pub fn push_record(&mut self, database: DatabaseIndex, record: Record) {
+        const CHUNK_RECORD_COUNT: usize = 1 << 10;
+        let records = &mut self.databases[database as usize];
+        if records.len() >= CHUNK_RECORD_COUNT {
+            self.full_chunks
+                .push((database, std::mem::replace(records, Vec::with_capacity(CHUNK_RECORD_COUNT))));
+        }
+        records.push(record);
+    }
+
     /// Moves the records of `other` into this history.
     pub fn merge_from(&mut self, other: Self) {
         /// Memory is released in steps of this many records, so that a merge needs no second copy.
         const STEP_RECORD_COUNT: usize = 1 << 20;
+        for (database, chunk) in other.full_chunks {
+            self.get_records_mut(database).extend(chunk);
+        }
         for (records, mut other_records) in self.databases.iter_mut().zip(other.databases) {
             if records.len() < other_records.len() {
                 std::mem::swap(records, &mut other_records);

@@ -192,7 +192,7 @@ impl<'a> Execution<'a> {
         if record.kind == RecordKind::Committed {
             observations.statistics.record_commit(self.sample.tenant, now - self.generator.start);
         }
-        observations.history.get_records_mut(self.target.database).push(record);
+        observations.history.push_record(self.target.database, record);
         self.ready_time = now;
     }
 
