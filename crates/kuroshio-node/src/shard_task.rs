@@ -1,19 +1,16 @@
 //! The task that runs the turns of one shard's loop, on a thread of its own while it is busy.
-//!
-//! That thread is the serial section of the shard's databases. It leaves the encoding of appends, the routing of results and
-//! the start of jobs to a task on the event loops, so a turn copies no entry and wakes at most that task and the log.
+
+mod output_task;
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kuroshio_core::{ShardHandle, ShardInput, ShardLoop};
-use kuroshio_proto::ShardReply;
-use kuroshio_replica::{MessagePriority, ReplicaOutput};
+use kuroshio_core::{ShardInput, ShardLoop};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use self::output_task::{OutputSender, spawn_output_task};
 use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
 use crate::tick::record_requests;
@@ -21,10 +18,7 @@ use crate::tick::record_requests;
 /// Runs `shard_loop` until its replica is removed.
 pub(crate) async fn run_shard_task(node: Arc<Node>, mut shard_loop: ShardLoop) {
     while run_turns(&node, &mut shard_loop, None).await.is_continue() {
-        // The replica bounds its unacknowledged appends, and the routers their pending requests.
-        let (sender, receiver) = unbounded_channel();
-        let output_task =
-            tokio::spawn(run_output_task(node.clone(), shard_loop.get_handle().clone(), receiver));
+        let (sender, output_task) = spawn_output_task(node.clone(), shard_loop.get_handle().clone());
         let node = node.clone();
         let run_dedicated =
             move || (Handle::current().block_on(run_turns(&node, &mut shard_loop, Some(sender))), shard_loop);
@@ -43,7 +37,7 @@ pub(crate) async fn run_shard_task(node: Arc<Node>, mut shard_loop: ShardLoop) {
 async fn run_turns(
     node: &Arc<Node>,
     shard_loop: &mut ShardLoop,
-    output_sender: Option<UnboundedSender<Vec<ReplicaOutput>>>,
+    output_sender: Option<OutputSender>,
 ) -> ControlFlow<()> {
     let mode = if output_sender.is_some() { ThreadMode::Dedicated } else { ThreadMode::Shared };
     let handle = shard_loop.get_handle().clone();
@@ -63,13 +57,11 @@ async fn run_turns(
             node.stop_on_storage_error(&error);
         }
         if let Some(sender) = &output_sender {
-            let offloaded_outputs: Vec<_> =
-                replica_outputs.extract_if(.., |output| is_offloaded(output)).collect();
-            if !offloaded_outputs.is_empty() {
-                sender.send(offloaded_outputs).expect("the output task outlives its sender");
-            }
+            sender.offload_outputs(&mut replica_outputs);
         }
-        perform_outputs(node, &handle, &mut replica_outputs)?;
+        node.update_core(|core, now, outputs| {
+            core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
+        })?;
         // A node with one thread has no core to spare, and would count its preemption as load.
         if node.config.worker_thread_count.get() > 1 && meter.choose_mode(now.monotonic_us) != mode {
             return ControlFlow::Continue(());
@@ -93,38 +85,4 @@ async fn run_turns(
         }
         meter.record_idle_time(idle_start.elapsed().as_micros() as u64);
     }
-}
-
-/// Returns whether a dedicated thread leaves `output` to its output task. Redirects stay in order with the changes of the
-/// group, and heartbeats and votes wait for nothing.
-fn is_offloaded(output: &ReplicaOutput) -> bool {
-    match output {
-        ReplicaOutput::Send { priority, .. } => *priority == MessagePriority::Replication,
-        ReplicaOutput::Replies(replies) => {
-            replies.iter().all(|(_, reply)| matches!(reply, ShardReply::Done(_)))
-        }
-        ReplicaOutput::RunJob(_) => true,
-        _ => false,
-    }
-}
-
-async fn run_output_task(
-    node: Arc<Node>,
-    handle: Arc<ShardHandle>,
-    mut receiver: UnboundedReceiver<Vec<ReplicaOutput>>,
-) {
-    while let Some(mut replica_outputs) = receiver.recv().await {
-        let flow = perform_outputs(&node, &handle, &mut replica_outputs);
-        assert!(flow.is_continue(), "the removal of shard {} must not be offloaded", handle.shard);
-        // The tasks that write these outputs to their sockets are queued on this thread.
-        tokio::task::yield_now().await;
-    }
-}
-
-fn perform_outputs(
-    node: &Node,
-    handle: &Arc<ShardHandle>,
-    replica_outputs: &mut Vec<ReplicaOutput>,
-) -> ControlFlow<()> {
-    node.update_core(|core, now, outputs| core.handle_replica_outputs(now, handle, replica_outputs, outputs))
 }
