@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
 use kuroshio_proto::transfer::{EXPORT_FEED_PREFIX, build_request_entry};
 use kuroshio_proto::{Change, ChangesResponse, FeedEvent, Key, KeyRange, Response};
-use kuroshio_storage::{Direction, ReadError, StorageError};
+use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{Section, StoreView, Visit};
@@ -15,6 +15,8 @@ use crate::result_meter::{ResultLimit, ResultMeter};
 
 /// The size that an event or a change counts toward the page, besides its key and value.
 const ELEMENT_OVERHEAD_BYTES: usize = 16;
+/// The size of the stored records that the event loop decodes for one page.
+const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
 
 /// The changes that a page includes.
 pub(crate) enum Selection {
@@ -58,9 +60,21 @@ impl FeedRead {
         let mut page = Page { read: self, response, size_bytes: 0, meter };
         if self.after < self.applied_sequence {
             let (start, end) = ((self.after + 1).to_be_bytes(), (self.applied_sequence + 1).to_be_bytes());
+            let max_record_bytes =
+                if view.mode == ReadMode::CachedOnly { MAX_INLINE_RECORD_BYTES } else { usize::MAX };
+            let mut record_bytes = 0;
             view.scan_section(Section::Feed, &start, Some(&end), Direction::Forward, |_, record| {
-                page.append_events(record)
+                record_bytes += record.len();
+                if record_bytes > max_record_bytes {
+                    Ok(ControlFlow::Break(()))
+                } else {
+                    page.append_events(record)
+                }
             })?;
+            if record_bytes > max_record_bytes {
+                // A job repeats the read.
+                return Err(ReadError::NotCached);
+            }
         }
         for record in &self.unapplied_records {
             if page.append_events(record)?.is_break() {

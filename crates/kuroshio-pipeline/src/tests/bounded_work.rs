@@ -249,3 +249,19 @@ fn evaluation_waits_for_the_apply_once_fetched_rows_fill_their_memory() {
     );
     assert!(!host.pipeline.is_apply_urgent());
 }
+
+#[test]
+fn stored_feed_event_is_decoded_in_a_job_only_if_it_is_large() {
+    let mut host = start_default_host();
+    for (after, (change_count, expected_job_count)) in (0..).zip([(1, 0), (1000, 1), (1, 0)]) {
+        host.execute_mutations(vec![build_push(key!["queue"], 200, None); change_count]).unwrap();
+        let earlier_job_count = host.pipeline.get_metrics().job_count;
+        let request =
+            ChangesRequest { after: Some(after), limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+        let Ok(Response::Changes(page)) = host.execute_operation(Operation::Changes(request)) else {
+            panic!("expected a page after {after}")
+        };
+        let job_count = host.pipeline.get_metrics().job_count - earlier_job_count;
+        assert_eq!((page.events[0].changes.len(), job_count), (change_count, expected_job_count));
+    }
+}
