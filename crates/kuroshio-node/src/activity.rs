@@ -27,13 +27,13 @@ pub(crate) type RegionHistograms = BTreeMap<RegionId, Histogram>;
 
 /// The measurements of the last complete window.
 #[derive(Clone, Default)]
-pub(crate) struct Window {
+pub(crate) struct ActivityWindow {
     pub duration: Duration,
     pub cpu_time: Duration,
     pub latencies: RegionHistograms,
 }
 
-impl Window {
+impl ActivityWindow {
     pub fn compute_used_cores(&self) -> f64 {
         self.cpu_time.as_secs_f64() / self.duration.as_secs_f64().max(f64::EPSILON)
     }
@@ -41,7 +41,7 @@ impl Window {
 
 #[derive(Default)]
 struct History {
-    recent_window: Window,
+    recent_window: ActivityWindow,
     /// The latencies of all complete windows.
     latencies: RegionHistograms,
 }
@@ -127,10 +127,10 @@ impl Activity {
         let mut history = self.history.lock();
         let latencies = std::mem::take(&mut *self.current_latencies.lock());
         add_histograms(&mut history.latencies, &latencies);
-        history.recent_window = Window { duration, cpu_time, latencies };
+        history.recent_window = ActivityWindow { duration, cpu_time, latencies };
     }
 
-    pub fn get_recent_window(&self) -> Window {
+    pub fn get_recent_window(&self) -> ActivityWindow {
         self.history.lock().recent_window.clone()
     }
 

@@ -7,7 +7,7 @@ use kuroshio_gateway::NodeInspector;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::{ReplicaStatus, Role};
 
-use crate::activity::{Window, read_memory_bytes};
+use crate::activity::{ActivityWindow, read_memory_bytes};
 use crate::node::Node;
 use crate::status::{DatabaseReport, LatencyReport, LinkReport, NodeStatus, ReplicaReport};
 
@@ -49,7 +49,7 @@ impl ReplicaReport {
     }
 }
 
-fn list_latency_reports(topology: &Topology, window: &Window) -> Vec<LatencyReport> {
+fn list_latency_reports(topology: &Topology, window: &ActivityWindow) -> Vec<LatencyReport> {
     let reports = window.latencies.iter().map(|(&region, histogram)| {
         let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| {
             histogram.median_equivalent(histogram.value_at_quantile(quantile)) as f64 / 1000.0

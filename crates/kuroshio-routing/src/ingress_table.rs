@@ -7,7 +7,7 @@ use crate::leader_table::ShardState;
 
 /// The round-trip time to a region that the topology does not list yet.
 const DEFAULT_RTT_US: u64 = 300_000;
-/// The nodes through which a router makes detours. Each may connect to the members of a silent shard, so with all nodes of
+/// The nodes that relay for a router. Each may connect to the members of a silent shard, so with all nodes of
 /// the region, one request per region would make the whole cluster connect to them.
 const NEIGHBOR_COUNT: usize = 3;
 

@@ -59,7 +59,7 @@ impl Model {
             move_count: 0,
             transfer_count: 0,
         };
-        model.run_until_quiet();
+        model.run_until_stable();
         model.transfer_count = 0;
         model
     }
@@ -236,7 +236,7 @@ impl Model {
         (0..duration_ms / ROUND_MS).filter(|_| self.run_round()).count() > 0
     }
 
-    fn run_until_quiet(&mut self) {
+    fn run_until_stable(&mut self) {
         assert!((0..20).any(|_| !self.run_for(150_000)), "the planner does not reach a fixed point");
     }
 
@@ -244,7 +244,7 @@ impl Model {
     fn run_controllers(&mut self, regions: &[u16]) {
         for &region in regions {
             (self.region, self.hysteresis) = (RegionId(region), Hysteresis::default());
-            self.run_until_quiet();
+            self.run_until_stable();
         }
     }
 
@@ -321,7 +321,7 @@ fn member_that_its_leaders_have_removed_does_not_delay_its_drain() {
     model.topology.nodes.get_mut(&failed_node).unwrap().is_draining = true;
     model.run_for(10_000);
     assert!(!model.topology.nodes[&failed_node].is_dead && model.transfer_count > 0);
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!((model.count_replicas(failed_node), model.count_min_zones()), (0, 3));
 }
 
@@ -345,7 +345,7 @@ fn lost_zone_is_replaced_and_used_again_when_it_returns() {
     assert_eq!(model.count_min_zones(), 2);
     assert_eq!(model.list_deficient_shards().len(), model.topology.shards.len());
     model.stopped_nodes.clear();
-    model.run_until_quiet();
+    model.run_until_stable();
     model.assert_no_deficit();
     assert_eq!(model.count_min_zones(), 3);
     assert!(
@@ -363,7 +363,7 @@ fn shard_without_a_leader_or_a_spare_node_is_left_alone() {
         let mut model = Model::new(&[node_count]);
         model.stopped_nodes.extend((0..stopped_count).map(NodeId));
         let shards = model.topology.shards.clone();
-        model.run_until_quiet();
+        model.run_until_stable();
         assert_eq!(model.topology.shards, shards);
     }
 }
@@ -372,7 +372,7 @@ fn shard_without_a_leader_or_a_spare_node_is_left_alone() {
 fn single_node_grows_to_three_replicas_and_founders_have_their_reported_disks() {
     let mut model = Model::new(&[1]);
     let nodes = [NodeId(0), model.add_node("zone-1", 1), model.add_node("zone-2", 1)];
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!(nodes.map(|node| model.count_replicas(node)), [4; 3]);
     assert!(nodes.iter().all(|&node| model.count_leaders(node) >= 1));
     let founders = &model.topology.shards[&ShardId::new(HOME, 3)].founders;
@@ -390,7 +390,7 @@ fn founding_ends_only_once_every_founder_is_healthy() {
         model.run_for(delay_ms);
         assert!(!model.topology.shards[&shard].is_founded());
         model.stopped_nodes.clear();
-        model.run_until_quiet();
+        model.run_until_stable();
         assert_eq!(model.topology.shards[&shard].state, expected_state);
     }
 }
@@ -399,7 +399,7 @@ fn founding_ends_only_once_every_founder_is_healthy() {
 fn larger_node_gets_more_replicas() {
     let mut model = Model::new(&[9]);
     let large_node = model.add_node("zone-0", 4);
-    model.run_until_quiet();
+    model.run_until_stable();
     assert!(model.count_replicas(large_node) >= 2 * model.count_replicas(NodeId(0)));
     assert_eq!(model.count_min_zones(), 3);
 }
@@ -409,7 +409,7 @@ fn draining_and_full_nodes_lose_their_replicas() {
     let mut model = Model::new(&[9]);
     model.change_membership(&MembershipChange::DrainNode("node-0.0".into()));
     model.full_nodes.insert(NodeId(1));
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!([NodeId(0), NodeId(1)].map(|node| model.count_replicas(node)), [0, 0]);
     assert_eq!(model.count_min_zones(), 3);
 }
@@ -432,7 +432,7 @@ fn two_hot_or_large_shards_end_on_different_nodes() {
             model.topology.iter_node_shards(NodeId(1)).map(|shard| shard.id).take(2).collect();
         model.shard_reports.extend(shards.iter().map(|&shard| (shard, report.clone())));
         assert!(!model.run_for(58_000));
-        model.run_until_quiet();
+        model.run_until_stable();
         let [first, second] = [0, 1].map(|index| &model.topology.shards[&shards[index]].members);
         assert!(first.iter().all(|node| !second.contains(node)), "{first:?} and {second:?}");
     }
@@ -457,15 +457,15 @@ fn region_survivable_shard_keeps_three_regions_and_its_leader_at_home() {
         model.topology.shards[&ShardId::new(HOME, 4)].members.iter().map(|node| node.get_region().0).collect()
     };
     model.stopped_nodes.extend((0..3).map(|index| NodeId::new(RegionId(1), index)));
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!(list_regions(&model), [0, 2, 3].into());
 
     model.stopped_nodes = [model.statuses[&ShardId::new(HOME, 4)].leader].into();
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!(list_regions(&model), [0, 1, 2].into());
     assert_eq!(model.statuses[&ShardId::new(HOME, 4)].leader.get_region(), HOME);
     model.stopped_nodes.clear();
-    model.run_until_quiet();
+    model.run_until_stable();
     assert!(!model.observe_cluster().has_remote_reports);
 }
 
@@ -541,16 +541,16 @@ fn control_shard_of_a_large_region_tolerates_two_failures_and_shrinks_with_the_r
     let get_members = |model: &Model| model.topology.shards[&control_shard].members.clone();
     assert_eq!(get_members(&model).len(), 3);
     model.add_node("zone-2", 1);
-    model.run_until_quiet();
+    model.run_until_stable();
     model.stopped_nodes.extend(&get_members(&model)[..2]);
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!(model.statuses[&control_shard].healthy_nodes.len(), 5);
 
     model.stopped_nodes.clear();
     for index in 0..9 {
         model.change_membership(&MembershipChange::DrainNode(format!("node-0.{index}")));
     }
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!((get_members(&model).len(), model.count_replicas(NodeId(0))), (3, 0));
 }
 
@@ -559,7 +559,7 @@ fn control_shard_survives_a_zone_after_any_drain_from_12_nodes() {
     for index in 0..12 {
         let mut model = Model::new(&[12]);
         model.change_membership(&MembershipChange::DrainNode(format!("node-0.{index}")));
-        model.run_until_quiet();
+        model.run_until_stable();
         assert_eq!(model.count_replicas(NodeId(index)), 0);
         model.assert_no_deficit();
     }
@@ -569,7 +569,7 @@ fn control_shard_survives_a_zone_after_any_drain_from_12_nodes() {
 fn control_shard_has_five_members_only_while_no_zone_would_have_three() {
     let mut model = Model::new(&[3]);
     let count_members = |model: &mut Model| {
-        model.run_until_quiet();
+        model.run_until_stable();
         model.assert_no_deficit();
         model.topology.shards[&get_control_shard(HOME)].members.len()
     };
@@ -587,11 +587,11 @@ fn draining_node_keeps_its_replicas_until_its_zone_has_space() {
     let replica_count = model.count_replicas(NodeId(0));
     model.full_nodes.insert(NodeId(3));
     model.change_membership(&MembershipChange::DrainNode("node-0.0".into()));
-    model.run_until_quiet();
+    model.run_until_stable();
     model.assert_no_deficit();
     assert_eq!(model.count_replicas(NodeId(0)), replica_count);
     model.full_nodes.clear();
-    model.run_until_quiet();
+    model.run_until_stable();
     model.assert_no_deficit();
     assert_eq!(model.count_replicas(NodeId(0)), 0);
 }
@@ -602,11 +602,11 @@ fn shared_and_dedicated_shards_are_founded_only_once_three_zones_have_space() {
     model.full_nodes.insert(NodeId(2));
     model.add_node("zone-0", 1);
     [5 << 30, 0].into_iter().for_each(|size_bytes| model.add_database(1, 0.0, size_bytes));
-    model.run_until_quiet();
+    model.run_until_stable();
     model.assert_no_deficit();
     assert_eq!((model.topology.shards.len(), model.move_count), (4, 0));
     model.full_nodes.clear();
-    model.run_until_quiet();
+    model.run_until_stable();
     model.assert_no_deficit();
     assert_eq!((model.topology.shards.len(), model.move_count), (6, 1));
 }
@@ -616,11 +616,11 @@ fn shard_with_an_avoidable_deficit_receives_no_databases() {
     let mut model = Model::new(&[6]);
     model.stopped_nodes.insert(NodeId(5));
     model.full_nodes.insert(NodeId(2));
-    model.run_until_quiet();
+    model.run_until_stable();
     let deficient_shards: Vec<_> = model.list_deficient_shards().iter().map(|shard| shard.id).collect();
     assert!(!deficient_shards.is_empty());
     (0..60).for_each(|_| model.add_database(3, 1_000.0, 0));
-    model.run_until_quiet();
+    model.run_until_stable();
     assert!((0..60).all(|index| !deficient_shards.contains(&model.get_shard(index).id)));
 }
 
@@ -628,11 +628,11 @@ fn shard_with_an_avoidable_deficit_receives_no_databases() {
 fn catalog_of_two_regions_returns_to_a_remote_zone() {
     let mut model = Model::new(&[1, 4]);
     model.stopped_nodes.extend([1, 2].map(|index| NodeId::new(RegionId(1), index)));
-    model.run_until_quiet();
+    model.run_until_stable();
     let has_deficit = |model: &Model| model.list_deficient_shards()[0].id == ShardId::CATALOG;
     assert!(has_deficit(&model));
     model.stopped_nodes.clear();
-    model.run_until_quiet();
+    model.run_until_stable();
     assert!(!has_deficit(&model));
 }
 
@@ -641,10 +641,10 @@ fn hot_or_large_database_gets_its_own_shard_unless_it_is_alone() {
     for (shard_index, requests_per_s, size_bytes) in [(1, 50_000.0, 0), (1, 1.0, 5 << 30), (4, 50_000.0, 0)] {
         let mut model = Model::new(&[3, 3, 3]);
         model.add_database(shard_index, requests_per_s, size_bytes);
-        model.run_until_quiet();
+        model.run_until_stable();
         assert_eq!(model.move_count, 0);
         model.add_database(shard_index, 10.0, 0);
-        model.run_until_quiet();
+        model.run_until_stable();
         assert_eq!(
             (&model.get_shard(0).purpose, model.move_count),
             (&ShardPurpose::Dedicated("database-0".into()), 1)
@@ -680,7 +680,7 @@ fn dedicated_shards_are_limited_to_one_per_node() {
     let mut model = Model::new(&[3]);
     (0..12).for_each(|index| model.add_database(1 + index % 3, 0.0, 5 << 30));
     model.add_database(1, 0.0, 0);
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!((model.topology.shards.len(), model.move_count), (7, 3));
 }
 
@@ -690,7 +690,7 @@ fn busy_or_large_shard_gives_databases_to_the_others() {
         let mut model = Model::new(&[3]);
         (0..60).for_each(|_| model.add_database(1, requests_per_s, size_bytes));
         assert!(!model.run_for(58_000));
-        model.run_until_quiet();
+        model.run_until_stable();
         let (min, max) = model.measure_spread(Survive::Zone, |_| 1.0);
         assert!(max - min <= 0.45 && model.move_count <= 42, "{min}, {max}, {} moves", model.move_count);
     }
@@ -703,7 +703,7 @@ fn negligible_or_indivisible_load_moves_nothing() {
         loads
             .iter()
             .for_each(|&(requests_per_s, size_bytes)| model.add_database(1, requests_per_s, size_bytes));
-        model.run_until_quiet();
+        model.run_until_stable();
         assert_eq!(model.move_count, 0);
     }
 }
@@ -751,7 +751,7 @@ fn full_shards_receive_no_databases() {
     let mut model = Model::new(&[3]);
     model.full_nodes.insert(NodeId(2));
     (0..60).for_each(|_| model.add_database(1, 0.0, 100 << 20));
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!(model.move_count, 0);
 }
 
@@ -760,13 +760,13 @@ fn added_nodes_take_their_share_of_a_moderate_load() {
     let mut model = Model::new(&[6]);
     (0..1_800).for_each(|index| model.add_database(1 + index % 6, 10.0, 1 << 20));
     model.rate_noise = 0.5;
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!(model.move_count, 0);
     let nodes = ["zone-0", "zone-1", "zone-2"].map(|zone| model.add_node(zone, 1));
     model.run_for(120_000);
     let (min, max) = model.measure_spread(Survive::Zone, |&(_, requests_per_s, _)| requests_per_s);
     assert!(min >= 0.75 && max <= 1.25, "{min}, {max}");
-    model.run_until_quiet();
+    model.run_until_stable();
     assert!(model.move_count <= 750, "{} moves for a share of 600 databases", model.move_count);
     assert!(nodes.iter().all(|&node| model.count_leaders(node) >= 1 && model.count_replicas(node) >= 3));
 }
@@ -780,7 +780,7 @@ fn skewed_sizes_and_noisy_rates_converge_and_stay() {
             let [rate_rank, size_rank] = [(); 2].map(|()| model.random.random_range(4..604));
             model.add_database(1 + index % 8, 8_000.0 / f64::from(rate_rank), (4 << 30) / size_rank as u64);
         }
-        model.run_until_quiet();
+        model.run_until_stable();
         let (_, max_rate) = model.measure_spread(Survive::Zone, |&(_, requests_per_s, _)| requests_per_s);
         let (_, max_size) = model.measure_spread(Survive::Zone, |&(_, _, size_bytes)| size_bytes as f64);
         assert!(max_rate <= 1.35 && max_size <= 1.35, "seed {seed}: {max_rate}, {max_size}");
@@ -796,11 +796,11 @@ fn skewed_sizes_and_noisy_rates_converge_and_stay() {
 fn region_survivable_databases_get_more_shards_as_they_grow() {
     let mut model = Model::new(&[6, 3, 3]);
     (0..8).for_each(|_| model.add_database(7, 100.0, 100 << 20));
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!(model.move_count, 0);
     assert!(!model.observe_cluster().has_remote_reports);
     (0..27).for_each(|_| model.add_database(7, 100.0, 100 << 20));
-    model.run_until_quiet();
+    model.run_until_stable();
     assert_eq!(iter_shared_shards(&model.topology, HOME, Survive::Region).count(), 4);
     let (min, max) = model.measure_spread(Survive::Region, |_| 1.0);
     assert!(max - min <= 0.35, "{min}, {max}");

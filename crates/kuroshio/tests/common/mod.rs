@@ -132,14 +132,7 @@ impl TestCluster {
 
     /// Connects with the admin token to the gateways of `region`.
     pub async fn connect_client(&self, region: &str) -> Client {
-        let config = self.file.build_client_config(region);
-        Client::connect(ClientConfig {
-            total_timeout: WAIT_TIMEOUT,
-            overload_timeout: WAIT_TIMEOUT,
-            ..config
-        })
-        .await
-        .unwrap()
+        connect_test_client(self.file.build_client_config(region)).await
     }
 
     /// Creates a database, and returns it through a client in its home region.
@@ -272,4 +265,11 @@ impl Drop for TestCluster {
             "the nodes {panicked_nodes:?} panicked"
         );
     }
+}
+
+/// Connects a client whose calls wait for up to `WAIT_TIMEOUT`, also during an overload.
+pub async fn connect_test_client(config: ClientConfig) -> Client {
+    Client::connect(ClientConfig { total_timeout: WAIT_TIMEOUT, overload_timeout: WAIT_TIMEOUT, ..config })
+        .await
+        .unwrap()
 }

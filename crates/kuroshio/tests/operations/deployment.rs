@@ -5,12 +5,14 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 
-use kuroshio_client::{Client, ClientConfig, ClusterFile, Database, DatabaseDefinition};
+use kuroshio_client::{Client, ClusterFile, Database, DatabaseDefinition};
 use rustix::process::Signal;
 use serde_json::Value as Json;
 use tempfile::TempDir;
 
-use crate::common::{PROGRAM, WAIT_TIMEOUT, reserve_base_port, run_program, send_signal, wait_until};
+use crate::common::{
+    PROGRAM, WAIT_TIMEOUT, connect_test_client, reserve_base_port, run_program, send_signal, wait_until,
+};
 
 /// The regions `east` and `west`, or the first of them, with nodes `n0`, `n1`, ... on loopback.
 pub struct Deployment {
@@ -136,14 +138,7 @@ impl Deployment {
     }
 
     pub async fn connect_client(&self, region: &str) -> Client {
-        let config = self.load_cluster_file().build_client_config(region);
-        Client::connect(ClientConfig {
-            total_timeout: WAIT_TIMEOUT,
-            overload_timeout: WAIT_TIMEOUT,
-            ..config
-        })
-        .await
-        .unwrap()
+        connect_test_client(self.load_cluster_file().build_client_config(region)).await
     }
 
     /// Creates a database in `east`.
