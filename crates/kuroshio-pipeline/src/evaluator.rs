@@ -9,12 +9,13 @@ use std::ops::Bound;
 
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RANGE_KEY_COUNT, MAX_RESULT_BYTES};
 use kuroshio_proto::{
-    Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyPart, KeyRange, Mutation, MutationResult,
-    Outcome, Rejection, RejectionReason, Value, Versionstamp,
+    Bundle, Check, Commit, Entry, Expiry, FailedCheck, Key, KeyRange, Mutation, MutationResult, Outcome,
+    Rejection, RejectionReason, Value, Versionstamp,
 };
 
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::row::{Row, RowValue};
+use crate::format::stamped_key::build_stamped_key;
 use crate::range_set::RangeSet;
 use crate::read::RangeDigest;
 
@@ -538,12 +539,4 @@ fn get_counter(row: &Row) -> Option<i64> {
         RowValue::Loaded(Value::Int(counter)) => Some(counter),
         _ => None,
     }
-}
-
-fn build_stamped_key(prefix: &Key, versionstamp: Versionstamp, mutation_index: Option<usize>) -> Key {
-    let text = match mutation_index {
-        Some(index) => format!("{versionstamp}{index:04x}"),
-        None => versionstamp.to_string(),
-    };
-    prefix.append_bytes(&Key::from_parts(&[KeyPart::String(text)]))
 }

@@ -12,7 +12,7 @@ use kuroshio_proto::limits::MAX_VALUE_BYTES;
 use kuroshio_proto::{
     Bounds, Bundle, ChangesRequest, Check, Consistency, CounterOperation, Entry, Expiry, Key, KeyRange,
     Mutation, Operation, OperationResult, Outcome, RangeRead, RangeToken, ReadRequest, RequestId, Response,
-    Value, key,
+    Value, Versionstamp, key,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -55,6 +55,7 @@ pub struct Generator {
     unix_time_ms: u64,
     request_count: u64,
     last_sequence: u64,
+    last_term: u16,
     recent_requests: VecDeque<(RequestId, Bundle)>,
     /// A uniform sample of all requests, for retries long after the original.
     old_requests: Vec<(RequestId, Bundle)>,
@@ -68,6 +69,7 @@ impl Generator {
     pub fn new(seed: u64, options: GeneratorOptions) -> Self {
         Self {
             last_sequence: options.initial_sequence,
+            last_term: 0,
             options,
             random: SmallRng::seed_from_u64(seed),
             unix_time_ms: 0,
@@ -111,6 +113,9 @@ impl Generator {
             }
             Ok(Response::Outcome(outcome)) => {
                 self.last_sequence = self.last_sequence.max(outcome.get_sequence());
+                if let Outcome::Committed(commit) = outcome {
+                    self.last_term = commit.versionstamp.term;
+                }
                 if let Outcome::NotCommitted(rejection) = outcome {
                     for entry in rejection.failed_checks.iter().filter_map(|check| check.entry.as_ref()) {
                         push_recent(&mut self.recent_entries, entry.clone());
@@ -215,6 +220,14 @@ impl Generator {
                     min_count: 0,
                     into: Some(into),
                 }
+            }
+            // A later push may meet this key, which the leader must then read.
+            27 => {
+                let distance = self.random.random_range(1..=256) >> self.random.random_range(0..6);
+                let versionstamp =
+                    Versionstamp { sequence: self.last_sequence + distance, term: self.last_term };
+                let key = self.generate_queue().append_bytes(&key![format!("{versionstamp}0000")]);
+                Mutation::Set { key, value: self.generate_value(), expiry }
             }
             _ => Mutation::Counter {
                 key: self.generate_key("counter"),

@@ -129,7 +129,12 @@ impl Database {
             bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
                 Access::Key { key, needs_value } => {
                     if self.overlay.pin_key(key, needs_value, header.sequence) {
-                        keys.push((key.clone(), needs_value));
+                        let Descriptor { contents, header: evaluated, .. } = &self.evaluated;
+                        if contents.preset_sequences.proves_absence(key, evaluated.sequence) {
+                            self.overlay.insert_fetched_row(key, None, header.sequence);
+                        } else {
+                            keys.push((key.clone(), needs_value));
+                        }
                     }
                 }
                 Access::Range(access) => {
@@ -311,6 +316,9 @@ impl Database {
         contents.change_size(size_change_bytes, max_size_bytes);
 
         for (key, row) in &resolved.row_writes[resolved.row_writes.len() - write_count..] {
+            if row.is_some() {
+                contents.preset_sequences.record_write(key, bundle.versionstamp.sequence);
+            }
             let deadline_ms = row.as_ref().and_then(|row| row.expires_at_ms);
             let old_deadline_ms = self.overlay.write_row(
                 key,

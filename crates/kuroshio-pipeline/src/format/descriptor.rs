@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Reader;
 use super::layout::{Section, StoreView};
+use super::stamped_key::PresetSequences;
 use crate::DatabaseLoad;
 
 /// The first byte of a descriptor, which covers all records of its database.
@@ -111,6 +112,7 @@ pub(crate) struct Contents {
     /// a lowered quota caused.
     pub excess_growth_bytes: u64,
     pub timed_records: TimedRecords,
+    pub preset_sequences: PresetSequences,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -178,7 +180,8 @@ impl Descriptor {
         match reader.read_value::<u8>()? {
             DESCRIPTOR_VERSION => reader.read_value(),
             UNMETERED_VERSION => {
-                let completed = [reader.0, &codec::encode(&TimedRecords::default())].concat();
+                let completed =
+                    [reader.0, &codec::encode(&(TimedRecords::default(), PresetSequences::UNKNOWN))].concat();
                 let mut descriptor: Self = Reader(&completed).read_value()?;
                 descriptor.contents.timed_records.uncounted_sequence = descriptor.header.sequence;
                 Ok(descriptor)

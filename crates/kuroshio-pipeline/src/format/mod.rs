@@ -10,6 +10,7 @@ pub(crate) mod feed_record;
 pub(crate) mod layout;
 pub(crate) mod request_record;
 pub(crate) mod row;
+pub(crate) mod stamped_key;
 
 use kuroshio_proto::codec;
 use kuroshio_storage::StorageError;

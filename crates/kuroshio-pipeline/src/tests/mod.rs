@@ -2,6 +2,7 @@
 
 mod backlog;
 mod bounded_work;
+mod cold_reads;
 mod configuration;
 mod decoders;
 mod generator;

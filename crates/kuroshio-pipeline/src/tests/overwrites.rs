@@ -4,7 +4,8 @@ use kuroshio_proto::RejectionReason::KeyExists;
 use kuroshio_proto::*;
 
 use super::host::{Host, START_MS};
-use super::scenarios::start_host;
+use super::record_limits::downgrade_descriptors;
+use super::scenarios::{DATABASE, start_host};
 
 fn build_set(key: Key, number: i64) -> Mutation {
     Mutation::Set { key, value: number.into(), expiry: None }
@@ -106,4 +107,47 @@ fn push_onto_a_live_key_is_rejected() {
     host.execute_mutations(vec![push]).unwrap();
     let values: Vec<_> = list_entries(&mut host).into_iter().map(|entry| entry.value).collect();
     assert_eq!(values, [0, 1, 2].map(Value::Int));
+}
+
+fn build_push() -> Mutation {
+    Mutation::Push { prefix: key!["queue"], value: 2.into(), expiry: None }
+}
+
+#[test]
+fn new_versionstamped_keys_need_no_store_read() {
+    // A hex id of this length has the form of a pushed key.
+    let mut host = start_host_after(vec![build_set(key!["user", "507f1f77bcf86cd799439011"], 0)]);
+    let set = Mutation::SetVersionstamped { prefix: key!["log"], value: 3.into(), expiry: None };
+    host.execute_mutations(vec![build_push(), set, build_push()]).unwrap();
+    assert_eq!(host.pipeline.get_metrics().fetched_key_count, 0);
+    assert_eq!(list_entries(&mut host).len(), 4);
+}
+
+#[test]
+fn push_finds_a_preset_key_however_it_was_written() {
+    for origin in ["set", "pop", "descriptor of version 1", "same batch"] {
+        let mut host = start_host(Default::default(), DatabaseSettings::default());
+        host.execute_mutations(vec![build_set(key!["first"], 0)]).unwrap();
+        let Versionstamp { sequence, term } = list_entries(&mut host)[0].versionstamp;
+        let term = term + u16::from(origin != "same batch");
+        let prefix = if origin == "pop" { "mail" } else { "queue" };
+        let build_preset = |distance: u64| {
+            build_set(
+                key![prefix, format!("{}0000", Versionstamp { sequence: sequence + distance, term })],
+                1,
+            )
+        };
+        let mut mutations = [4, 2, 5].map(build_preset).to_vec();
+        mutations.extend((origin == "pop").then(|| build_move(3, key!["queue"])));
+        host.send_mutations(DATABASE, mutations);
+        if origin != "same batch" {
+            host.run_until_idle();
+            match origin {
+                "descriptor of version 1" => downgrade_descriptors(&mut host),
+                _ => drop(host.change_epoch(0)),
+            }
+        }
+        let rejections = [(); 5].map(|()| host.execute_mutations(vec![build_push()]).err());
+        assert_eq!(rejections, [Some(KeyExists), None, Some(KeyExists), Some(KeyExists), None], "{origin}");
+    }
 }

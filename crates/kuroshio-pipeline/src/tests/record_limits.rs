@@ -164,20 +164,27 @@ fn default_limit_holds_two_retentions_of_400_000_small_commits_per_second() {
     );
 }
 
-#[test]
-fn records_under_a_descriptor_of_version_1_are_returned_and_trimmed() {
-    let mut host = start_filled_host(1 << 20);
-    let commit = build_failing_commit(host.generate_id(), build_add());
-    let outcome = host.execute_operation(commit.clone());
+/// Starts a new epoch on descriptors of version 1.
+pub fn downgrade_descriptors(host: &mut Host) {
     let mut batch = WriteBatch::default();
     for (key, mut record) in host.replica.list_records(Table::Metadata) {
-        let timed_records = Descriptor::decode_record(&record).unwrap().contents.timed_records;
-        record.truncate(record.len() - codec::encode(&timed_records).len());
+        let contents = Descriptor::decode_record(&record).unwrap().contents;
+        record.truncate(
+            record.len() - codec::encode(&(contents.timed_records, contents.preset_sequences)).len(),
+        );
         record[0] = 1;
         batch.put_key(Table::Metadata, &key, &record);
     }
     host.replica.store.write_batch(&batch).unwrap();
     host.change_epoch(0);
+}
+
+#[test]
+fn records_under_a_descriptor_of_version_1_are_returned_and_trimmed() {
+    let mut host = start_filled_host(1 << 20);
+    let commit = build_failing_commit(host.generate_id(), build_add());
+    let outcome = host.execute_operation(commit.clone());
+    downgrade_descriptors(&mut host);
 
     assert_eq!(host.execute_operation(commit), outcome);
     host.execute_mutations(vec![build_add()]).unwrap();
