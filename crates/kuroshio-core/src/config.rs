@@ -18,7 +18,7 @@ pub struct CoreConfig {
     pub router: RouterConfig,
     /// The number of routers, each with its own lock. One per event loop is enough.
     pub router_count: NonZeroU8,
-    /// The memory that the replicas divide equally, or `None` if each keeps the limits of its configuration.
+    /// The memory that the replicas divide, or `None` if each keeps the limits of its configuration.
     pub replica_memory_bytes: Option<usize>,
     /// Changes the default configuration of each replica before it opens.
     pub adjust_replica_config: Box<dyn Fn(&mut ReplicaConfig) + Send + Sync>,

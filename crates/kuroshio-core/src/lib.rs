@@ -14,6 +14,7 @@
 mod config;
 mod node_core;
 mod output;
+mod replica_memory;
 mod routers;
 mod shard_handle;
 mod shard_loop;

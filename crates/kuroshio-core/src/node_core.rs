@@ -21,6 +21,7 @@ use kuroshio_storage::{LogReader, StateStore};
 use parking_lot::Mutex;
 
 use crate::output::Groups;
+use crate::replica_memory::ReplicaMemory;
 use crate::routers::{Caller, Routers};
 use crate::shards::TopologyView;
 use crate::{CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput};
@@ -37,6 +38,7 @@ pub struct NodeCore {
     pub(crate) store: Arc<dyn StateStore>,
     pub(crate) log_reader: LogReader,
     pub(crate) budget: Arc<NodeBudget>,
+    pub(crate) replica_memory: Option<Arc<ReplicaMemory>>,
     /// Its lock also serializes the changes of `shards`. The data path does not take it.
     pub(crate) view: Mutex<TopologyView>,
     pub(crate) shards: ArcSwap<BTreeMap<ShardId, Arc<ShardHandle>>>,
@@ -54,6 +56,7 @@ impl NodeCore {
     ) -> Self {
         Self {
             routers: Routers::new(&config),
+            replica_memory: config.replica_memory_bytes.map(ReplicaMemory::new),
             view: Mutex::default(),
             shards: ArcSwap::default(),
             malformed_message_count: AtomicU64::new(0),

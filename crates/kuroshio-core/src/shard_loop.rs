@@ -9,6 +9,7 @@ use kuroshio_proto::{IncomingRequest, Now, ReplyAddress};
 use kuroshio_replica::{Replica, ReplicaOutput};
 use kuroshio_storage::{LogRecord, StorageError};
 
+use crate::replica_memory::MemoryShare;
 use crate::{ShardHandle, ShardInput};
 
 const REPORT_INTERVAL_US: u64 = 20_000;
@@ -19,6 +20,7 @@ const MAX_REPORT_AGE_US: u64 = 500_000;
 pub struct ShardLoop {
     handle: Arc<ShardHandle>,
     replica: Replica,
+    memory_share: Option<MemoryShare>,
     /// The requests of the current turn. They follow its other inputs, which may change the role.
     requests: Vec<(ReplyAddress, IncomingRequest)>,
     next_report_us: u64,
@@ -26,9 +28,9 @@ pub struct ShardLoop {
 }
 
 impl ShardLoop {
-    pub(crate) fn new(handle: Arc<ShardHandle>, replica: Replica) -> Self {
+    pub(crate) fn new(handle: Arc<ShardHandle>, replica: Replica, memory_share: Option<MemoryShare>) -> Self {
         handle.publish_report(&replica);
-        Self { handle, replica, requests: Vec::new(), next_report_us: 0, next_deadline_us: 0 }
+        Self { handle, replica, memory_share, requests: Vec::new(), next_report_us: 0, next_deadline_us: 0 }
     }
 
     /// Returns the inbox.
@@ -54,6 +56,10 @@ impl ShardLoop {
         inputs: &mut Vec<ShardInput>,
         outputs: &mut Vec<ReplicaOutput>,
     ) -> Result<(), StorageError> {
+        let shares = self.memory_share.as_mut().and_then(|share| share.update_shares(now.monotonic_us));
+        if let Some((equal_bytes, weighted_bytes)) = shares {
+            self.replica.set_memory_shares(equal_bytes, weighted_bytes);
+        }
         for input in inputs.drain(..) {
             match input {
                 ShardInput::Requests(requests) => self.requests.extend(requests),
@@ -72,6 +78,9 @@ impl ShardLoop {
         }
         self.submit_requests(now);
         self.replica.poll_outputs(now, outputs)?;
+        if let Some(share) = &mut self.memory_share {
+            share.record_log_growth(outputs.iter().map(ReplicaOutput::measure_log_bytes).sum());
+        }
         self.next_deadline_us = self.replica.get_next_deadline_us();
         if now.monotonic_us >= self.next_report_us
             || self.next_deadline_us > now.monotonic_us + MAX_REPORT_AGE_US

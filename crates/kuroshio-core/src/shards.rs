@@ -10,6 +10,7 @@ use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{Replica, ReplicaConfig, Timing, should_open_replica};
 use kuroshio_storage::{RecoveredShard, StorageError};
 
+use crate::replica_memory::MemoryShare;
 use crate::{NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput, ShardLoop, ShardReport};
 
 /// What a node knows about the cluster.
@@ -96,7 +97,7 @@ impl NodeCore {
         (self.config.adjust_replica_config)(&mut config);
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
         let replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
-        Ok(ShardLoop::new(handle, replica))
+        Ok(ShardLoop::new(handle, replica, self.replica_memory.clone().map(MemoryShare::new)))
     }
 
     /// Closes a removed replica. Its last records must be in the log's queue, because a successor may open at once.
@@ -105,7 +106,7 @@ impl NodeCore {
         drop(shard_loop);
         self.update_all_routers(now, outputs, |router, _| router.remove_local_group(shard));
         let _view = self.view.lock();
-        self.change_shards(outputs, |shards| drop(shards.remove(&shard)));
+        self.change_shards(|shards| drop(shards.remove(&shard)));
     }
 
     /// Drops `input` if the shard has no replica here; routers send requests again.
@@ -178,25 +179,15 @@ impl NodeCore {
             let (handle, topology) = (ShardHandle::new(shard), view.topology.clone());
             let opening = ShardOpening { handle: handle.clone(), recovered, topology, sender };
             outputs.actions.push(NodeOutput::OpenShard(Box::new(opening)));
-            self.change_shards(outputs, |shards| drop(shards.insert(shard, handle)));
+            self.change_shards(|shards| drop(shards.insert(shard, handle)));
         }
     }
 
-    /// Changes the set of replicas, and divides their memory again. The caller holds the lock of `view`.
-    fn change_shards(
-        &self,
-        outputs: &mut Outputs,
-        change: impl FnOnce(&mut BTreeMap<ShardId, Arc<ShardHandle>>),
-    ) {
+    /// Changes the set of replicas. The caller holds the lock of `view`.
+    fn change_shards(&self, change: impl FnOnce(&mut BTreeMap<ShardId, Arc<ShardHandle>>)) {
         let mut shards = BTreeMap::clone(&self.shards.load());
         change(&mut shards);
-        let share_bytes = self.config.replica_memory_bytes.and_then(|bytes| bytes.checked_div(shards.len()));
         self.shards.store(Arc::new(shards));
-        if let Some(share_bytes) = share_bytes {
-            let build_input =
-                || ShardInput::from_call(move |replica, _| replica.set_memory_bytes(share_bytes as u64));
-            self.broadcast_shard_input(build_input, outputs);
-        }
     }
 }
 

@@ -73,6 +73,9 @@ pub struct ReplicaConfig {
     pub apply_interval_us: u64,
     /// The size of committed entries that starts an apply before that time has elapsed.
     pub apply_threshold_bytes: u64,
+    /// The size by which that threshold grows while the store is fast. `max_apply_lag_bytes` then grows twice as much.
+    /// `Replica::set_memory_shares` raises it if there is memory.
+    pub max_apply_extension_bytes: u64,
     /// The size of committed, unapplied entries above which a follower withholds acknowledgments. It bounds
     /// the follower's memory and the work that precedes its first commit as a leader.
     pub max_apply_lag_bytes: u64,
@@ -108,6 +111,7 @@ impl ReplicaConfig {
             pipeline: PipelineConfig::default(),
             apply_interval_us: 100_000,
             apply_threshold_bytes: 4 << 20,
+            max_apply_extension_bytes: 0,
             max_apply_lag_bytes: 16 << 20,
             flush_interval_us: 30_000_000,
             flush_threshold_bytes: 64 << 20,

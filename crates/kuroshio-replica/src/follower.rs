@@ -98,7 +98,7 @@ impl Follower {
     pub fn send_acknowledgment(&mut self, context: &mut Context, leader: Address) {
         let lag_bytes =
             context.raft.store().measure_bytes(context.store.applied.index, context.raft.raft_log.committed);
-        if lag_bytes > context.config.max_apply_lag_bytes {
+        if lag_bytes > context.config.max_apply_lag_bytes + 2 * context.store.apply_extension_bytes {
             return;
         }
         let durable_count = self.acknowledgments.partition_point(|&(id, _)| id <= context.writes.durable_id);

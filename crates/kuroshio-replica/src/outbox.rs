@@ -64,6 +64,14 @@ pub enum ReplicaOutput {
     Removed,
 }
 
+impl ReplicaOutput {
+    /// Returns the size of the records that the output appends to the log.
+    pub fn measure_log_bytes(&self) -> usize {
+        let Self::AppendLog { records, .. } = self else { return 0 };
+        records.iter().map(LogRecord::get_size_bytes).sum()
+    }
+}
+
 pub(crate) fn build_unknown_reply(reason: UnknownReason, message: String) -> ShardReply {
     ShardReply::from_result(&Err(Unknown::new(reason, message).into()))
 }

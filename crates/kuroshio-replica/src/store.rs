@@ -16,6 +16,8 @@ pub(crate) struct Store {
     pub is_installing: bool,
     /// The start time of the running job that writes to the store. There is at most one.
     pub write_started_us: Option<u64>,
+    /// The part of `max_apply_extension_bytes` that the speed of the previous apply permits.
+    pub apply_extension_bytes: u64,
     /// A commit index of a leader since the last start, admission, install or isolation.
     pub catch_up_index: Option<u64>,
     /// The index up to which no member needs the log, according to the leader.
@@ -33,6 +35,7 @@ impl Store {
             applied,
             is_installing,
             write_started_us: None,
+            apply_extension_bytes: 0,
             catch_up_index: None,
             replicated_index: 0,
             releasable_index: u64::MAX,

@@ -231,6 +231,7 @@ fn draw_replica_config(defaults: ReplicaConfig, random: &mut Random) -> ReplicaC
         pipeline: draw_pipeline_config(random),
         apply_interval_us: random.choose_value(&[0, 10_000, 100_000, 800_000]),
         apply_threshold_bytes: random.choose_value(&[256, 4 << 10, 4 << 20]),
+        max_apply_extension_bytes: random.choose_value(&[0, 0, 8 << 10]),
         max_apply_lag_bytes: random.choose_value(&[4 << 10, 16 << 20, 16 << 20]),
         flush_interval_us: random.choose_value(&[100_000, 1_000_000, 30_000_000]),
         flush_threshold_bytes: random.choose_value(&[2 << 10, 64 << 20]),

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use kuroshio_core::ShardHandle;
 use kuroshio_proto::ShardReply;
 use kuroshio_replica::{MessagePriority, ReplicaOutput};
-use kuroshio_storage::LogRecord;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 
@@ -30,7 +29,8 @@ impl OutputSender {
     /// Moves the expensive ones among the `outputs` of a turn to the task. Redirects stay in order.
     pub fn offload_outputs(&self, outputs: &mut Vec<ReplicaOutput>) {
         let offloads_appends = self.queued_append_count.load(Ordering::Acquire) > 0
-            || outputs.iter().map(measure_log_bytes).sum::<usize>() >= MIN_OFFLOADED_ENTRY_BYTES;
+            || outputs.iter().map(ReplicaOutput::measure_log_bytes).sum::<usize>()
+                >= MIN_OFFLOADED_ENTRY_BYTES;
         let is_offloaded = |output: &mut ReplicaOutput| match output {
             ReplicaOutput::Replies(replies) => {
                 replies.len() >= MIN_OFFLOADED_REPLY_COUNT
@@ -71,9 +71,4 @@ fn is_append(output: &ReplicaOutput) -> bool {
 
 fn count_appends(outputs: &[ReplicaOutput]) -> usize {
     outputs.iter().filter(|output| is_append(output)).count()
-}
-
-fn measure_log_bytes(output: &ReplicaOutput) -> usize {
-    let ReplicaOutput::AppendLog { records, .. } = output else { return 0 };
-    records.iter().map(LogRecord::get_size_bytes).sum()
 }

@@ -158,6 +158,8 @@ impl Database {
             && (!is_served
                 || self.has_read_awaiting_apply()
                 || self.has_expiry_backlog
+                // Bundles count against admission until they are applied. This is half of that limit.
+                || (self.committed_batch_count > 0 && !context.budget.can_admit(4 * self.in_flight_bytes))
                 || self.is_fetch_memory_full(context));
         match (std::mem::replace(&mut self.awaits_apply, awaits_apply), awaits_apply) {
             (false, true) => _ = context.databases_awaiting_apply.insert(self.id),

@@ -95,3 +95,21 @@ fn burst_of_reads_is_served_until_its_deadline() {
     assert_eq!(host.count_replies(UnknownReason::Overloaded), 0);
     assert_eq!(host.count_replies(UnknownReason::Timeout), 49 * job_count);
 }
+
+#[test]
+fn apply_becomes_urgent_long_before_unapplied_bundles_are_refused() {
+    let mut host = start_default_host();
+    let mut urgent_count = None;
+    let refused_count = (0..).find(|&bundle_count| {
+        host.send_mutations(DATABASE, vec![build_set(key![0], 64 << 10)]);
+        host.run_evaluation();
+        host.commit_entry();
+        urgent_count = urgent_count.or(host.pipeline.is_apply_urgent().then_some(bundle_count));
+        host.pipeline.get_metrics().refused_count > 0
+    });
+    let (urgent_count, refused_count) = (urgent_count.unwrap(), refused_count.unwrap());
+    assert!(
+        (2 * urgent_count - 4..2 * urgent_count + 4).contains(&refused_count),
+        "{urgent_count}, {refused_count}"
+    );
+}

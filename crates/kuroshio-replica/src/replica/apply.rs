@@ -14,6 +14,8 @@ use crate::records::{AppliedState, StoreState, put_store_state};
 /// databases and keys in a run, not the number of writes, so a longer run costs less per commit.
 const BUSY_BACKLOG_BYTES: u64 = 32 << 10;
 const BUSY_INTERVAL_COUNT: u64 = 5;
+/// A run is extended only as far as the store, at the speed of the previous run, applies it in this time.
+const MAX_EXTENDED_RUN_US: u64 = 150_000;
 
 /// The times at which committed entries began to accumulate, and at which they are applied.
 #[derive(Clone, Copy)]
@@ -67,7 +69,8 @@ impl Replica {
         self.apply.backlog = Some(Backlog { start_us, apply_us });
         // During an election every replica applies its backlog, because the winner cannot start before.
         let is_due = self.context.clock.time_us >= apply_us
-            || backlog_bytes >= self.context.config.apply_threshold_bytes
+            || backlog_bytes
+                >= self.context.config.apply_threshold_bytes + self.context.store.apply_extension_bytes
             || self.get_leader().is_none()
             || !self.context.is_caught_up()
             || self
@@ -79,7 +82,9 @@ impl Replica {
         }
         let entries = log.iter_cached(applied_index + 1).expect("unapplied entries are cached");
         let entries = entries.take((last_index - applied_index) as usize);
-        let entries = collect_entries(entries, 2 * self.context.config.apply_threshold_bytes);
+        let max_bytes =
+            2 * self.context.config.apply_threshold_bytes + self.context.store.apply_extension_bytes;
+        let entries = collect_entries(entries, max_bytes);
         let position = log.get_position(applied_index + entries.len() as u64).expect("the entry is cached");
         if position.index == last_index {
             self.apply.backlog = None;
@@ -108,9 +113,18 @@ impl Replica {
             position.index > previous.index && self.context.raft.store().contains_position(position),
             "the applied {position:?} must be in the log, after {previous:?}"
         );
+        self.update_apply_extension(self.context.raft.store().measure_bytes(previous.index, position.index));
         self.context.record_storage_duration(self.context.store.write_started_us);
         (self.context.store.applied, self.apply.applier, self.context.store.write_started_us) =
             (position, Some(applier), None);
         self.context.metrics.apply_count += 1;
+    }
+
+    fn update_apply_extension(&mut self, run_bytes: u64) {
+        let (config, store) = (&self.context.config, &mut self.context.store);
+        let duration_us = store.write_started_us.map_or(0, |start_us| self.context.clock.time_us - start_us);
+        store.apply_extension_bytes = (run_bytes * MAX_EXTENDED_RUN_US / duration_us.max(1))
+            .saturating_sub(config.apply_threshold_bytes)
+            .min(config.max_apply_extension_bytes);
     }
 }

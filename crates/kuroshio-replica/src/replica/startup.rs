@@ -37,6 +37,8 @@ use crate::{Replica, ReplicaConfig};
 
 /// Holds one entry of the largest size.
 const MIN_ENTRY_LIMIT_BYTES: u64 = 2 << 20;
+/// A new leader must first apply a whole run of entries.
+const MAX_APPLY_EXTENSION_BYTES: u64 = 8 << 20;
 
 impl Replica {
     /// Opens the node's log, and returns what [`Self::open`] needs of each shard. The log that is retained for other
@@ -62,18 +64,22 @@ impl Replica {
         })
     }
 
-    /// Scales the limits on entries and requests in memory to the replica's share of the node's memory.
-    pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
+    /// Scales the limits on queues to `queue_share_bytes`, and those on cached entries to `entry_share_bytes`. Each is a
+    /// measure of the replica's share of the node's memory.
+    pub fn set_memory_shares(&mut self, queue_share_bytes: u64, entry_share_bytes: u64) {
         let ReplicaConfig { shard, node, disk, seed, .. } = self.context.config;
         let (config, defaults) = (&mut self.context.config, ReplicaConfig::new(shard, node, disk, seed));
-        let quarter_bytes = (memory_bytes / 4).max(MIN_ENTRY_LIMIT_BYTES);
-        config.entry_cache_bytes = defaults.entry_cache_bytes.min(quarter_bytes);
-        config.max_apply_lag_bytes = defaults.max_apply_lag_bytes.min(quarter_bytes);
-        config.max_inflight_bytes = defaults.max_inflight_bytes.min(quarter_bytes);
+        let [queue_bytes, entry_bytes] = [queue_share_bytes, entry_share_bytes]
+            .map(|share_bytes| (share_bytes / 4).max(MIN_ENTRY_LIMIT_BYTES));
+        config.max_inflight_bytes = defaults.max_inflight_bytes.min(queue_bytes);
         // Only a leader queues requests, and it has no follower's backlog.
-        config.max_request_queue_bytes = defaults.max_request_queue_bytes.min(3 * quarter_bytes as usize);
+        config.max_request_queue_bytes = defaults.max_request_queue_bytes.min(3 * queue_bytes as usize);
+        config.entry_cache_bytes = defaults.entry_cache_bytes.min(entry_bytes);
+        config.max_apply_lag_bytes = defaults.max_apply_lag_bytes.min(entry_bytes);
         // An apply takes twice the threshold, and its write batch holds each value as a row and in the feed.
-        config.apply_threshold_bytes = defaults.apply_threshold_bytes.min(quarter_bytes / 4);
+        config.apply_threshold_bytes = defaults.apply_threshold_bytes.min(entry_bytes / 4);
+        config.max_apply_extension_bytes =
+            MAX_APPLY_EXTENSION_BYTES.min(entry_bytes / 4 - config.apply_threshold_bytes);
     }
 
     /// Opens the replica from what the node's log (`recovered`) and `store` hold of the shard. It may block.

@@ -265,6 +265,28 @@ fn slow_apply_on_followers_throttles_commits() {
     }
 }
 
+#[test]
+fn apply_runs_are_extended_only_on_a_fast_store() {
+    let mut cluster = Cluster::start(3, |config| {
+        (config.apply_threshold_bytes, config.max_apply_extension_bytes) = (1_000, 8_000);
+        (config.max_apply_lag_bytes, config.apply_interval_us) = (2_000, 60_000 * MS);
+    });
+    cluster.nodes[2].job_durations_us.insert(JobKind::Apply, 400 * MS);
+    let mut count_applies = || {
+        for _ in 0..150 {
+            cluster.commit_once();
+            cluster.run_for(100 * MS);
+        }
+        [1, 2].map(|index| cluster.get_metrics(index).apply_count)
+    };
+    let (start_counts, end_counts) = (count_applies(), count_applies());
+    let [fast_count, slow_count] = [0, 1].map(|index| end_counts[index] - start_counts[index]);
+    assert!(
+        fast_count > 0 && 5 * fast_count < slow_count,
+        "the apply counts are {fast_count} and {slow_count}"
+    );
+}
+
 fn start_with_lagging_follower() -> Cluster {
     let mut cluster = Cluster::start(3, shorten_log);
     cluster.isolate_node(2);
