@@ -11,6 +11,7 @@ use crate::format::layout::KeySpace;
 use crate::gate::Gate;
 use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
+use crate::overlay::Overlay;
 use crate::writer::Writer;
 use crate::{PipelineConfig, PipelineMetrics};
 
@@ -32,6 +33,8 @@ pub(crate) struct Context {
     pub writer: Writer,
     /// The values of applied writes, which the next call of `advance_stages` frees or passes to a job.
     pub released_values: Vec<Value>,
+    /// Likewise, the overlays of deleted and moved databases.
+    pub released_overlays: Vec<Overlay>,
     pub schedule: Schedule,
     pub poll_timers: BTreeSet<(PollKey, DatabaseId)>,
     pub ready_jobs: VecDeque<PipelineJob>,

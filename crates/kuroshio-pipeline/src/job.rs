@@ -4,9 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kuroshio_proto::{
-    DatabaseId, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response, Value,
-};
+use kuroshio_proto::{DatabaseId, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response};
 use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use crate::export::ChunkRead;
@@ -40,7 +38,7 @@ pub(crate) enum Task {
         draft: EntryDraft,
         entry: EncodedEntry,
     },
-    FreeValues(Vec<Value>),
+    FreeValues(Box<dyn Send>),
     Read {
         query: Query,
         request: Arc<ReadRequest>,
@@ -90,7 +88,7 @@ impl Task {
             Self::FindRequests { ids, records, .. } => *records = find_records(view, ids)?,
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
             Self::EncodeEntry { draft, entry, .. } => *entry = std::mem::take(draft).encode_entry(),
-            Self::FreeValues(values) => *values = Vec::new(),
+            Self::FreeValues(values) => *values = Box::new(()),
             Self::Read { request, read, output, .. } => {
                 *output = read.execute_read(request, view)?;
             }

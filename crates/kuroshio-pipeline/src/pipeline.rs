@@ -18,6 +18,7 @@ use crate::database::Database;
 use crate::gate::Gate;
 use crate::job::Task;
 use crate::maintenance::{Schedule, ScheduleScan};
+use crate::overlay::Overlay;
 use crate::writer::{EncodedEntry, Writer};
 use crate::{DatabaseLoad, NodeBudget, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics};
 
@@ -30,6 +31,8 @@ const MIN_CLOCK_STEP_COUNT: usize = 64;
 const GROWTH_BYTES_PER_CLOCK_STEP: usize = 32;
 /// The system database to which the jobs that serve all databases of the shard are attributed.
 const SHARD_JOB_DATABASE: DatabaseId = DatabaseId(0);
+/// The memory of the overlays that one turn frees: about 16,000 rows.
+const MAX_INLINE_FREED_BYTES: usize = 4 << 20;
 
 /// Sequences, evaluates and answers the requests of all databases of a shard, on its leader.
 ///
@@ -71,6 +74,7 @@ impl Pipeline {
             gate: Gate::default(),
             writer: Writer::new(term, config.max_entry_bytes),
             released_values: Vec::new(),
+            released_overlays: Vec::new(),
             schedule: Schedule::default(),
             poll_timers: BTreeSet::new(),
             ready_jobs: VecDeque::new(),
@@ -269,9 +273,9 @@ impl Pipeline {
         !self.context.databases_awaiting_apply.is_empty()
     }
 
-    /// Ends the epoch: discards all speculative state, and returns the unanswered requests in arrival order.
-    pub fn into_waiters(self) -> Vec<ReplyAddress> {
-        self.context.gate.into_addresses()
+    /// Returns the unanswered requests in arrival order, and the discarded state, which is slow to drop.
+    pub fn end_epoch(self) -> (Vec<ReplyAddress>, impl Send) {
+        (self.context.gate.into_addresses(), self.databases)
     }
 
     /// Returns the counters and gauges of this epoch.
@@ -326,8 +330,10 @@ impl Pipeline {
             context.start_job(job);
         }
         let values = std::mem::take(&mut context.released_values);
-        if values.len() >= min_bundle_count {
-            let job = context.build_job(SHARD_JOB_DATABASE, Task::FreeValues(values));
+        let overlays = std::mem::take(&mut context.released_overlays);
+        let overlay_bytes: usize = overlays.iter().map(Overlay::get_memory_bytes).sum();
+        if values.len() >= min_bundle_count || overlay_bytes > MAX_INLINE_FREED_BYTES {
+            let job = context.build_job(SHARD_JOB_DATABASE, Task::FreeValues(Box::new((values, overlays))));
             context.start_job(job);
         }
     }

@@ -28,6 +28,8 @@ pub enum JobKind {
     Flush,
     /// Reads or writes part of a snapshot, or deletes the shard's data.
     Snapshot,
+    /// Frees the caches and the speculative state of a former leader.
+    Discard,
 }
 
 pub(crate) type Work = Box<dyn FnOnce() -> Result<Completion, StorageError> + Send>;
@@ -85,4 +87,5 @@ pub(crate) enum Completion {
     ChunkRead { peer: ReplicaId, transfer: TransferId, items: Bytes, cursor: Option<Cursor> },
     ChunksWritten { installed: Option<AppliedState> },
     DataDeleted,
+    Discarded,
 }

@@ -94,7 +94,12 @@ impl Leader {
         if let Some(mut pipeline) = self.pipeline {
             context.metrics.record_discard(&pipeline.get_metrics());
             context.outbox.replies.append(&mut pipeline.take_replies());
-            waiters.extend(pipeline.into_waiters());
+            let (addresses, state) = pipeline.end_epoch();
+            waiters = addresses;
+            context.outbox.start_job(JobKind::Discard, move || {
+                drop(state);
+                Ok(Completion::Discarded)
+            });
         }
         waiters.extend(self.reconfiguration.into_waiters());
         waiters

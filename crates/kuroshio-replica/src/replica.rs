@@ -209,6 +209,7 @@ impl Replica {
             }
             Completion::ChunksWritten { installed } => self.handle_chunks_written(installed),
             Completion::DataDeleted => self.handle_data_deleted(),
+            Completion::Discarded => {}
         }
         Ok(())
     }

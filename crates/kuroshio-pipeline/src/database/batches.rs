@@ -18,7 +18,6 @@ use crate::format::entry::{BatchKind, DatabasePosition};
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, compute_expiry_delay_ms};
-use crate::overlay::Overlay;
 use crate::record_limit::RecordUsage;
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_writes};
@@ -498,9 +497,9 @@ impl Database {
                 let request = self.remove_request(index, context);
                 self.recent_ids.insert_id(&request.id, context.now.monotonic_us);
             }
-            self.reset_moved_stages(batch.kind, &batch.descriptor);
+            self.reset_moved_stages(batch.kind, &batch.descriptor, context);
             if batch.kind == BatchKind::Deletion {
-                self.overlay = Overlay::default();
+                context.released_overlays.push(std::mem::take(&mut self.overlay));
                 self.sequencer.resume_after_deletion();
             }
             if batch.ends_maintenance {

@@ -28,7 +28,6 @@ use crate::format::entry::{BatchKind, DatabasePosition};
 use crate::gate::{Query, QueryKind, Waiter, encode_result, encode_unknown};
 use crate::job::Task;
 use crate::maintenance::Floors;
-use crate::overlay::Overlay;
 use crate::resolved_batch::ResolvedBatch;
 use crate::sequencer::{FinalEffect, Input};
 
@@ -224,11 +223,17 @@ impl Database {
     }
 
     /// Drops what the stages have cached if `descriptor`, which is being applied, starts or ends a residence.
-    pub(super) fn reset_moved_stages(&mut self, kind: BatchKind, descriptor: &Descriptor) {
+    pub(super) fn reset_moved_stages(
+        &mut self,
+        kind: BatchKind,
+        descriptor: &Descriptor,
+        context: &mut Context,
+    ) {
         let is_activation =
             self.applied.header.get_forwarding().is_some() && descriptor.header.get_forwarding().is_none();
         if is_activation || kind == BatchKind::Removal {
-            (self.overlay, self.maintenance_floors) = (Overlay::default(), None);
+            context.released_overlays.push(std::mem::take(&mut self.overlay));
+            self.maintenance_floors = None;
         }
         if is_activation {
             self.start_stages(&descriptor.header);

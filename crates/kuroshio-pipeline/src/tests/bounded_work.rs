@@ -265,3 +265,18 @@ fn stored_feed_event_is_decoded_in_a_job_only_if_it_is_large() {
         assert_eq!((page.events[0].changes.len(), job_count), (change_count, expected_job_count));
     }
 }
+
+#[test]
+fn cache_of_a_deleted_database_is_freed_in_a_job_only_if_it_is_large() {
+    let [small_job_count, large_job_count] = [1, 1000].map(|push_count| {
+        let mut host = start_default_host();
+        for _ in 0..30 {
+            host.execute_mutations(vec![build_push(key!["queue"], 1, None); push_count]).unwrap();
+        }
+        let earlier_job_count = host.pipeline.get_metrics().job_count;
+        host.execute_operation(Operation::Delete { revision: 2 }).unwrap();
+        host.advance_pipeline();
+        host.pipeline.get_metrics().job_count - earlier_job_count
+    });
+    assert_eq!(large_job_count, small_job_count + 1);
+}

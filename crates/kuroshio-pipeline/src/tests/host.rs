@@ -203,7 +203,7 @@ impl Host {
         let (store, budget, config) = (self.replica.store.clone(), self.budget.clone(), self.config.clone());
         let mut pipeline = Pipeline::new(SHARD, self.term, store, budget, config, self.now);
         pipeline.set_quorum_time(self.now.wall_ms);
-        let waiters = std::mem::replace(&mut self.pipeline, pipeline).into_waiters();
+        let (waiters, _) = std::mem::replace(&mut self.pipeline, pipeline).end_epoch();
         waiters.into_iter().map(|address| address.token).collect()
     }
 }
