@@ -22,7 +22,7 @@ pub struct ShardLoop {
     replica: Replica,
     memory_share: Option<MemoryShare>,
     /// The requests of the current turn. They follow its other inputs, which may change the role.
-    requests: Vec<(ReplyAddress, IncomingRequest)>,
+    requests: Vec<Vec<(ReplyAddress, IncomingRequest)>>,
     next_report_us: u64,
     next_deadline_us: u64,
 }
@@ -62,7 +62,7 @@ impl ShardLoop {
         }
         for input in inputs.drain(..) {
             match input {
-                ShardInput::Requests(requests) => self.requests.extend(requests),
+                ShardInput::Requests(requests) => self.requests.push(requests),
                 ShardInput::Message(sender, message) => self.replica.handle_message(now, sender, message),
                 ShardInput::PeerDisconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
                 ShardInput::LogDurable(write_id) => self.replica.handle_log_durable(now, write_id),
@@ -92,12 +92,18 @@ impl ShardLoop {
     }
 
     fn submit_requests(&mut self, now: Now) {
-        let mut requests = self.requests.drain(..);
-        while let Some((address, request)) = requests.next() {
-            if let Some((_, later)) = requests.as_slice().get(IncomingRequest::PREFETCH_DISTANCE) {
-                later.prefetch_operation();
+        for mut requests in self.requests.drain(..).map(Vec::into_iter) {
+            requests
+                .as_slice()
+                .iter()
+                .take(IncomingRequest::PREFETCH_DISTANCE + 1)
+                .for_each(|(_, request)| request.prefetch_operation());
+            while let Some((address, request)) = requests.next() {
+                if let Some((_, later)) = requests.as_slice().get(IncomingRequest::PREFETCH_DISTANCE) {
+                    later.prefetch_operation();
+                }
+                self.replica.handle_request(now, address, request);
             }
-            self.replica.handle_request(now, address, request);
         }
     }
 }

@@ -3,7 +3,7 @@
 //! They are the tail of the batch's list of writes, so a typical bundle allocates nothing and moves no row.
 
 use foldhash::HashMap;
-use kuroshio_proto::Key;
+use kuroshio_proto::{Key, prefetch_later_element};
 
 use crate::format::row::Row;
 
@@ -40,6 +40,7 @@ impl<'a> BundleWrites<'a> {
             self.batch_writes[index].1 = row;
             return;
         }
+        self.batch_writes.last().into_iter().for_each(prefetch_later_element);
         self.batch_writes.push((key.clone(), row));
         if self.get_writes().len() > MAX_UNINDEXED_WRITE_COUNT {
             let indexes = self.indexes.get_or_insert_default();

@@ -18,7 +18,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 
 use itertools::Either;
-use kuroshio_proto::{Entry, Key, KeyRange, RangeRead, Value};
+use kuroshio_proto::{Entry, Key, KeyRange, RangeRead, Value, prefetch_later_element};
 
 use crate::budget::release_bytes;
 use crate::coverage::Coverage;
@@ -233,6 +233,7 @@ impl Overlay {
         }
         let mut undo_position = previous.undo_position;
         if previous.sequence < batch_sequence {
+            self.undo_log.back().into_iter().for_each(prefetch_later_element);
             undo_position = self.first_undo_position + self.undo_log.len() as u64;
             self.undo_log.push_back(UndoRecord {
                 key: InlineKey::from_slice(key),

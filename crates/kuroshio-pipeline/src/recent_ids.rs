@@ -45,7 +45,7 @@ struct FingerprintSet {
 }
 
 fn hash_fingerprint(hasher: &RandomState, fingerprint: u32) -> u64 {
-    localize_hash((fingerprint >> HASH_BIT_COUNT).into(), hasher.hash_one(fingerprint))
+    localize_hash((fingerprint >> HASH_BIT_COUNT).into(), BUCKET_MS, hasher.hash_one(fingerprint))
 }
 
 impl FingerprintSet {

@@ -10,12 +10,14 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use kuroshio_proto::{Bundle, BundleHash, DatabaseId, OrderedSlab, RequestId, UnknownReason};
+use kuroshio_proto::{
+    Bundle, BundleHash, DatabaseId, OrderedSlab, RequestId, UnknownReason, prefetch_later_element,
+};
 use kuroshio_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::evaluator::Work;
-use crate::format::request_record::{BUCKET_MS, RequestRecord, decode_outcome};
+use crate::format::request_record::{RequestRecord, decode_outcome};
 use crate::gate::{Gate, Waiter, encode_unknown};
 use crate::id_hash::localize_hash;
 
@@ -77,6 +79,7 @@ impl Request {
     /// first copy, which arrived before the batch was proposed.
     pub fn publish_commit(&mut self, database: DatabaseId, record: RequestRecord, gate: &mut Gate) {
         assert!(self.record.is_none(), "request_id {} is committed although it has a record", self.id);
+        prefetch_later_element(self);
         let (waiter, bundle_hash) = self.waiters.remove(0);
         gate.send_reply(waiter, select_reply(&self.id, &record, bundle_hash));
         self.publish_record(database, record, gate);
@@ -133,7 +136,7 @@ pub(crate) fn hide_deleted_record(
 
 fn hash_id(hasher: &RandomState, request_id: &RequestId) -> u64 {
     let hash = hasher.hash_one(request_id);
-    request_id.get_time_ms().map_or(hash, |time_ms| localize_hash(time_ms / BUCKET_MS, hash))
+    request_id.get_time_ms().map_or(hash, |time_ms| localize_hash(time_ms, 1, hash))
 }
 
 #[derive(Default)]

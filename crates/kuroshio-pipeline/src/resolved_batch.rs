@@ -8,7 +8,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kuroshio_proto::transfer::HORIZON_MARGIN_MS;
-use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, Versionstamp, codec};
+use kuroshio_proto::{
+    BundleHash, OperationResult, Outcome, RequestId, Response, Versionstamp, codec, prefetch_later_element,
+};
 use smallvec::SmallVec;
 
 use crate::bundle_writes::RowWrite;
@@ -150,6 +152,7 @@ impl ResolvedBatch {
         let exported_id = request.as_ref().and_then(|request| request.get_exported_id(self.time_ms));
         self.event_bytes +=
             measure_event(exported_id, &self.row_writes[self.row_writes.len() - write_count..]);
+        self.events.last().into_iter().for_each(prefetch_later_element);
         self.events.push(Event { write_count, request });
     }
 

@@ -5,7 +5,10 @@ use std::ops::Deref;
 use bytes::Bytes;
 
 use crate::codec::DecodeError;
-use crate::{Bundle, Operation, RequestClass, ShardRequest, prefetch_memory};
+use crate::{
+    Bundle, BundleHash, Operation, RequestClass, RequestId, ShardRequest, prefetch_later_element,
+    prefetch_memory,
+};
 
 /// The commits that share a buffer, and the size of each. They bound the memory that one of them retains.
 const GROUP_REQUEST_COUNT: usize = 8;
@@ -17,12 +20,13 @@ const PREFETCHED_KEY_BYTES: usize = 96;
 #[derive(Debug)]
 pub struct IncomingRequest {
     request: ShardRequest,
-    decoded_operation: Option<Operation>,
+    /// An `Operation` is much larger, and the leader's loop moves a request several times.
+    decoded_commit: Option<(RequestId, BundleHash, Bundle)>,
 }
 
 impl From<ShardRequest> for IncomingRequest {
     fn from(request: ShardRequest) -> Self {
-        Self { request, decoded_operation: None }
+        Self { request, decoded_commit: None }
     }
 }
 
@@ -61,13 +65,17 @@ impl IncomingRequest {
             }
         }
         for (_, request) in requests.iter_mut().filter(|(_, request)| request.class == RequestClass::Commit) {
-            request.decoded_operation = Operation::decode_request(&request.operation).ok();
+            if let Ok(Operation::Commit { request_id, bundle_hash: Some(bundle_hash), bundle }) =
+                Operation::decode_request(&request.operation)
+            {
+                request.decoded_commit = Some((request_id, bundle_hash, bundle));
+            }
         }
     }
 
     /// Starts to load the request, which another core wrote, into the CPU cache.
     pub fn prefetch_operation(&self) {
-        prefetch_memory(self);
+        prefetch_later_element(self);
         match self.get_decoded_bundle() {
             Some(Bundle { checks, mutations }) => {
                 prefetch_memory(&checks[..]);
@@ -85,11 +93,17 @@ impl IncomingRequest {
     }
 
     /// Returns the operation, which it decodes if necessary.
+    #[inline]
     pub fn into_operation(self) -> Result<Operation, DecodeError> {
-        self.decoded_operation.map_or_else(|| Operation::decode_request(&self.request.operation), Ok)
+        match self.decoded_commit {
+            Some((request_id, hash, bundle)) => {
+                Ok(Operation::Commit { request_id, bundle_hash: Some(hash), bundle })
+            }
+            None => Operation::decode_request(&self.request.operation),
+        }
     }
 
     fn get_decoded_bundle(&self) -> Option<&Bundle> {
-        if let Some(Operation::Commit { bundle, .. }) = &self.decoded_operation { Some(bundle) } else { None }
+        self.decoded_commit.as_ref().map(|(_, _, bundle)| bundle)
     }
 }

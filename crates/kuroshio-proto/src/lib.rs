@@ -40,7 +40,7 @@ pub use moves::*;
 pub use operation::*;
 pub use ordered_slab::OrderedSlab;
 pub use outcome::*;
-pub use prefetch::prefetch_memory;
+pub use prefetch::{prefetch_later_element, prefetch_memory};
 pub use read::*;
 pub use request_id::*;
 pub use time::*;

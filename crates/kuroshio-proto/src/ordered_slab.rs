@@ -6,6 +6,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use crate::prefetch_later_element;
+
 const WORD_BIT_COUNT: usize = u64::BITS as usize;
 
 /// A list of values whose indexes are stable until their removal.
@@ -53,6 +55,7 @@ impl<T> OrderedSlab<T> {
         let index = self.first_vacant_word_index * WORD_BIT_COUNT + word.trailing_ones() as usize;
         *word |= 1 << (index % WORD_BIT_COUNT);
         self.value_count += 1;
+        self.slots.get(index).inspect(|slot| prefetch_later_element(*slot));
         match self.slots.get_mut(index) {
             // An assignment would first load the vacant slot, to drop it.
             Some(slot) => std::mem::forget(slot.replace(value)),
@@ -64,7 +67,8 @@ impl<T> OrderedSlab<T> {
     /// Removes the value at `index`, if there is one.
     #[inline]
     pub fn try_remove(&mut self, index: usize) -> Option<T> {
-        let value = self.slots.get_mut(index)?.take()?;
+        prefetch_later_element(self.slots.get(index)?);
+        let value = self.slots[index].take()?;
         self.occupancy_words[index / WORD_BIT_COUNT] &= !(1 << (index % WORD_BIT_COUNT));
         self.first_vacant_word_index = self.first_vacant_word_index.min(index / WORD_BIT_COUNT);
         self.value_count -= 1;

@@ -7,12 +7,15 @@
 
 use std::borrow::Cow;
 
-use kuroshio_proto::{Versionstamp, codec};
+use kuroshio_proto::{Versionstamp, codec, prefetch_memory};
 use kuroshio_storage::StorageError;
 
 use super::row::Row;
 use super::{Reader, append_slice, measure_length, measure_slice};
 use crate::bundle_writes::RowWrite;
+
+/// The distance by which loading runs ahead of decoding. A reader skips the rows, which defeats the CPU's prefetcher.
+const PREFETCH_DISTANCE_BYTES: usize = 2048;
 
 /// An exported request id, with whether its bundle committed.
 type ExportedId<'a> = (Cow<'a, str>, bool);
@@ -80,6 +83,11 @@ impl<'a> FeedRecordReader<'a> {
         self.request = None;
         for _ in 0..self.reader.read_value::<usize>()? {
             let (key, row): (&[u8], &[u8]) = self.reader.read_value()?;
+            if let Some(later_bytes) =
+                self.reader.0.get(PREFETCH_DISTANCE_BYTES..PREFETCH_DISTANCE_BYTES + key.len() + row.len())
+            {
+                prefetch_memory(later_bytes);
+            }
             if key.is_empty() {
                 self.request = Some(Reader(row).read_value()?);
             } else {
