@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use kuroshio_proto::NodeId;
 use rustls::AlertDescription;
 use socket2::{SockRef, TcpKeepalive};
@@ -255,6 +256,8 @@ impl Connection {
         let kinds = self.peer.get_queue_kinds(self.channel);
         let (mut multiplexer, mut buffer) = (Multiplexer::new(kinds.len()), Vec::new());
         loop {
+            // This iteration covers every signal so far.
+            self.signal.waker.notified().now_or_never();
             {
                 let mut state = self.peer.state.lock();
                 let is_closing = state.is_removed || self.is_peer_closed.load(Ordering::Relaxed);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use kuroshio_proto::NodeId;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, Incoming, Transmit};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -102,6 +103,8 @@ impl Driver {
             let has_more_packets = self.receive_packets();
             self.deliver_messages();
             self.environment.context.wait_for_write_phase().await;
+            // This poll covers every signal so far.
+            self.waker.notified().now_or_never();
             let deadline = self.poll_links();
             self.send_packets();
             if has_more_packets {

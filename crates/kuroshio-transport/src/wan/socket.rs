@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 use std::time::SystemTime;
 
 use bytes::BytesMut;
+use futures::FutureExt;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::net::addr::SocketAddrArg;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, sendmmsg};
@@ -68,19 +69,23 @@ impl BatchSocket {
         Ok(Self { socket, state, registration, receive_buffer })
     }
 
-    /// Waits until a packet arrives that the last [`Self::receive_packets`] call may not have returned.
+    /// Waits until [`Self::receive_packets`] may return a packet.
     pub async fn wait_until_readable(&self) -> io::Result<()> {
-        self.registration.readable().await?.clear_ready();
+        self.registration.readable().await?.retain_ready();
         Ok(())
     }
 
     /// Appends one batch of packets to `packets`. Returns whether more may be waiting.
+    ///
+    /// A drained socket is read again only after the runtime's next poll, like every TCP socket. A packet that arrives
+    /// during a tick would otherwise repeat all of its phases, and cause Raft entries and writes of its own.
     pub fn receive_packets(&mut self, packets: &mut Vec<ReceivedPacket>) -> bool {
+        let Some(Ok(mut readiness)) = self.registration.readable().now_or_never() else { return false };
         let mut chunks = self.receive_buffer.chunks_mut(RECEIVE_SLOT_BYTES);
         let mut slots: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut metadata = [RecvMeta::default(); BATCH_SIZE];
-        match self.state.recv((&self.socket).into(), &mut slots, &mut metadata) {
+        let has_more_packets = match self.state.recv((&self.socket).into(), &mut slots, &mut metadata) {
             Ok(slot_count) => {
                 for (slot, metadata) in slots.iter().zip(&metadata).take(slot_count) {
                     let payloads = slot[..metadata.len].chunks(metadata.stride.max(1));
@@ -98,7 +103,11 @@ impl BatchSocket {
                 tracing::debug!("receiving UDP packets failed: {error}");
                 true
             }
+        };
+        if !has_more_packets {
+            readiness.clear_ready();
         }
+        has_more_packets
     }
 
     /// Returns the source address that the routing table gives a packet to `destination`.
@@ -166,6 +175,24 @@ impl BatchSocket {
                 tracing::debug!(destination = %packets[index].destination, "dropped a UDP packet: {error}");
                 1
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn drained_socket_is_read_again_after_the_next_poll_of_the_runtime() {
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut socket = BatchSocket::new(UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
+        let mut packets = Vec::new();
+        for received_count in 0..2 {
+            sender.send_to(b"packet", socket.socket.local_addr().unwrap()).unwrap();
+            assert_eq!((socket.receive_packets(&mut packets), packets.len()), (false, received_count));
+            socket.wait_until_readable().await.unwrap();
+            assert_eq!((socket.receive_packets(&mut packets), packets.len()), (false, received_count + 1));
         }
     }
 }
