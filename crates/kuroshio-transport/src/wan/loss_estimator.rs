@@ -3,7 +3,8 @@
 //! For each `n`, the estimator counts the units whose first `n + 1` transmissions all failed. That is
 //! the residual loss of `n` copies, so it reflects the loss rate and the outage length without a model
 //! of either. The result is the lowest `n` whose residual loss is below the target. A count below the
-//! initial one must be supported by enough samples: one failure is added to its measurement.
+//! initial one must be supported by enough samples: one failure is added to its measurement. Outages would
+//! defeat most first copies, so once several have repaired a loss, only the expected failures of independent loss are added.
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,8 @@ use crate::config::MAX_COPY_COUNT;
 
 /// In each direction. A round trip then needs a retry with a probability below 0.1%.
 const TARGET_RESIDUAL_LOSS: f64 = 0.0004;
+/// The units that the first copy must have delivered before the loss is presumed independent.
+const MIN_REPAIRED_COUNT: f64 = 5.0;
 /// The counts are halved when both this time and this number of units have been reached.
 const DECAY_INTERVAL: Duration = Duration::from_secs(15);
 const DECAY_UNIT_COUNT: f64 = 10_000.0;
@@ -39,9 +42,21 @@ impl LossEstimator {
         }
     }
 
+    fn compute_prior_failure_count(&self, copy_count: usize) -> f64 {
+        let [lost_count, unrepaired_count, _] = self.failure_counts;
+        if copy_count >= self.initial_copy_count {
+            0.0
+        } else if copy_count > 0 && lost_count - unrepaired_count >= MIN_REPAIRED_COUNT {
+            // The loss count is raised by its standard deviation.
+            ((lost_count + lost_count.sqrt()).powi(2) / self.unit_count).min(1.0)
+        } else {
+            1.0
+        }
+    }
+
     pub fn get_required_copy_count(&self) -> usize {
         let is_sufficient = |&copy_count: &usize| {
-            let prior_failure_count = if copy_count < self.initial_copy_count { 1.0 } else { 0.0 };
+            let prior_failure_count = self.compute_prior_failure_count(copy_count);
             self.failure_counts[copy_count] + prior_failure_count <= TARGET_RESIDUAL_LOSS * self.unit_count
         };
         (0..MAX_COPY_COUNT).find(is_sufficient).unwrap_or(MAX_COPY_COUNT)
@@ -69,12 +84,24 @@ mod tests {
     }
 
     #[test]
+    fn keeps_the_initial_count_without_evidence_of_low_independent_loss() {
+        for (period, failed_count, case) in [(33, 1, "3% loss"), (100, 2, "outages"), (100, 0, "no loss")] {
+            let mut now = Instant::now();
+            let mut estimator = LossEstimator::new(now, 2);
+            for _ in 0..2400 / period {
+                assert_eq!(record_units(&mut estimator, &mut now, period, period, failed_count), 2, "{case}");
+            }
+        }
+    }
+
+    #[test]
     fn follows_the_residual_loss() {
         let mut now = Instant::now();
         let mut estimator = LossEstimator::new(now, 2);
         assert_eq!(estimator.get_required_copy_count(), 2);
-        assert_eq!(record_units(&mut estimator, &mut now, 2000, 100, 1), 2, "too few samples");
-        assert_eq!(record_units(&mut estimator, &mut now, 1000, 100, 1), 1, "independent loss");
+        assert_eq!(record_units(&mut estimator, &mut now, 400, 100, 1), 2, "too few samples");
+        assert_eq!(record_units(&mut estimator, &mut now, 100, 100, 1), 1, "five repaired losses");
+        assert_eq!(record_units(&mut estimator, &mut now, 2500, 100, 1), 1, "independent loss");
         assert_eq!(record_units(&mut estimator, &mut now, 500, 100, 2), 2, "short outages");
         assert_eq!(record_units(&mut estimator, &mut now, 500, 100, 3), 3, "long outages");
         assert_eq!(record_units(&mut estimator, &mut now, 100_000, 100, 0), 0, "no loss");
