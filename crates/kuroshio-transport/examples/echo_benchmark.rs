@@ -67,7 +67,10 @@ fn build_message(kind: u8, sent_at_us: u64, length: usize) -> Bytes {
     let mut message = Vec::with_capacity(length);
     message.put_u8(kind);
     message.put_u64(sent_at_us);
-    message.resize(length.max(message.len()), 0);
+    let header_bytes = message.len();
+    message.resize(length.max(header_bytes), 0);
+    // The transport would compress zeros.
+    rand::fill(&mut message[header_bytes..]);
     message.into()
 }
 

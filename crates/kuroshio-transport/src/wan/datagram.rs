@@ -5,6 +5,7 @@
 //! u48   sequence of the unit
 //! kind 0, messages:  (u16 length, bytes) repeated
 //! kind 1, fragment:  u32 message_bytes, u8 original_count, u8 parity_count, u8 index, fragment bytes
+//! kind 2, fragment:  the same, of a compressed message: its u32 size, then an LZ4 block
 //! ```
 
 use bytes::{Buf, BufMut, Bytes};
@@ -18,6 +19,7 @@ pub(super) const LENGTH_PREFIX_BYTES: usize = 2;
 pub(super) const FRAGMENT_HEADER_BYTES: usize = 7;
 const KIND_MESSAGES: u8 = 0;
 const KIND_FRAGMENT: u8 = 1;
+const KIND_COMPRESSED_FRAGMENT: u8 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Header {
@@ -33,6 +35,8 @@ pub(super) struct Header {
 /// The division of a message into fragments of equal size. Any `original_count` of them restore it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct FragmentLayout {
+    /// Whether the fragments and `message_bytes` are those of the output of [`compress_message`].
+    pub is_compressed: bool,
     pub message_bytes: usize,
     pub original_count: usize,
     pub parity_count: usize,
@@ -56,7 +60,10 @@ pub(super) enum Payload {
 pub(super) fn encode_datagram(header: Header, payload: &Payload) -> Bytes {
     let (kind, header_bytes, data) = match payload {
         Payload::Messages(data) => (KIND_MESSAGES, HEADER_BYTES, data),
-        Payload::Fragment { data, .. } => (KIND_FRAGMENT, HEADER_BYTES + FRAGMENT_HEADER_BYTES, data),
+        Payload::Fragment { layout, data, .. } => {
+            let kind = if layout.is_compressed { KIND_COMPRESSED_FRAGMENT } else { KIND_FRAGMENT };
+            (kind, HEADER_BYTES + FRAGMENT_HEADER_BYTES, data)
+        }
     };
     let counts = header.transmission_index << 4 | header.copy_count << 2 | header.requested_copy_count;
     let mut datagram = Vec::with_capacity(header_bytes + data.len());
@@ -83,7 +90,8 @@ pub(super) fn decode_datagram(mut data: Bytes) -> Result<(Header, Payload), Conn
     if kind == KIND_MESSAGES {
         return Ok((header, Payload::Messages(data)));
     }
-    validate_field(kind == KIND_FRAGMENT, "datagram kind", kind.into(), "0 or 1")?;
+    let is_compressed = kind == KIND_COMPRESSED_FRAGMENT;
+    validate_field(kind == KIND_FRAGMENT || is_compressed, "datagram kind", kind.into(), "0..=2")?;
     validate_field(data.len() >= FRAGMENT_HEADER_BYTES, "fragment header length", data.len(), "7")?;
     let message_bytes = data.get_u32() as usize;
     let [original_count, parity_count, index] = [(); 3].map(|()| usize::from(data.get_u8()));
@@ -91,7 +99,7 @@ pub(super) fn decode_datagram(mut data: Bytes) -> Result<(Header, Payload), Conn
     validate_field(is_size_valid, "message_bytes", message_bytes, "1..=131072")?;
     validate_field(original_count > 0, "original_count", original_count, "at least 1")?;
     validate_field(index < original_count + parity_count, "index", index, "less than the fragment count")?;
-    let layout = FragmentLayout { message_bytes, original_count, parity_count };
+    let layout = FragmentLayout { is_compressed, message_bytes, original_count, parity_count };
     let is_length_valid = data.len() == layout.get_fragment_bytes();
     validate_field(is_length_valid, "fragment length", data.len(), "the size given by the layout")?;
     Ok((header, Payload::Fragment { layout, index, data }))
@@ -115,4 +123,24 @@ pub(super) fn split_messages(mut body: Bytes, messages: &mut Vec<Bytes>) -> Resu
         body.advance(length);
     }
     Ok(())
+}
+
+/// Returns the compressed form of `message`, unless it saves less than a sixteenth. No state is shared with another
+/// message, so the size of one reveals nothing about another's content.
+pub(super) fn compress_message(message: &[u8]) -> Option<Vec<u8>> {
+    let (size_prefix, block) = ((message.len() as u32).to_be_bytes(), lz4_flex::block::compress(message));
+    (size_prefix.len() + block.len() < message.len() - message.len() / 16)
+        .then(|| [&size_prefix[..], &block].concat())
+}
+
+/// Reverses [`compress_message`].
+pub(super) fn decompress_message(mut data: &[u8]) -> Result<Vec<u8>, ConnectionError> {
+    let message_bytes = data.try_get_u32().unwrap_or(0) as usize;
+    let is_size_valid = (1..=MAX_REDUNDANT_MESSAGE_BYTES).contains(&message_bytes);
+    validate_field(is_size_valid, "decompressed size", message_bytes, "1..=131072")?;
+    let mut message = vec![0; message_bytes];
+    let is_complete =
+        lz4_flex::block::decompress_into(data, &mut message).is_ok_and(|size| size == message_bytes);
+    validate_field(is_complete, "decompressed size", message_bytes, "that of a valid LZ4 block")?;
+    Ok(message)
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::datagram::{FragmentLayout, Header, Payload, decode_datagram, split_messages};
+use super::datagram::{FragmentLayout, Header, Payload, decode_datagram, decompress_message, split_messages};
 use super::loss_estimator::LossEstimator;
 use crate::error::{ConnectionError, validate_field};
 
@@ -94,7 +94,7 @@ impl RedundantReceiver {
         if unit.fragments.len() < layout.original_count {
             return Ok(None);
         }
-        Ok(self.remove_pending(sequence).map(|unit| restore_message(layout, &unit.fragments)))
+        self.remove_pending(sequence).map(|unit| restore_message(layout, &unit.fragments)).transpose()
     }
 
     fn remove_pending(&mut self, sequence: u64) -> Option<PendingUnit> {
@@ -116,8 +116,11 @@ impl RedundantReceiver {
 }
 
 /// `fragments` holds `layout.original_count` fragments that `decode_datagram` validated against `layout`.
-fn restore_message(layout: FragmentLayout, fragments: &BTreeMap<usize, Bytes>) -> Bytes {
-    let FragmentLayout { message_bytes, original_count, parity_count } = layout;
+fn restore_message(
+    layout: FragmentLayout,
+    fragments: &BTreeMap<usize, Bytes>,
+) -> Result<Bytes, ConnectionError> {
+    let FragmentLayout { is_compressed, message_bytes, original_count, parity_count } = layout;
     let originals = fragments.range(..original_count).map(|(&index, data)| (index, data));
     let parity = fragments.range(original_count..).map(|(&index, data)| (index - original_count, data));
     let restored = match parity.clone().next() {
@@ -130,7 +133,7 @@ fn restore_message(layout: FragmentLayout, fragments: &BTreeMap<usize, Bytes>) -
         message.extend_from_slice(fragments.get(&index).map_or_else(|| &restored[&index][..], Bytes::as_ref));
     }
     message.truncate(message_bytes);
-    message.into()
+    Ok(if is_compressed { decompress_message(&message)? } else { message }.into())
 }
 
 #[cfg(test)]
@@ -139,6 +142,8 @@ mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
     use proptest::sample::Index;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
 
     use super::super::datagram::encode_datagram;
     use super::super::sender::RedundantSender;
@@ -152,7 +157,7 @@ mod tests {
     }
 
     fn generate_message(seed: usize, length: usize) -> Bytes {
-        (0..length).map(|index| ((index * 31 + seed) % 251) as u8).collect()
+        SmallRng::seed_from_u64(seed as u64).random_iter::<u8>().take(length).collect()
     }
 
     /// Returns the first transmission and the copies of `messages`.
@@ -189,7 +194,12 @@ mod tests {
     fn bounds_gaps_and_incomplete_messages() {
         let now = Instant::now();
         let mut receiver = create_receiver(now);
-        let layout = FragmentLayout { message_bytes: 100_000, original_count: 100, parity_count: 0 };
+        let layout = FragmentLayout {
+            is_compressed: false,
+            message_bytes: 100_000,
+            original_count: 100,
+            parity_count: 0,
+        };
         for sequence in (0..1000).chain([1 << 40]) {
             let header = Header { sequence, transmission_index: 0, copy_count: 0, requested_copy_count: 0 };
             for index in 0..99 {
@@ -202,6 +212,31 @@ mod tests {
                 fragment_count * 1000 <= MAX_FRAGMENT_MEMORY_BYTES
                     && receiver.pending.len() <= MAX_PENDING_COUNT
             );
+        }
+    }
+
+    #[test]
+    fn compressible_message_needs_fewer_datagrams_and_survives_the_loss_of_any() {
+        let now = Instant::now();
+        // One fragment and its copy; three fragments and two of parity.
+        for (pattern_bytes, expected_count) in [(100, 2), (2000, 5)] {
+            let expected = [Bytes::from(generate_message(0, pattern_bytes).repeat(50))];
+            let datagrams = encode_messages(now, 1, &expected);
+            assert_eq!(datagrams.len(), expected_count);
+            for lost_index in 0..expected_count {
+                let received = [&datagrams[..lost_index], &datagrams[lost_index + 1..]].concat();
+                assert!(receive_datagrams(&mut create_receiver(now), now, &received) == expected);
+            }
+        }
+    }
+
+    #[test]
+    fn refuses_a_wrong_decompressed_size() {
+        for (stated_bytes, actual_bytes) in [(999, 1000), (1001, 1000), (131_073_u32, 131_073)] {
+            let data = [&stated_bytes.to_be_bytes()[..], &lz4_flex::block::compress(&vec![0; actual_bytes])]
+                .concat();
+            let error = decompress_message(&data).unwrap_err().to_string();
+            assert!(error.contains(&format!("decompressed size is {stated_bytes}")), "{error}");
         }
     }
 

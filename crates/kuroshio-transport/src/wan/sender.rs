@@ -7,6 +7,8 @@
 //! A fragmented unit has `2 + original_count / 8` parity fragments. The first transmission has the
 //! originals and half of the parity, and the first copy has the other half: that repairs independent
 //! loss. Later copies exist to survive an outage, and repeat every fragment.
+//!
+//! A message is compressed before its division. If it then fits in one fragment, it has plain copies.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -17,7 +19,7 @@ use bytes::Bytes;
 
 use super::datagram::{
     FRAGMENT_HEADER_BYTES, FragmentLayout, HEADER_BYTES, Header, LENGTH_PREFIX_BYTES, Payload,
-    append_message, encode_datagram,
+    append_message, compress_message, encode_datagram,
 };
 use crate::RedundancyConfig;
 use crate::config::MAX_COPY_COUNT;
@@ -59,6 +61,8 @@ pub(super) struct RedundantSender {
     pub requested_copy_count: usize,
     /// The datagrams to transmit, in order. The caller drains it.
     pub datagrams: Vec<Bytes>,
+    /// The size of the emitted messages after compression, without copies and parity. The caller resets it.
+    pub message_bytes: usize,
     max_datagram_bytes: usize,
     copy_delays: [Duration; MAX_COPY_COUNT],
     piggyback_window: Duration,
@@ -78,6 +82,7 @@ impl RedundantSender {
             copy_count: config.copy_count,
             requested_copy_count: config.copy_count,
             datagrams: Vec::new(),
+            message_bytes: 0,
             max_datagram_bytes,
             copy_delays: config.copy_delays_ms.map(Duration::from_millis),
             piggyback_window: Duration::from_millis(config.piggyback_window_ms),
@@ -97,8 +102,10 @@ impl RedundantSender {
                 self.emit_unit(now, UnitBody::Messages(Payload::Messages(mem::take(&mut body).into())));
             }
             if encoded_bytes > max_body_bytes {
-                self.emit_unit(now, self.fragment_message(message));
+                let fragments = self.fragment_message(message);
+                self.emit_unit(now, fragments);
             } else {
+                self.message_bytes += message.len();
                 append_message(&mut body, message);
             }
         }
@@ -150,11 +157,16 @@ impl RedundantSender {
         self.datagrams.extend(payloads.iter().map(|payload| encode_datagram(header, payload)));
     }
 
-    fn fragment_message(&self, message: &[u8]) -> UnitBody {
+    fn fragment_message(&mut self, message: &[u8]) -> UnitBody {
+        let compressed = compress_message(message);
+        let (is_compressed, message) = (compressed.is_some(), compressed.as_deref().unwrap_or(message));
+        self.message_bytes += message.len();
         let max_fragment_bytes = (self.max_datagram_bytes - HEADER_BYTES - FRAGMENT_HEADER_BYTES) & !1;
         let original_count = message.len().div_ceil(max_fragment_bytes);
-        let parity_count = if self.has_fragment_parity { 2 + original_count / 8 } else { 0 };
-        let layout = FragmentLayout { message_bytes: message.len(), original_count, parity_count };
+        let parity_count =
+            if self.has_fragment_parity && original_count > 1 { 2 + original_count / 8 } else { 0 };
+        let layout =
+            FragmentLayout { is_compressed, message_bytes: message.len(), original_count, parity_count };
         let fragment_bytes = layout.get_fragment_bytes();
 
         let mut encoded = Vec::with_capacity((original_count + parity_count) * fragment_bytes);

@@ -62,8 +62,6 @@ pub(super) struct Session {
     last_message_at: Instant,
     failure_detector: FailureDetector,
     statistics_updated_at: Instant,
-    /// The bytes of first transmissions since `statistics_updated_at`.
-    message_bytes: usize,
     totals: Totals,
 }
 
@@ -99,7 +97,6 @@ impl Session {
             last_message_at: now,
             failure_detector: FailureDetector::default(),
             statistics_updated_at: now,
-            message_bytes: 0,
             totals: Totals::default(),
         })
     }
@@ -225,7 +222,7 @@ impl Session {
         }
         self.sender.emit_eligible_copies(now);
         self.sender.emit_messages(now, &self.batch);
-        self.message_bytes += self.batch.drain(..).map(|message| message.len()).sum::<usize>();
+        self.batch.clear();
         for datagram in self.sender.datagrams.drain(..) {
             if let Err(error) = connection.datagrams().send(datagram, false) {
                 tracing::debug!(peer = %self.peer.node, "dropped a datagram: {error}");
@@ -265,7 +262,8 @@ impl Session {
 
     fn update_statistics(&mut self, now: Instant, connection: &Connection, status: &mut LinkStatus) {
         let interval = now - std::mem::replace(&mut self.statistics_updated_at, now);
-        let message_bytes_per_s = std::mem::take(&mut self.message_bytes) as f64 / interval.as_secs_f64();
+        let message_bytes_per_s =
+            std::mem::take(&mut self.sender.message_bytes) as f64 / interval.as_secs_f64();
         let bottleneck = DelayController::get_bottleneck(connection.congestion_state());
         let window_bytes_per_s =
             connection.congestion_state().window() as f64 / connection.rtt().as_secs_f64().max(0.001);
