@@ -3,6 +3,7 @@
 //! Each subscribed gateway receives a copy of every change, so a few of them cost a leader more bytes than its
 //! replication. After a large page, a shard's polls therefore try a follower of this region first. A follower without
 //! the next event refuses at once, and the poll goes to the leader. An idle feed never takes that extra hop.
+//! The leader's own router uses no follower: the page would pass through its node anyway.
 
 use kuroshio_proto::{NodeId, RequestClass};
 
@@ -31,7 +32,7 @@ impl<C> Router<C> {
     pub(super) fn choose_feed_follower(&mut self, now_us: u64, token: u64, target: Target) -> Option<NodeId> {
         let Target::Replica(leader) = target else { return None };
         let Pending { ref request, send_count, resend_at_us, .. } = self.pending[&token];
-        if request.class != RequestClass::Feed {
+        if request.class != RequestClass::Feed || leader == self.node {
             return None;
         }
         let state = self.shards.get_mut(&request.route.shard)?;
@@ -42,7 +43,7 @@ impl<C> Router<C> {
         if send_count > 0 || !(offload.suspension_end_us..offload.end_us).contains(&now_us) {
             return None;
         }
-        if state.local_view.is_some() && self.node != leader {
+        if state.local_view.is_some() {
             return Some(self.node);
         }
         let is_candidate = |node: &&NodeId| {
