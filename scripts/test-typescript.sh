@@ -19,3 +19,4 @@ npm run --silent build:tests
 npm run --silent lint
 # Each test file starts a whole cluster, so few run at a time.
 node --test --test-reporter=spec --test-concurrency=2 build/sdk/typescript/test/*.test.js build/examples/*.test.js
+DENO_NO_UPDATE_CHECK=1 deno test --allow-all --no-check --no-lock build/sdk/typescript/test/{affinity,batching,retries}.test.js

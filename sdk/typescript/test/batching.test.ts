@@ -170,7 +170,7 @@ for (const [senderName, sender] of [
     await expectCommits(3);
     assert.deepEqual(requests[1]!.lines, requests[0]!.lines);
     assert.notEqual(requests[1]!.gatewayIndex, requests[0]!.gatewayIndex);
-    await waitUntil("the abandoned batch is closed", () => requests[0]!.response.closed);
+    await waitUntil("the abandoned batch is closed", () => requests[0]!.response.destroyed);
   });
 
   test(`${senderName}: the excess of an overloaded database waits in the client, and then fails`, async (context) => {
