@@ -70,11 +70,12 @@ async fn killed_leader_loses_and_doubles_nothing_and_rejoins() {
     let report: Json = kuroshio_node::files::read_json_file(&report_path).unwrap();
     assert_eq!((&report["violation_count"], &report["unknown_count"]), (&json!(0), &json!(0)));
     let get_number = |field: &str| report[field].as_f64().unwrap();
+    // The schedule has about 24,000 transactions, whatever the speed of the machine.
     let offered_count = (get_number("offered_per_s") * get_number("duration_s")).round();
     let verified_count = get_number("verified_count");
     assert!(
-        (1.0..=verified_count).contains(&offered_count),
-        "offered_count is {offered_count}, expected 1..={verified_count} (verified_count)"
+        (20_000.0..=verified_count).contains(&offered_count),
+        "offered_count is {offered_count}, expected 20000..={verified_count} (verified_count)"
     );
     cluster.wait_until_ready().await;
 }
