@@ -18,11 +18,12 @@ use foldhash::HashMap;
 use indexmap::IndexMap;
 use kuroshio_grpc::RequestBatch;
 use kuroshio_grpc::v1::{ReplyBatch, StreamReply, stream_reply};
-use kuroshio_proto::{RequestError, Unknown, UnknownReason};
+use kuroshio_proto::{RequestClass, RequestError, Unknown, UnknownReason};
 use tokio::sync::oneshot;
 
 use crate::ClientConfig;
 use crate::affinity::Affinity;
+use crate::feed_affinity::{FeedAffinity, PollGuard};
 use crate::retry::{RetryBudget, draw_backoff};
 use crate::throttle::{Throttle, ThrottleKey};
 
@@ -86,6 +87,7 @@ struct Call {
     /// Whether an attempt took a token of the retry budget.
     has_taken_token: bool,
     last_refusal: Option<Box<Unknown>>,
+    _poll_guard: Option<PollGuard>,
 }
 
 #[derive(Default)]
@@ -123,6 +125,7 @@ pub(crate) struct Dispatcher {
     calls: HashMap<u64, Call>,
     gateways: Vec<Gateway>,
     affinity: Affinity,
+    feed_affinity: FeedAffinity,
     /// The first choice for the next new call that has no preferred gateway.
     next_gateway: usize,
     timers: BTreeMap<u64, Vec<u64>>,
@@ -143,6 +146,7 @@ impl Dispatcher {
             calls: HashMap::default(),
             gateways: config.gateway_urls.iter().map(|_| Gateway::default()).collect(),
             affinity: Affinity::new(config.gateway_urls.len()),
+            feed_affinity: FeedAffinity::new(config.gateway_urls.len()),
             next_gateway: rand::random_range(0..config.gateway_urls.len()),
             timers: BTreeMap::new(),
             retry_budget: RetryBudget::new(config.min_retries_per_s),
@@ -187,6 +191,9 @@ impl Dispatcher {
             return Err(Unknown::new(UnknownReason::Overloaded, message));
         }
         let was_idle = self.timers.is_empty();
+        let (feed_index, poll_guard) = (throttle_key.class == RequestClass::Feed)
+            .then(|| self.feed_affinity.start_poll(&throttle_key.database))
+            .unzip();
         let call = Call {
             throttle_key,
             request,
@@ -200,9 +207,11 @@ impl Dispatcher {
             backoff_count: 0,
             has_taken_token: false,
             last_refusal: None,
+            _poll_guard: poll_guard,
         };
         self.metrics.call_count += 1;
-        let preferred_index = self.affinity.choose_gateway(now_ms, &call.throttle_key.database);
+        let preferred_index =
+            feed_index.or_else(|| self.affinity.choose_gateway(now_ms, &call.throttle_key.database));
         if let Some((throttle_index, _, throttle)) = self.throttles.get_full_mut(&call.throttle_key) {
             throttle.add_new_call(now_ms, tag);
             let call = self.calls.entry(tag).insert_entry(call).into_mut();
@@ -568,8 +577,6 @@ fn get_refusal(reply: &StreamReply) -> Option<Unknown> {
 
 #[cfg(test)]
 mod tests {
-    use kuroshio_proto::RequestClass;
-
     use super::*;
 
     /// Returns a dispatcher with one waiting call in each of `database_count` throttles. Their tags count from 0.
@@ -611,6 +618,21 @@ mod tests {
             let token_count = (0..200).filter(|_| dispatcher.retry_budget.take_token(1)).count();
             assert!(token_count.abs_diff(expected_count) <= 1, "token_count is {token_count}");
         }
+    }
+
+    #[test]
+    fn consecutive_polls_of_a_feed_use_one_gateway() {
+        let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"; 3], "token"));
+        (0..3).for_each(|index| dispatcher.handle_connected(0, index, 0));
+        let indexes = [0, 1, 2, 3].map(|tag| {
+            let key = ThrottleKey { database: "game".into(), class: RequestClass::Feed };
+            dispatcher.start_call(0, tag, key, Bytes::new(), 0, oneshot::channel().0).unwrap();
+            let index = (0..3).find(|&index| dispatcher.gateways[index].queue.pop_front().is_some()).unwrap();
+            dispatcher.calls.remove(&tag);
+            dispatcher.next_gateway = index + 1;
+            index
+        });
+        assert_eq!(indexes, [indexes[0]; 4]);
     }
 
     type CallReceiver = oneshot::Receiver<Result<StreamReply, Unknown>>;

@@ -30,6 +30,7 @@ mod config;
 mod connection;
 mod database;
 mod dispatcher;
+mod feed_affinity;
 mod outcome;
 mod plaintext;
 mod retry;

@@ -54,6 +54,9 @@ export class Batcher {
 
   /** Sends the next attempt of `call`. */
   sendCall(call: Call): void {
+    const feedDatabase = call.attemptCount === 0 && call.request.feedDatabase;
+    const feedGateway = feedDatabase && this.#context.pool.findFeedGateway(feedDatabase);
+    if (feedGateway) return void new HttpCarrier(this.#context, feedGateway, [call]);
     if (!call.request.batchLine) return this.#sendCalls([call]);
     const isFirstCall = this.#queue.push(call) === 1;
     // An edge runtime can end a request before its microtask runs, so there no call relies on that of another.

@@ -17,6 +17,8 @@ const MIN_OPEN_ATTEMPT_LIMIT = 3;
 export interface CallRequest extends HttpRequest {
   /** The database of a commit or a read, whose reply can name a preferred gateway. */
   database?: string;
+  /** The database of a feed poll. */
+  feedDatabase?: string;
   /** The request as a line of a batch, unless it must be sent alone. */
   batchLine?: string;
   /** With `batchLine`, names the database and the class whose calls share credits. */

@@ -130,8 +130,11 @@ export class HttpCarrier implements Carrier {
     this.#calls[index] = undefined;
     this.#unansweredCount--;
     if (call.state === "finished") return;
-    const { database } = call.request;
-    if (database && !(result instanceof RequestError)) this.#context.pool.recordPreference(database, preferredId);
+    if (!(result instanceof RequestError)) {
+      const { database, feedDatabase } = call.request;
+      if (database) this.#context.pool.recordPreference(database, preferredId);
+      if (feedDatabase) this.#context.pool.recordFeedGateway(feedDatabase, this.gateway);
+    }
     call.handleResult(this, result, isFromNode, creditCount);
     const isRefusal = result instanceof RequestError && result.retryable;
     if (!isRefusal || creditCount !== undefined) this.#context.recordReply(call, this.gateway, creditCount, !isRefusal);

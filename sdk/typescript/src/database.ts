@@ -195,7 +195,8 @@ export class Database {
     const waitMs = Number(fields.waitMs ?? 0);
     const parameters = { after, limit, wait_ms: waitMs, prefix: prefix && JSON.stringify(prefix) };
     const path = appendQuery(`${this.#path}/changes`, parameters);
-    return await this.#dispatcher.sendRequest({ method: "GET", path }, decodeFeedPage, { waitMs, signal });
+    const request = { method: "GET", path, feedDatabase: this.name } as const;
+    return await this.#dispatcher.sendRequest(request, decodeFeedPage, { waitMs, signal });
   }
 
   /**

@@ -33,6 +33,7 @@ export class GatewayPool {
   readonly gateways: readonly Gateway[];
   readonly #startExchange: StartExchange;
   readonly #preferredNodeIds = new Map<string, number>();
+  readonly #feedGateways = new Map<string, Gateway>();
   #rotationIndex: number;
   #windowEndMs = 0;
   #windowCallCount = 0;
@@ -54,6 +55,17 @@ export class GatewayPool {
     const nodeId = this.#preferredNodeIds.get(database);
     if (nodeId === undefined) return undefined;
     return this.gateways.find((gateway) => gateway.nodeId === nodeId && !gateway.isSuspected);
+  }
+
+  /** Keeps the polls of `database` on the `gateway` that answered one, because each gateway fetches the whole feed. */
+  recordFeedGateway(database: string, gateway: Gateway): void {
+    if (this.#feedGateways.size >= MAX_DATABASE_COUNT) this.#feedGateways.clear();
+    this.#feedGateways.set(database, gateway);
+  }
+
+  findFeedGateway(database: string): Gateway | undefined {
+    const gateway = this.#feedGateways.get(database);
+    return gateway?.isSuspected ? undefined : gateway;
   }
 
   /** Returns the gateway for a request with `callCount` calls: `preferredGateway` within its share, or the next. */

@@ -26,6 +26,16 @@ for (const callCount of [1, 3]) {
   });
 }
 
+test("the polls of a feed stay on one gateway", async () => {
+  const { name } = (await cluster.createDatabase()).database;
+  const origins: string[] = [];
+  const client = cluster.connectClient({ fetch: (url, init) => (origins.push(new URL(url).origin), fetch(url, init)) });
+  await waitUntil("five consecutive polls went to one gateway", async () => {
+    await client.getDatabase(name).getChanges({ after: "now" });
+    return origins.length >= 5 && new Set(origins.slice(-5)).size === 1;
+  });
+});
+
 test("each operation has the same result in a batch as alone", async () => {
   const { name } = (await cluster.createDatabase()).database;
   const client = cluster.connectClient();
