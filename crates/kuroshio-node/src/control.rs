@@ -40,8 +40,7 @@ impl Node {
         let call = ShardInput::from_call(|replica, _| drop(sender.send(sample_databases(replica))));
         self.update_core(|core, _, outputs| core.send_shard_input(shard, call, outputs));
         let databases = tokio::time::timeout(SHARD_SAMPLE_TIMEOUT, receiver).await.ok()?.ok()??;
-        let size_bytes =
-            self.store.estimate_range_bytes(&shard.0.to_be_bytes(), &(shard.0 + 1).to_be_bytes());
+        let size_bytes = self.store.estimate_shard_bytes(shard);
         Some(ShardSample { shard, size_bytes, databases })
     }
 }

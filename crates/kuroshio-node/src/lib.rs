@@ -36,6 +36,7 @@ mod shard_task;
 mod shutdown;
 mod status;
 mod status_survey;
+mod store;
 mod tick;
 mod watchdog;
 

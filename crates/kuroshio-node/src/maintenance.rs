@@ -1,9 +1,12 @@
 //! The background tasks that watch the disk and return its space.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use kuroshio_storage::{SegmentedStore, StorageError};
 
 use crate::node::Node;
+use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::status::DiskReport;
 
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,10 +24,40 @@ const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
 
 impl Node {
+    /// Starts the threads that write and remove history segments. They are two, so that a rewrite delays no seal.
+    pub(crate) fn start_history_threads(self: &Arc<Self>) -> std::io::Result<()> {
+        self.start_history_thread("history-seal", |store| {
+            store.wait_for_tail();
+            store.maintain_tail()
+        })?;
+        let start_time = Instant::now();
+        self.start_history_thread("history-reclaim", move |store| {
+            std::thread::sleep(RECLAMATION_INTERVAL);
+            store.reclaim_segments(start_time.elapsed().as_millis() as u64)
+        })
+    }
+
+    fn start_history_thread(
+        self: &Arc<Self>,
+        name: &str,
+        run_step: impl Fn(&SegmentedStore) -> Result<(), StorageError> + Send + 'static,
+    ) -> std::io::Result<()> {
+        let node = self.clone();
+        let run_steps = move || {
+            set_thread_class(ThreadClass::Throughput);
+            loop {
+                if let Err(error) = run_step(&node.store.segmented) {
+                    node.stop_on_storage_error(&error);
+                }
+            }
+        };
+        std::thread::Builder::new().name(name.to_owned()).spawn(run_steps).map(drop)
+    }
+
     pub(crate) async fn reclaim_disk_space(&self) {
         loop {
             tokio::time::sleep(RECLAMATION_INTERVAL).await;
-            let store = self.store.clone();
+            let store = self.store.rocksdb.clone();
             if let Ok(Err(error)) = tokio::task::spawn_blocking(move || store.reclaim_deleted_ranges()).await
             {
                 self.stop_on_storage_error(&error);

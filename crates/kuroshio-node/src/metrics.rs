@@ -207,7 +207,16 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
     register_metrics!(registry, [(Labels::new(), node.log_writer.get_reader())], |reader| {
         add_gauge "log_file_bytes" "The size of the log's files" = reader.get_size_bytes();
     });
-    let store = node.store.get_statistics().unwrap_or_else(|error| node.stop_on_storage_error(&error));
+    register_metrics!(registry, [(Labels::new(), node.store.segmented.get_statistics())], |history| {
+        add_gauge "history_segments" "The files of feed and request records" = history.segment_count;
+        add_gauge "history_file_bytes" "Their size" = history.file_bytes + history.obsolete_bytes;
+        add_gauge "history_live_bytes" "The size of their untrimmed records" = history.get_live_bytes();
+        add_gauge "history_memory_bytes" "Memory of the records that are not in a segment yet" = history.memory_bytes;
+        add_counter "history_written_bytes" "Bytes written to segments" = history.written_bytes;
+        add_counter "history_rewritten_bytes" "The part that was copied from other segments" = history.rewritten_bytes;
+    });
+    let store =
+        node.store.rocksdb.get_statistics().unwrap_or_else(|error| node.stop_on_storage_error(&error));
     register_metrics!(registry, [(Labels::new(), &store)], |store| {
         add_gauge "store_memory_bytes" "Memory of the block cache and memtables" = store.memory_bytes;
         add_gauge "store_pending_compaction_bytes" "Bytes that compaction has yet to rewrite" = store.pending_compaction_bytes;

@@ -13,7 +13,7 @@ use kuroshio_moves::{MoveConfig, MoveDriver};
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_proto::{DiskId, NodeId, ShardId};
 use kuroshio_replica::Replica;
-use kuroshio_rocksdb::{RocksOptions, RocksStore};
+use kuroshio_rocksdb::RocksOptions;
 use kuroshio_routing::{GatewayAffinity, RouterConfig};
 use kuroshio_storage::{
     Log, LogOptions, LogWriter, LogWriterOptions, OsFileSystem, RecoveredShard, StorageError,
@@ -34,6 +34,7 @@ use crate::memory::MemoryShares;
 use crate::scheduling::{ThreadClass, set_thread_class};
 use crate::status::DiskReport;
 use crate::status_survey::StatusSurvey;
+use crate::store::NodeStore;
 use crate::tick::Ticker;
 
 pub(crate) type RecoveredShards = BTreeMap<ShardId, RecoveredShard>;
@@ -44,7 +45,7 @@ pub(crate) struct Node {
     pub spec: Arc<ClusterSpec>,
     pub clock: Clock,
     pub directory: DataDirectory,
-    pub store: Arc<RocksStore>,
+    pub store: NodeStore,
     pub log_writer: Arc<LogWriter>,
     pub ticker: Arc<Ticker>,
     /// Runs the jobs for which no request waits. Only its blocking pool is used.
@@ -74,14 +75,14 @@ pub(crate) struct Node {
 fn open_storage(
     config: &NodeConfig,
     directory: &DataDirectory,
-) -> Result<(Log, RecoveredShards, RocksStore), StorageError> {
+) -> Result<(Log, RecoveredShards, NodeStore), StorageError> {
     let options = RocksOptions {
         memory_bytes: MemoryShares::new(config.memory_mib).store_bytes,
         background_thread_count: config.worker_thread_count.get().div_ceil(2),
     };
-    let store = RocksStore::open(directory.get_store_path(), options)?;
+    let store = NodeStore::open(&directory.get_store_path(), options)?;
     let file_system = Arc::new(OsFileSystem::open(directory.get_log_path())?);
-    let (log, shards) = Replica::open_log(file_system, LogOptions::default(), &store)?;
+    let (log, shards) = Replica::open_log(file_system, LogOptions::default(), &*store.segmented)?;
     Ok((log, shards, store))
 }
 
@@ -115,9 +116,10 @@ impl Node {
         let log_writer = Arc::new(LogWriter::start(log, log_options));
         set_thread_class(ThreadClass::Latency);
         let memory = MemoryShares::new(config.memory_mib);
-        let (store, budget) = (Arc::new(store), NodeBudget::new(memory.pipeline_bytes));
+        let budget = NodeBudget::new(memory.pipeline_bytes);
         let core_config = build_core_config(id, directory.get_disk(), &config, &memory);
-        let core = NodeCore::new(core_config, store.clone(), log_writer.get_reader(), budget.clone());
+        let core =
+            NodeCore::new(core_config, store.segmented.clone(), log_writer.get_reader(), budget.clone());
         let observed_writer = log_writer.clone();
         let job_pool = JobPool::new(config.worker_thread_count.get(), move || {
             let statistics = observed_writer.get_statistics();

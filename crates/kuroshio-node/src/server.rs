@@ -87,6 +87,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     node.apply_topology();
 
     start_watchdog()?;
+    node.start_history_threads()?;
     spawn_task(&node, |node| async move { node.run_router_timer().await });
     spawn_task(&node, |node| async move { node.get_catalog().run_replication().await });
     spawn_task(&node, |node| async move {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, ShardId, prefetch_memory};
-use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, TrimmedRange, WriteBatch};
+use kuroshio_storage::{ReadMode, StorageError, StoreSnapshot, Table, WriteBatch};
 
 use crate::export::build_log_suffix;
 use crate::format::descriptor::Descriptor;
@@ -16,7 +16,7 @@ use crate::format::entry::{
 };
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{KEY_PREFIX_BYTES, KeySpace, Section, StoreView};
-use crate::format::request_record::decode_first_sequence;
+use crate::history_writes::HistoryWrites;
 use crate::job::convert_blocking_error;
 use crate::write_set::WriteSet;
 
@@ -52,7 +52,7 @@ impl Applier {
         if self.positions.len() > MAX_CACHED_POSITION_COUNT {
             self.positions.clear();
         }
-        let mut writes = WriteSet::default();
+        let (mut writes, mut history) = (WriteSet::default(), HistoryWrites::default());
         for (raft_term, entry) in entries {
             let (evaluation_term, batches) = decode_entry(entry)?;
             if evaluation_term != *raft_term {
@@ -65,6 +65,10 @@ impl Applier {
                 let view = StoreView { snapshot, key_space, mode: ReadMode::Blocking };
                 self.advance_position(view, &batch, DatabasePosition::from(&descriptor))?;
                 for section in batch.kind.iter_cleared_sections() {
+                    if section.get_table() == Table::History {
+                        history.remove_section(key_space, section);
+                        continue;
+                    }
                     writes.remove_section(batch.database, section);
                     let (start, end) = (key_space.build_key(section, &[]), key_space.build_end_key(section));
                     write_batch.delete_range(section.get_table(), &start, &end);
@@ -72,16 +76,15 @@ impl Applier {
                 if descriptor.header.has_move_log() {
                     let suffix = build_log_suffix(descriptor.batch_count, batch.kind == BatchKind::Deletion);
                     let key = key_space.build_key(Section::MoveLog, &suffix);
+                    history.drain_writes(write_batch);
                     write_batch.put_key(Section::MoveLog.get_table(), &key, batch.writes);
                 }
                 writes.push_write(batch.database, (Section::Descriptor, &[], Some(batch.descriptor)));
                 let implies_rows = batch.kind != BatchKind::SnapshotPage;
-                let mut trimmed_spans = TrimmedSpans::default();
-                visit_writes(batch.writes, implies_rows, |write| {
-                    trimmed_spans.observe_write(write, batch.predecessor.sequence);
-                    writes.push_write(batch.database, write);
+                visit_writes(batch.writes, implies_rows, |write| match write.0.get_table() {
+                    Table::History => history.push_write(key_space, write, batch.predecessor.sequence),
+                    _ => writes.push_write(batch.database, write),
                 })?;
-                trimmed_spans.report_ranges(key_space, write_batch);
             }
         }
 
@@ -89,7 +92,11 @@ impl Applier {
         let measure_write = |(_, (_, suffix, value)): &(_, RecordWrite<'_>)| {
             KEY_PREFIX_BYTES + suffix.len() + value.map_or(0, <[u8]>::len)
         };
-        write_batch.reserve_capacity(writes.len(), writes.iter().map(measure_write).sum());
+        write_batch.reserve_capacity(
+            writes.len() + history.count_operations(),
+            writes.iter().map(measure_write).sum::<usize>() + history.estimate_size_bytes(),
+        );
+        history.drain_writes(write_batch);
         for (index, &(database, (section, suffix, value))) in writes.iter().enumerate() {
             if let Some((_, (_, later_suffix, later_value))) = writes.get(index + PREFETCH_DISTANCE) {
                 prefetch_memory(*later_suffix);
@@ -121,39 +128,6 @@ impl Applier {
             )));
         }
         Ok(())
-    }
-}
-
-/// The first and the last suffix of the feed records, and of the request records, that one batch trims or purges.
-#[derive(Default)]
-struct TrimmedSpans<'a>(Vec<(Section, &'a [u8], &'a [u8])>);
-
-impl<'a> TrimmedSpans<'a> {
-    /// Takes the next write of a batch that follows `previous_sequence`.
-    fn observe_write(&mut self, (section, suffix, value): RecordWrite<'a>, previous_sequence: u64) {
-        let is_trimmed = match (section, value) {
-            (Section::Feed | Section::TimedRequests, None) => true,
-            (Section::TimedRequests, Some(_)) => {
-                decode_first_sequence(suffix).is_ok_and(|sequence| sequence <= previous_sequence)
-            }
-            _ => false,
-        };
-        if is_trimmed {
-            match self.0.last_mut().filter(|span| span.0 == section) {
-                Some((_, first, last)) => (*first, *last) = (suffix.min(first), suffix.max(last)),
-                None => self.0.push((section, suffix, suffix)),
-            }
-        }
-    }
-
-    fn report_ranges(self, key_space: KeySpace, write_batch: &mut WriteBatch) {
-        for (section, first, last) in self.0 {
-            write_batch.report_trimmed_range(TrimmedRange {
-                table: section.get_table(),
-                start: key_space.build_key(section, first).to_vec(),
-                end: [&key_space.build_key(section, last)[..], &[0]].concat(),
-            });
-        }
     }
 }
 

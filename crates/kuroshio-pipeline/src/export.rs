@@ -8,12 +8,12 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use bytes::Bytes;
 use kuroshio_proto::{MoveChunk, MoveCursor};
-use kuroshio_storage::{Direction, ReadError, StorageError};
+use kuroshio_storage::{Direction, MAX_HISTORY_KEY_BYTES, ReadError, StorageError};
 
 use crate::applier::visit_writes;
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::append_write;
-use crate::format::layout::{Section, StoreKey, StoreView, join_suffix, split_suffix};
+use crate::format::layout::{KEY_PREFIX_BYTES, Section, StoreKey, StoreView, join_suffix, split_suffix};
 
 /// One batch of the move log.
 #[derive(Clone)]
@@ -144,12 +144,22 @@ impl ChunkRead {
 
 /// Fails unless every replica can apply `chunk`. A malformed entry would stop all of them.
 pub(crate) fn validate_chunk(chunk: &MoveChunk) -> Result<(), StorageError> {
-    let mut foreign_section = None;
-    visit_writes(&chunk.writes, matches!(chunk.start, MoveCursor::Log(_)), |(section, ..)| {
-        if !Section::COPIED_BY_MOVE.contains(&section) {
-            foreign_section = Some(section);
+    let (mut foreign_section, mut history_suffix_bytes) = (None, 0);
+    visit_writes(&chunk.writes, matches!(chunk.start, MoveCursor::Log(_)), |(section, suffix, _)| {
+        match section {
+            Section::Feed | Section::TimedRequests => {
+                history_suffix_bytes = suffix.len().max(history_suffix_bytes)
+            }
+            Section::Descriptor | Section::MoveLog => foreign_section = Some(section),
+            _ => {}
         }
     })?;
+    let max_suffix_bytes = MAX_HISTORY_KEY_BYTES - KEY_PREFIX_BYTES;
+    if history_suffix_bytes > max_suffix_bytes {
+        return Err(StorageError::Corruption(format!(
+            "a history record has a key suffix of {history_suffix_bytes} bytes, expected at most {max_suffix_bytes}"
+        )));
+    }
     if let Some(section) = foreign_section {
         return Err(StorageError::Corruption(format!(
             "a write has section {section:?}, expected one of {:?}",

@@ -87,7 +87,7 @@ pub fn list_request_sizes(
             Direction::Forward,
             |suffix, value| {
                 if decode_first_sequence(suffix)? > records.uncounted_sequence {
-                    stored_bytes += measure_timed_value(value);
+                    stored_bytes += measure_timed_value(value.len());
                 }
                 Ok(ControlFlow::Continue(()))
             },

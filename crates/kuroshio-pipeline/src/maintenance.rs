@@ -3,27 +3,25 @@
 //! A descriptor implies the time of its database's next maintenance run. One ordered [`Schedule`] per shard
 //! holds those times, and a new leader rebuilds it from the descriptors, so an idle database has no timer.
 //! A run scans a snapshot from the floors in the descriptor, which skips the tombstones of earlier runs.
-//! Overdue keys then become system bundles, and old records become point deletions that take no number.
+//! Overdue keys then become system bundles, and old records become one range deletion per section, which takes no number.
+//! Trimming reads only the index of the history.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
 use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, Key};
-use kuroshio_storage::{Direction, ReadError};
+use kuroshio_storage::{Direction, ReadError, RecordSummary};
 
 use crate::DatabaseLoad;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
-use crate::format::feed_record::FeedRecordReader;
-use crate::format::layout::{Section, StoreView, split_suffix};
-use crate::format::request_record::{
-    BUCKET_MS, decode_commit_time_ms, decode_first_sequence, measure_timed_value, purge_outcomes,
-};
+use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
+use crate::format::request_record::{BUCKET_MS, decode_first_sequence, measure_timed_value, purge_outcomes};
 
 /// The records of one kind that a run removes. A database with more runs again at once.
 const MAX_RECORD_COUNT: usize = 65_536;
-/// The size of the feed or request records that a run scans.
+/// The size of the request records that a purge scans.
 const MAX_SCANNED_BYTES: u64 = 256 << 20;
 /// The overdue keys of a run in a database that writes no deadlines. Its later bundles wait for their removal.
 const MIN_OVERDUE_KEY_COUNT: usize = 8000;
@@ -196,21 +194,23 @@ impl MaintenanceScan {
         let start = (plan.contents.feed_trimmed_sequence + 1).to_be_bytes();
         let mut record_count = 0;
         plan.contents.oldest_feed_time_ms = None;
-        view.scan_section(Section::Feed, &start, None, Direction::Forward, |suffix, record| {
-            let time_ms = FeedRecordReader::new(record)?.time_ms;
+        view.scan_summaries(Section::Feed, &start, |suffix, RecordSummary { time_ms, value_bytes }| {
             let is_retained = time_ms.saturating_add(settings.feed_retention_ms) > self.time_ms
                 && plan.trimmed_feed_bytes >= excess_bytes;
-            if is_retained || record_count == MAX_RECORD_COUNT || plan.trimmed_feed_bytes > MAX_SCANNED_BYTES
-            {
+            if is_retained || record_count == MAX_RECORD_COUNT {
                 plan.contents.oldest_feed_time_ms = Some(time_ms);
                 return Ok(Break(()));
             }
             record_count += 1;
-            plan.trimmed_feed_bytes += record.len() as u64;
+            plan.trimmed_feed_bytes += value_bytes as u64;
             plan.contents.feed_trimmed_sequence = split_suffix(suffix)?.0;
-            append_write((Section::Feed, suffix, None), &mut plan.writes);
             Ok(Continue(()))
-        })
+        })?;
+        if record_count > 0 {
+            let end = (plan.contents.feed_trimmed_sequence + 1).to_be_bytes();
+            append_write((Section::FeedTrim, &start, Some(&end)), &mut plan.writes);
+        }
+        Ok(())
     }
 
     /// Purges the outcomes of a deleted database, from the key suffix `start`.
@@ -244,31 +244,35 @@ impl MaintenanceScan {
         )
     }
 
-    /// The batch that carries these deletions raises the horizon above the ids of every deleted record.
+    /// Trims only behind the applied horizon, so that the range deletion meets no record that the snapshot lacks. The
+    /// batch that carries the plan raises the horizon, so an idle database trims the others in its next run.
     fn scan_requests(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         let (header, plan) = (&self.applied.header, &mut self.plan);
         let start = plan.contents.request_floor_ms.to_be_bytes();
-        let (mut record_count, mut scanned_bytes) = (0, 0);
-        // A record that the snapshot lacks is not behind the applied horizon.
-        plan.contents.request_floor_ms = header.horizon_ms - header.horizon_ms % BUCKET_MS;
+        let (mut record_count, mut end) = (0, StoreKey::new());
+        let horizon_bucket_ms = header.horizon_ms - header.horizon_ms % BUCKET_MS;
+        plan.contents.request_floor_ms = horizon_bucket_ms;
         plan.contents.oldest_request_time_ms = None;
-        view.scan_section(Section::TimedRequests, &start, None, Direction::Forward, |suffix, value| {
+        view.scan_summaries(Section::TimedRequests, &start, |suffix, summary| {
             let bucket_ms = split_suffix(suffix)?.0;
-            let time_ms = decode_commit_time_ms(value)?.max(bucket_ms.saturating_add(BUCKET_MS));
+            let time_ms = summary.time_ms.max(bucket_ms.saturating_add(BUCKET_MS));
             let is_retained = time_ms.saturating_add(header.settings.request_retention_ms) > self.time_ms;
-            if is_retained || record_count == MAX_RECORD_COUNT || scanned_bytes > MAX_SCANNED_BYTES {
-                plan.contents.request_floor_ms = plan.contents.request_floor_ms.min(bucket_ms);
+            if is_retained || bucket_ms >= horizon_bucket_ms || record_count == MAX_RECORD_COUNT {
+                plan.contents.request_floor_ms = horizon_bucket_ms.min(bucket_ms);
                 plan.contents.oldest_request_time_ms = Some(time_ms);
                 return Ok(Break(()));
             }
-            record_count += 1;
-            scanned_bytes += value.len() as u64;
+            (record_count, end) = (record_count + 1, StoreKey::from_slice(suffix));
             if decode_first_sequence(suffix)? > plan.contents.timed_records.uncounted_sequence {
-                plan.trimmed_request_bytes += measure_timed_value(value);
+                plan.trimmed_request_bytes += measure_timed_value(summary.value_bytes);
             }
-            append_write((Section::TimedRequests, suffix, None), &mut plan.writes);
             Ok(Continue(()))
-        })
+        })?;
+        if record_count > 0 {
+            end.push(0);
+            append_write((Section::RequestTrim, &start, Some(&end)), &mut plan.writes);
+        }
+        Ok(())
     }
 }
 

@@ -12,7 +12,8 @@ use crate::membership::{Identity, Membership, ReplicaId};
 const FORMAT_VERSION: u8 = 1;
 
 /// The tables whose content is the same on every replica.
-pub(crate) const REPLICATED_TABLES: [Table; 4] = [Table::Metadata, Table::Data, Table::Requests, Table::Feed];
+pub(crate) const REPLICATED_TABLES: [Table; 4] =
+    [Table::Metadata, Table::Data, Table::Requests, Table::History];
 
 /// The payload of `LogRecord::State`.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -45,7 +45,7 @@ fn write_purchases(store: &RocksStore, shard: u32, arguments: &Arguments) {
                 batch.put_key(Table::Data, &build_key(shard, kind, player), &record[..value_bytes]);
             }
         }
-        for (table, record) in [(Table::Requests, &record[..record.len() / 2]), (Table::Feed, &record)] {
+        for (table, record) in [(Table::Requests, &record[..record.len() / 2]), (Table::History, &record)] {
             for number in batch_index * record_count..(batch_index + 1) * record_count {
                 batch.put_key(table, &build_key(shard, 0, number), record);
             }

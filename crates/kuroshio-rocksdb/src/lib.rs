@@ -1,4 +1,4 @@
-//! The production [`StateStore`](kuroshio_storage::StateStore), on RocksDB.
+//! The production [`BaseStore`](kuroshio_storage::BaseStore), on RocksDB.
 //!
 //! Each table is a column family. RocksDB's write-ahead log is off, because the Raft log serves as one, and
 //! all column families flush atomically. After a crash the store therefore holds a prefix of the write
@@ -7,6 +7,7 @@
 mod error;
 mod file_format;
 mod file_reads;
+mod flush_listener;
 mod options;
 mod reclamation;
 mod snapshot;

@@ -53,7 +53,7 @@ pub(crate) fn get_family_name(table: Table) -> &'static str {
         Table::Metadata => "metadata",
         Table::Data => "data",
         Table::Requests => "requests",
-        Table::Feed => "feed",
+        Table::History => "feed",
     }
 }
 
@@ -160,7 +160,7 @@ impl RocksOptions {
                 // Each compaction of level 0 rewrites the whole base level, because flushes span all keys.
                 options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_FILE_COUNT);
             }
-            Table::Requests | Table::Feed => {
+            Table::Requests | Table::History => {
                 options.set_compaction_style(DBCompactionStyle::Universal);
                 options.set_level_zero_file_num_compaction_trigger(12);
             }
@@ -200,9 +200,7 @@ fn build_block_options(table: Table, cache: &Cache) -> BlockBasedOptions {
     // With partitions, a cache miss loads 4 KiB of a file's index or filter instead of all of it.
     options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     options.set_pin_top_level_index_and_filter(true);
-    if table == Table::Feed {
-        options.set_block_size(32 << 10);
-    } else {
+    if table != Table::History {
         options.set_block_size(PAGE_BLOCK_BYTES);
         options.set_bloom_filter(10.0, false);
         options.set_partition_filters(true);

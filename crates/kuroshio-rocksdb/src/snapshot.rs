@@ -111,9 +111,6 @@ impl StoreSnapshot for RocksSnapshot {
         mode: ReadMode,
         visitor: &mut ScanVisitor<'_>,
     ) -> Result<(), ReadError> {
-        // Feed blocks are far larger than the blocks that they would evict, so they could not reuse that memory
-        // until most of the cache was replaced. They are also read about once.
-        let mode = if (table, mode) == (Table::Feed, ReadMode::Blocking) { ReadMode::Bulk } else { mode };
         self.iterate_range(
             table,
             start,

@@ -40,7 +40,7 @@ impl RocksStore {
         let RocksStatistics { table_file_bytes, memtable_bytes, .. } = self.get_statistics()?;
         let rewritten_bytes =
             Table::ALL.into_iter().zip(table_file_bytes).map(|(table, size_bytes)| match table {
-                Table::Requests | Table::Feed => size_bytes,
+                Table::Requests | Table::History => size_bytes,
                 Table::Replica | Table::Metadata | Table::Data => {
                     size_bytes.min(MAX_LEVELED_COMPACTION_BYTES)
                 }

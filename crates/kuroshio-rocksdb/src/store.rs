@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kuroshio_storage::{
-    GapIndex, StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation, create_directory,
+    BaseStore, FlushHook, GapIndex, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
+    WriteOperation, create_directory,
 };
 use parking_lot::Mutex;
 use rocksdb::{Cache, ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteOptions};
@@ -14,13 +15,16 @@ use rocksdb::{Cache, ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, Writ
 use crate::RocksOptions;
 use crate::error::convert_error;
 use crate::file_format::check_directory;
+use crate::flush_listener::FlushListener;
 use crate::options::get_family_name;
 use crate::reclamation::TableGarbage;
 use crate::snapshot::RocksSnapshot;
 
 /// The key, in the default column family, of the version of the layout of all tables.
 const FORMAT_VERSION_KEY: &str = "format_version";
-const FORMAT_VERSION: &str = "1";
+const FORMAT_VERSION: &str = "2";
+/// The version whose tables held the history itself. Opening upgrades it, so that its programs then refuse the store.
+const UNSEGMENTED_VERSION: &str = "1";
 
 pub(crate) fn get_family(database: &DB, table: Table) -> &ColumnFamily {
     database.cf_handle(get_family_name(table)).expect("the store opens the column family of every table")
@@ -45,6 +49,7 @@ pub struct RocksStore {
     /// The `write_count` at the start of the last flush. The lock is held during a flush, so that all
     /// callers that arrive meanwhile share the next one.
     flushed_write_count: Mutex<u64>,
+    flush_listener: Arc<FlushListener>,
 }
 
 impl RocksStore {
@@ -57,8 +62,10 @@ impl RocksStore {
         check_directory(path.as_ref())?;
         options.start_compaction_threads()?;
         let cache = Cache::new_hyper_clock_cache(options.memory_bytes, 0);
-        let (database_options, families) =
+        let (mut database_options, families) =
             (options.build_database_options(path.as_ref(), &cache)?, options.build_families(&cache)?);
+        let flush_listener = Arc::new(FlushListener::default());
+        flush_listener.clone().register_listener(&mut database_options);
         let database = DB::open_cf_descriptors(&database_options, path, families).map_err(convert_error)?;
         let store = Self {
             database: Arc::new(database),
@@ -66,20 +73,23 @@ impl RocksStore {
             progress: Mutex::default(),
             garbage: Mutex::default(),
             flushed_write_count: Mutex::new(0),
+            flush_listener,
         };
         store.check_format_version()?;
         Ok(store)
     }
 
-    /// Verifies the format version, or durably records it in a new store.
+    /// Verifies the format version, or durably records it in a new or an upgraded store.
     fn check_format_version(&self) -> Result<(), StorageError> {
         match self.database.get(FORMAT_VERSION_KEY).map_err(convert_error)? {
             Some(version) if version == FORMAT_VERSION.as_bytes() => Ok(()),
-            Some(version) => Err(StorageError::UnsupportedFormat(format!(
-                "the state store has format version {}, expected {FORMAT_VERSION}",
-                version.escape_ascii()
-            ))),
-            None => (self.database.put_opt(FORMAT_VERSION_KEY, FORMAT_VERSION, &build_write_options(false)))
+            Some(version) if version != UNSEGMENTED_VERSION.as_bytes() => {
+                Err(StorageError::UnsupportedFormat(format!(
+                    "the state store has format version {}, expected {UNSEGMENTED_VERSION} or {FORMAT_VERSION}",
+                    version.escape_ascii()
+                )))
+            }
+            _ => (self.database.put_opt(FORMAT_VERSION_KEY, FORMAT_VERSION, &build_write_options(false)))
                 .and_then(|()| self.database.flush())
                 .map_err(convert_error),
         }
@@ -94,6 +104,12 @@ fn build_write_options(has_range_deletion: bool) -> WriteOptions {
     // with both would link entries into the wrong list (`MemTable::Add`, when writers insert in parallel).
     options.set_memtable_insert_hint_per_batch(!has_range_deletion);
     options
+}
+
+impl BaseStore for RocksStore {
+    fn set_flush_hook(&self, hook: FlushHook) {
+        assert!(self.flush_listener.hook.set(hook).is_ok(), "the store already has a flush hook");
+    }
 }
 
 impl StateStore for RocksStore {
@@ -111,14 +127,10 @@ impl StateStore for RocksStore {
         let families = Table::ALL.map(|table| get_family(&self.database, table));
         let mut encoded = rocksdb::WriteBatch::with_capacity_bytes(batch.get_size_bytes() * 5 / 4);
         let mut has_range_deletion = false;
-        let mut written_bytes = [0; Table::ALL.len()];
         for (table, operation) in batch.iter_operations() {
             let family = families[table as usize];
             match operation {
-                WriteOperation::Put(key, value) => {
-                    written_bytes[table as usize] += (key.len() + value.len()) as u64;
-                    encoded.put_cf(family, key, value);
-                }
+                WriteOperation::Put(key, value) => encoded.put_cf(family, key, value),
                 WriteOperation::Delete(key) => encoded.delete_cf(family, key),
                 WriteOperation::DeleteRange(start, end) if start < end => {
                     self.record_deleted_range(table, start, end);
@@ -134,7 +146,6 @@ impl StateStore for RocksStore {
                 .map_err(convert_error)?;
             Ok::<_, StorageError>(self.database.latest_sequence_number())
         })?;
-        self.record_writes(written_bytes, batch.get_trimmed_ranges());
         let mut progress = self.progress.lock();
         progress.write_count += 1;
         progress.write_time += start_time.elapsed();

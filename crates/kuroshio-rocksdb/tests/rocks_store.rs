@@ -168,25 +168,25 @@ fn missing_file_is_reported_as_corruption() {
 #[test]
 fn unknown_format_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    rocksdb::DB::open_default(directory.path()).unwrap().put("format_version", "2").unwrap();
-    let expected = StorageError::UnsupportedFormat("the state store has format version 2, expected 1".into());
+    rocksdb::DB::open_default(directory.path()).unwrap().put("format_version", "3").unwrap();
+    let expected =
+        StorageError::UnsupportedFormat("the state store has format version 3, expected 1 or 2".into());
     assert_eq!(RocksStore::open(directory.path(), OPTIONS).err(), Some(expected));
 }
 
 #[test]
-fn bulk_scans_and_feed_scans_leave_the_cache_alone() {
+fn bulk_scans_leave_the_cache_alone() {
     let directory = tempfile::tempdir().unwrap();
     let store = RocksStore::open(directory.path(), RocksOptions::default()).unwrap();
     let mut batch = WriteBatch::default();
     for index in 0..100u8 {
-        [Table::Data, Table::Feed].into_iter().for_each(|table| batch.put_key(table, &[index], &[7; 50_000]));
+        batch.put_key(Table::Data, &[index], &[7; 50_000]);
     }
     store.write_batch(&batch).unwrap();
     store.flush_writes().unwrap();
     drop(store);
     let store = RocksStore::open(directory.path(), RocksOptions::default()).unwrap();
-    let scans =
-        [(Table::Data, ReadMode::Bulk), (Table::Feed, ReadMode::Blocking), (Table::Data, ReadMode::Blocking)];
+    let scans = [(Table::Data, ReadMode::Bulk), (Table::Data, ReadMode::Blocking)];
     let is_cached = scans.map(|(table, mode)| {
         let mut row_count = 0;
         let mut count_row = |_: &[u8], _: &[u8]| {
@@ -198,7 +198,7 @@ fn bulk_scans_and_feed_scans_leave_the_cache_alone() {
         assert_eq!(row_count, 100);
         store.get_statistics().unwrap().memory_bytes > 4_000_000
     });
-    assert_eq!(is_cached, [false, false, true]);
+    assert_eq!(is_cached, [false, true]);
 }
 
 /// The distances of two fields of the footer from the end of a table file.

@@ -1,7 +1,8 @@
-//! Durable state of a node: the Raft log that its shards share, and the interface of the ordered store.
+//! Durable state of a node: the Raft log that its shards share, the history segments, and the interface of the ordered store.
 
 mod file_system;
 mod gap_index;
+mod history;
 mod live_scan;
 mod log;
 mod log_writer;
@@ -11,6 +12,7 @@ mod state_store;
 
 pub use file_system::*;
 pub use gap_index::GapIndex;
+pub use history::*;
 pub use live_scan::*;
 pub use log::*;
 pub use log_writer::*;

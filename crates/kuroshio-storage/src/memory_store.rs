@@ -4,7 +4,7 @@
 //! All injected faults derive from a seed.
 
 use std::ops::{Bound, ControlFlow};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -13,8 +13,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::{
-    Direction, GapIndex, LiveScan, LiveScanner, ReadError, ReadMode, ScanEnd, ScanLimits, ScanVisitor,
-    StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation,
+    BaseStore, Direction, FlushHook, GapIndex, LiveScan, LiveScanner, ReadError, ReadMode, ScanEnd,
+    ScanLimits, ScanVisitor, StateStore, StorageError, StoreSnapshot, Table, WriteBatch, WriteOperation,
 };
 
 /// The content of a [`MemoryStore`] at one moment. Cloning it takes constant time.
@@ -120,8 +120,10 @@ impl Versions {
 }
 
 /// The in-memory implementation of the state store.
-#[derive(Debug)]
 pub struct MemoryStore {
+    flush_hook: OnceLock<FlushHook>,
+    /// Keeps a write from beginning between the hook and its flush.
+    write_lock: Mutex<()>,
     versions: Mutex<Versions>,
     faults: Arc<Mutex<FaultInjector>>,
 }
@@ -150,7 +152,12 @@ impl MemoryStore {
             options,
             pending_errors: Vec::new(),
         };
-        Self { versions: Mutex::new(Versions::from_image(image)), faults: Arc::new(Mutex::new(faults)) }
+        Self {
+            flush_hook: OnceLock::new(),
+            write_lock: Mutex::new(()),
+            versions: Mutex::new(Versions::from_image(image)),
+            faults: Arc::new(Mutex::new(faults)),
+        }
     }
 
     /// Returns the flushed content, as a copy of the disk would hold it.
@@ -180,6 +187,16 @@ impl MemoryStore {
     pub fn set_not_cached_probability(&self, probability: f64) {
         self.faults.lock().options.not_cached_probability = probability;
     }
+
+    fn run_flush_hook(&self) -> Result<(), StorageError> {
+        self.flush_hook.get().map_or(Ok(()), |hook| hook())
+    }
+}
+
+impl BaseStore for MemoryStore {
+    fn set_flush_hook(&self, hook: FlushHook) {
+        assert!(self.flush_hook.set(hook).is_ok(), "the store already has a flush hook");
+    }
 }
 
 impl StateStore for MemoryStore {
@@ -194,8 +211,13 @@ impl StateStore for MemoryStore {
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
-        let mut faults = self.faults.lock();
-        faults.take_error(StoreOperation::Write)?;
+        let _write_guard = self.write_lock.lock();
+        self.faults.lock().take_error(StoreOperation::Write)?;
+        let unflushed_write_count = self.versions.lock().unflushed_write_count + 1;
+        let is_sampled = self.faults.lock().random.random_range(0..=unflushed_write_count) == 0;
+        if is_sampled {
+            self.run_flush_hook()?;
+        }
         let mut versions = self.versions.lock();
         versions.gaps.clone().track_write(batch, || {
             for (table, operation) in batch.iter_operations() {
@@ -204,15 +226,17 @@ impl StateStore for MemoryStore {
             versions.write_count += 1;
             Ok::<_, StorageError>(versions.write_count)
         })?;
-        versions.unflushed_write_count += 1;
-        if faults.random.random_range(0..=versions.unflushed_write_count) == 0 {
+        versions.unflushed_write_count = unflushed_write_count;
+        if is_sampled {
             versions.sampled = versions.current.clone();
         }
         Ok(())
     }
 
     fn flush_writes(&self) -> Result<(), StorageError> {
+        let _write_guard = self.write_lock.lock();
         self.faults.lock().take_error(StoreOperation::Flush)?;
+        self.run_flush_hook()?;
         let mut versions = self.versions.lock();
         let (write_count, gaps) = (versions.write_count, versions.gaps.clone());
         *versions = Versions { write_count, gaps, ..Versions::from_image(versions.current.clone()) };

@@ -22,15 +22,15 @@ pub enum Table {
     Metadata,
     /// The tenants' keys and values.
     Data,
-    /// Request records: written once, rarely read, and mostly removed in time order.
+    /// The records of permanent request ids, and the index of deadlines.
     Requests,
-    /// Feed records: written once, read in order, and removed in order.
-    Feed,
+    /// Feed records, the records of UUIDv7s and move logs: written once, and removed by ranges in about the same order.
+    History,
 }
 
 impl Table {
     /// Every table, in the order of declaration.
-    pub const ALL: [Self; 5] = [Self::Replica, Self::Metadata, Self::Data, Self::Requests, Self::Feed];
+    pub const ALL: [Self; 5] = [Self::Replica, Self::Metadata, Self::Data, Self::Requests, Self::History];
 }
 
 /// A local storage failure. It stops the process, because the replica can no longer trust its disk.
@@ -65,24 +65,12 @@ enum WriteKind {
     DeleteRange,
 }
 
-/// The keys in `start..end`, whose earlier values point writes have removed or shrunk.
-#[derive(Debug, Clone)]
-pub struct TrimmedRange {
-    /// The table of the keys.
-    pub table: Table,
-    /// The first key.
-    pub start: Vec<u8>,
-    /// The exclusive upper bound.
-    pub end: Vec<u8>,
-}
-
 /// Writes that apply atomically and in order. All keys and values share one buffer.
 #[derive(Debug, Clone, Default)]
 pub struct WriteBatch {
     buffer: Vec<u8>,
     /// The table, the kind and the sizes of the two operands of each operation.
     headers: Vec<(Table, WriteKind, usize, usize)>,
-    trimmed_ranges: Vec<TrimmedRange>,
 }
 
 impl WriteBatch {
@@ -107,14 +95,13 @@ impl WriteBatch {
         self.push_operation(table, WriteKind::DeleteRange, start, end);
     }
 
-    /// Tells the store that it can reclaim the space of `range`. It changes no key.
-    pub fn report_trimmed_range(&mut self, range: TrimmedRange) {
-        self.trimmed_ranges.push(range);
-    }
-
-    /// Returns the ranges of [`Self::report_trimmed_range`].
-    pub fn get_trimmed_ranges(&self) -> &[TrimmedRange] {
-        &self.trimmed_ranges
+    /// Appends `operation`.
+    pub fn add_operation(&mut self, table: Table, operation: WriteOperation<'_>) {
+        match operation {
+            WriteOperation::Put(key, value) => self.put_key(table, key, value),
+            WriteOperation::Delete(key) => self.delete_key(table, key),
+            WriteOperation::DeleteRange(start, end) => self.delete_range(table, start, end),
+        }
     }
 
     /// Returns whether the batch holds no operation.
@@ -190,6 +177,31 @@ pub enum ReadError {
     Storage(#[from] StorageError),
 }
 
+impl ReadError {
+    /// Converts the error of a read that was allowed to block.
+    pub fn into_storage_error(self) -> StorageError {
+        match self {
+            Self::Storage(error) => error,
+            Self::NotCached => unreachable!("a blocking read returned NotCached"),
+        }
+    }
+}
+
+/// What trimming needs to know about a record of [`Table::History`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RecordSummary {
+    /// The result of the [`TimeDecoder`].
+    pub time_ms: u64,
+    /// The size of the value.
+    pub value_bytes: usize,
+}
+
+/// Returns the time of a record of [`Table::History`] from its key and its value.
+pub type TimeDecoder = fn(&[u8], &[u8]) -> u64;
+
+/// Receives the key and the summary of each scanned record.
+pub type SummaryVisitor<'a> = dyn FnMut(&[u8], RecordSummary) -> ControlFlow<()> + 'a;
+
 /// Receives the key and the value of each scanned entry.
 pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
@@ -216,6 +228,21 @@ pub trait StoreSnapshot: Send + Sync {
         visitor: &mut ScanVisitor<'_>,
     ) -> Result<(), ReadError>;
 
+    /// Like a forward scan of [`Table::History`], without the values. A [`SegmentedStore`](crate::SegmentedStore),
+    /// whose options must have the same `decode_time_ms`, answers it from its index.
+    fn scan_summaries(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        mode: ReadMode,
+        decode_time_ms: TimeDecoder,
+        visitor: &mut SummaryVisitor<'_>,
+    ) -> Result<(), ReadError> {
+        self.scan_range(Table::History, start, end, Direction::Forward, mode, &mut |key, value| {
+            visitor(key, RecordSummary { time_ms: decode_time_ms(key, value), value_bytes: value.len() })
+        })
+    }
+
     /// Visits the unexpired rows of a range of [`Table::Data`]. A long run of tombstones or expired rows is passed
     /// by one scan, and skipped by later ones.
     fn scan_live_rows(&self, scan: LiveScan<'_>, visitor: &mut ScanVisitor<'_>)
@@ -235,4 +262,14 @@ pub trait StateStore: Send + Sync {
 
     /// Returns a value of `key` that a crash cannot undo: the flushed one. It may block.
     fn get_durable_value(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+}
+
+/// Makes durable whatever the writes to a [`BaseStore`] so far depend on. It must not call the store.
+pub type FlushHook = Box<dyn Fn() -> Result<(), StorageError> + Send + Sync>;
+
+/// A store on which a [`SegmentedStore`](crate::SegmentedStore) can be built.
+pub trait BaseStore: StateStore {
+    /// From now on, a write becomes durable only once a call of `hook` that began after the write began has succeeded.
+    /// Call it at most once.
+    fn set_flush_hook(&self, hook: FlushHook);
 }

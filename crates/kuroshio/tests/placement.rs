@@ -753,6 +753,7 @@ async fn quotas_refuse_growth_and_deletion_frees_the_disk() {
                 let sizes = store_directory
                     .read_dir()
                     .unwrap()
+                    .chain(store_directory.join("history").read_dir().unwrap())
                     .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
                 expected_mib.contains(&(sizes.sum::<u64>() >> 20)).then_some(())
             })

@@ -8,11 +8,13 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use kuroshio_proto::{DatabaseId, Key, KeyRange, ShardId};
 use kuroshio_storage::{
-    Direction, LiveScan, ReadError, ReadMode, ScanEnd, StorageError, StoreSnapshot, Table,
+    Direction, LiveScan, ReadError, ReadMode, RecordSummary, ScanEnd, StorageError, StoreSnapshot, Table,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::feed_record::FeedRecordReader;
+use super::request_record::decode_commit_time_ms;
 use super::row::Row;
 
 pub(crate) const KEY_PREFIX_BYTES: usize = 13;
@@ -37,6 +39,10 @@ pub(crate) enum Section {
     Deadlines,
     /// Suffix: the number of a batch, then whether it is a deletion. The value is the batch's writes.
     MoveLog,
+    /// Only in entries: removes the feed records from the suffix to the suffix in the value.
+    FeedTrim,
+    /// The same for the records of UUIDv7s.
+    RequestTrim,
 }
 
 impl Section {
@@ -52,9 +58,23 @@ impl Section {
         match self {
             Self::Descriptor => Table::Metadata,
             Self::Rows => Table::Data,
-            Self::Feed | Self::MoveLog => Table::Feed,
-            Self::TimedRequests | Self::PermanentRequests | Self::Deadlines => Table::Requests,
+            Self::Feed | Self::TimedRequests | Self::MoveLog | Self::FeedTrim | Self::RequestTrim => {
+                Table::History
+            }
+            Self::PermanentRequests | Self::Deadlines => Table::Requests,
         }
+    }
+}
+
+/// Returns the commit time of a record of the history, or 0 if it has none. It is the store's `TimeDecoder`.
+pub fn decode_history_time_ms(key: &[u8], value: &[u8]) -> u64 {
+    let has_section = |section: Section| key.get(KEY_PREFIX_BYTES - 1) == Some(&(section as u8));
+    if has_section(Section::Feed) {
+        FeedRecordReader::new(value).map_or(0, |reader| reader.time_ms)
+    } else if has_section(Section::TimedRequests) {
+        decode_commit_time_ms(value).unwrap_or(0)
+    } else {
+        0
     }
 }
 
@@ -147,6 +167,25 @@ impl StoreView<'_> {
         self.scan_keys(section, &start, &end, direction, |key, value| {
             visitor(&key[KEY_PREFIX_BYTES..], value)
         })
+    }
+
+    /// Visits the suffix, the commit time and the size of the records of a history `section` from `start`. It reads no value.
+    pub fn scan_summaries(
+        self,
+        section: Section,
+        start: &[u8],
+        mut visitor: impl FnMut(&[u8], RecordSummary) -> Visit,
+    ) -> Result<(), ReadError> {
+        let (start, end) = (self.key_space.build_key(section, start), self.key_space.build_end_key(section));
+        let mut result = Ok(());
+        self.snapshot.scan_summaries(
+            &start,
+            &end,
+            self.mode,
+            decode_history_time_ms,
+            &mut |key, summary| break_at_error(visitor(&key[KEY_PREFIX_BYTES..], summary), &mut result),
+        )?;
+        result
     }
 
     /// Visits the keys and records of the live rows of `range`. If `allowance` ends first, it returns the bound of

@@ -92,9 +92,9 @@ pub(crate) fn decode_commit_time_ms(value: &[u8]) -> Result<u64, StorageError> {
     Reader(value).read_value()
 }
 
-/// Returns the size that a `value` of [`encode_timed_records`] and its key count toward the limit.
-pub(crate) fn measure_timed_value(value: &[u8]) -> u64 {
-    (RECORD_OVERHEAD_BYTES + value.len()) as u64
+/// Returns the size that a value of [`encode_timed_records`] and its key count toward the limit.
+pub(crate) fn measure_timed_value(value_bytes: usize) -> u64 {
+    (RECORD_OVERHEAD_BYTES + value_bytes) as u64
 }
 
 /// Returns the first sequence number of the batch that wrote the records of UUIDv7s under `suffix`.

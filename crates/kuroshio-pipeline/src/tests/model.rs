@@ -185,7 +185,7 @@ impl Simulation {
             assert_eq!((&key[13..], Row::decode_record(record).unwrap()), (&entry.key[..], entry.into()));
             assert_eq!(entry.expires_at_ms, None, "an overdue key was not removed");
         }
-        assert_eq!(self.follower.list_records(Table::Feed), []);
+        assert_eq!(self.follower.list_records(Table::History), []);
         let ids = self.models.values().flat_map(|model| model.records.keys());
         let permanent_count = ids.filter(|id| id.get_time_ms().is_none()).count();
         assert_eq!(self.follower.list_records(Table::Requests).len(), permanent_count);

@@ -391,6 +391,12 @@ fn feed_is_trimmed_at_its_retention_without_taking_a_number() {
     );
 }
 
+fn list_feed_records(host: &Host) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut records = host.replica.list_records(Table::History);
+    records.retain(|(key, _)| key[12] == crate::format::layout::Section::Feed as u8);
+    records
+}
+
 #[test]
 fn feed_is_trimmed_to_its_size_limit() {
     let mut host =
@@ -399,8 +405,7 @@ fn feed_is_trimmed_to_its_size_limit() {
         host.execute_mutations(vec![build_set(key!["value"], 1000, None)]).unwrap();
         host.run_until_idle();
     }
-    let feed_bytes: usize =
-        host.replica.list_records(Table::Feed).iter().map(|(_, record)| record.len()).sum();
+    let feed_bytes: usize = list_feed_records(&host).iter().map(|(_, record)| record.len()).sum();
     assert!((8000..=10_000).contains(&feed_bytes), "feed_bytes is {feed_bytes}");
 }
 
@@ -425,10 +430,7 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
         host.execute_operation(build_addition(id)).unwrap();
     }
     host.execute_operation(Operation::Delete { revision: 2 }).unwrap();
-    assert_eq!(
-        (host.replica.list_records(Table::Data), host.replica.list_records(Table::Feed)),
-        (vec![], vec![])
-    );
+    assert_eq!((host.replica.list_records(Table::Data), list_feed_records(&host)), (vec![], vec![]));
     let mut configure =
         |revision| host.execute_operation(Operation::Configure { revision, settings: Default::default() });
     assert_eq!(

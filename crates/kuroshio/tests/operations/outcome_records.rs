@@ -21,11 +21,14 @@ async fn configure_database(cluster: &TestCluster, request_retention_ms: u64) {
     assert!(status < 300, "{reply}");
 }
 
-/// Returns the size of each node's table files.
+/// Returns the size of each node's table files and history segments.
 fn measure_stores(cluster: &TestCluster) -> Vec<u64> {
     let measure_store = |name: &str| {
-        let files = cluster.get_data_directory(name).join("store").read_dir().unwrap().flatten();
-        let tables = files.filter(|file| file.path().extension() == Some("sst".as_ref()));
+        let files = ["store", "store/history"]
+            .into_iter()
+            .flat_map(|path| cluster.get_data_directory(name).join(path).read_dir().unwrap().flatten());
+        let tables = files
+            .filter(|file| file.path().extension().is_some_and(|kind| kind == "sst" || kind == "history"));
         tables.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
     };
     cluster.file.nodes.iter().map(|node| measure_store(&node.name)).collect()

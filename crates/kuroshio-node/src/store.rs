@@ -1,0 +1,44 @@
+//! The state store of the node: RocksDB, and the history segments beside it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use kuroshio_pipeline::decode_history_time_ms;
+use kuroshio_proto::ShardId;
+use kuroshio_rocksdb::{RocksOptions, RocksStore};
+use kuroshio_storage::{HistoryOptions, OsFileSystem, SegmentedStore, StorageError};
+
+/// It is inside the store's directory, because neither is valid without the other.
+const HISTORY_DIRECTORY: &str = "history";
+/// The tail of the history takes a third of the store's memory, up to this size.
+const MAX_TAIL_BYTES: usize = 256 << 20;
+
+pub(crate) struct NodeStore {
+    /// Only for statistics and compaction. Reads and writes go through `segmented`.
+    pub rocksdb: Arc<RocksStore>,
+    pub segmented: Arc<SegmentedStore>,
+}
+
+impl NodeStore {
+    /// `options.memory_bytes` covers both parts.
+    pub fn open(path: &Path, mut options: RocksOptions) -> Result<Self, StorageError> {
+        let tail_bytes = MAX_TAIL_BYTES.min(options.memory_bytes / 3);
+        options.memory_bytes -= tail_bytes;
+        let rocksdb = Arc::new(RocksStore::open(path, options)?);
+        let file_system = Arc::new(OsFileSystem::open(path.join(HISTORY_DIRECTORY))?);
+        let history_options = HistoryOptions::new(decode_history_time_ms, tail_bytes);
+        let segmented = Arc::new(SegmentedStore::open(rocksdb.clone(), file_system, history_options)?);
+        Ok(Self { rocksdb, segmented })
+    }
+
+    /// Estimates the disk space of the replica of `shard`.
+    pub fn estimate_shard_bytes(&self, ShardId(shard): ShardId) -> u64 {
+        self.rocksdb.estimate_range_bytes(&shard.to_be_bytes(), &(shard + 1).to_be_bytes())
+            + self.segmented.get_statistics().shard_bytes.get(&shard).unwrap_or(&0)
+    }
+
+    /// Returns the disk space that flushes and compactions may need beyond what the files occupy now. It blocks.
+    pub fn estimate_compaction_bytes(&self) -> Result<u64, StorageError> {
+        Ok(self.rocksdb.estimate_compaction_bytes()? + self.segmented.get_reserve_bytes())
+    }
+}

@@ -1,0 +1,179 @@
+//! Changes to the index. One lock orders them, and each is one write batch of the base store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use super::SegmentedStore;
+use super::extent::{Location, build_index_bound, scan_extents};
+use super::manifest::{IndexHeader, ManifestRecord, SegmentUsage};
+use super::operations::{Deletion, DeletionMap, Record, ShardOperations};
+use super::segment::{SegmentDirectory, SegmentSize, report_corruption};
+use crate::{ReadError, ReadMode, StorageError, Table, WriteBatch};
+
+/// The copy of the manifest in memory.
+#[derive(Default)]
+pub(super) struct Index {
+    pub header: IndexHeader,
+    pub segments: BTreeMap<u64, SegmentUsage>,
+}
+
+/// A change that is being prepared.
+pub(super) struct IndexUpdate<'a> {
+    store: &'a SegmentedStore,
+    pub index: &'a mut Index,
+    batch: WriteBatch,
+    changed_segments: BTreeSet<u64>,
+}
+
+impl IndexUpdate<'_> {
+    pub fn insert_segment(&mut self, segment: u64, size: SegmentSize) {
+        Arc::make_mut(&mut self.store.tail.state.lock().version).segment_pins.insert(segment, Arc::new(()));
+        self.index.segments.insert(segment, SegmentUsage { size, ..SegmentUsage::default() });
+        self.changed_segments.insert(segment);
+        self.store.statistics.lock().written_bytes += size.file_bytes;
+    }
+
+    pub fn remove_segment(&mut self, segment: u64) {
+        self.index.segments.remove(&segment);
+        self.changed_segments.insert(segment);
+    }
+
+    /// Adds `records` of one shard, whose keys ascend.
+    pub fn insert_records(&mut self, location: Location, records: &[Record]) -> Result<(), StorageError> {
+        location.put_extents(records, &mut self.batch);
+        self.account_records(location.segment, records, 1)
+    }
+
+    /// Removes the extent that consists of `records`.
+    pub fn remove_extent(&mut self, location: Location, records: &[Record]) -> Result<(), StorageError> {
+        self.batch.delete_key(Table::History, &location.build_index_key(records));
+        self.account_records(location.segment, records, -1)
+    }
+
+    fn account_records(&mut self, segment: u64, records: &[Record], sign: i64) -> Result<(), StorageError> {
+        let Some(first) = records.first() else { return Ok(()) };
+        let usage = (self.index.segments.get_mut(&segment))
+            .ok_or_else(|| report_corruption(segment, "has an extent, but is not in the manifest"))?;
+        let stored_bytes: u64 = records.iter().map(Record::get_stored_bytes).sum();
+        usage.change_shard_bytes(first.key.shard, sign * stored_bytes as i64);
+        self.changed_segments.insert(segment);
+        Ok(())
+    }
+
+    /// Applies the operations of the next sealed segment.
+    pub fn apply_segment(&mut self, directory: SegmentDirectory) -> Result<(), StorageError> {
+        let SegmentDirectory { segment, size, shards } = directory;
+        self.insert_segment(segment, size);
+        self.index.header.indexed_segment = segment;
+        for ShardOperations { shard, last_number, deletions, mut records, .. } in shards {
+            let deletion_map = DeletionMap::new(&deletions);
+            match deletions.iter().find(|deletion| deletion.covers_shard(shard)) {
+                Some(deletion) => self.remove_shard(shard, deletion),
+                None => self.remove_records(&deletion_map).map_err(ReadError::into_storage_error)?,
+            }
+            records.dedup_by(|later, earlier| {
+                let is_overwrite = later.key == earlier.key;
+                if is_overwrite {
+                    *earlier = *later;
+                }
+                is_overwrite
+            });
+            records.retain(|record| !deletion_map.is_deleted(record));
+            self.insert_records(Location { origin: segment, segment }, &records)?;
+            ManifestRecord::IndexedNumber.put_record(shard.into(), &last_number, &mut self.batch);
+        }
+        Ok(())
+    }
+
+    /// Reads no extent, because a shard can have millions.
+    fn remove_shard(&mut self, shard: u32, Deletion { range, .. }: &Deletion) {
+        self.batch.delete_range(
+            Table::History,
+            &build_index_bound(range.start),
+            &build_index_bound(range.end),
+        );
+        for (&segment, usage) in &mut self.index.segments {
+            if let size_bytes @ 1.. = usage.get_shard_bytes(shard) {
+                usage.change_shard_bytes(shard, -(size_bytes as i64));
+                self.changed_segments.insert(segment);
+            }
+        }
+    }
+
+    fn remove_records(&mut self, deletions: &DeletionMap) -> Result<(), ReadError> {
+        let base = self.store.base.take_snapshot();
+        for span in deletions.list_spans() {
+            let _ = scan_extents(&*base, &span, ReadMode::Bulk, |extent| {
+                let records = extent.decode_records()?;
+                let retained: Vec<_> =
+                    records.iter().filter(|record| !deletions.is_deleted(record)).copied().collect();
+                if retained.len() < records.len() {
+                    self.remove_extent(extent.location, &records)?;
+                    self.insert_records(extent.location, &retained)?;
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl Deletion {
+    fn covers_shard(&self, shard: u32) -> bool {
+        usize::from(self.range.start.size_bytes) <= size_of_val(&shard) && self.range.end.shard > shard
+    }
+}
+
+impl SegmentedStore {
+    /// Prepares a change with `prepare`, and writes it unless it is empty. It blocks.
+    pub(super) fn update_index<T>(
+        &self,
+        prepare: impl FnOnce(&mut IndexUpdate<'_>) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let index = &mut *self.index.lock();
+        self.tail.run_update(|| {
+            let was_migrated = index.header.is_migrated;
+            let mut update = IndexUpdate {
+                store: self,
+                index,
+                batch: WriteBatch::default(),
+                changed_segments: BTreeSet::new(),
+            };
+            let result = prepare(&mut update)?;
+            let IndexUpdate { index, mut batch, changed_segments, .. } = update;
+            if changed_segments.is_empty() && index.header.is_migrated == was_migrated {
+                return Ok(result);
+            }
+            for segment in changed_segments {
+                match index.segments.get(&segment) {
+                    Some(usage) => ManifestRecord::Segment.put_record(segment, usage, &mut batch),
+                    None => batch.delete_key(Table::Replica, &ManifestRecord::Segment.build_key(segment)),
+                }
+            }
+            index.header.revision += 1;
+            ManifestRecord::Header.put_record(0, &index.header, &mut batch);
+            self.base.write_batch(&batch)?;
+            self.statistics.lock().measure_segments(&index.segments);
+            Ok(result)
+        })
+    }
+
+    /// Indexes the sealed segments, and frees their runs. It blocks.
+    pub(super) fn index_segments(&self) -> Result<(), StorageError> {
+        let _indexing_guard = self.indexing_lock.lock();
+        loop {
+            let Some(directory) = self.tail.state.lock().pop_indexable_segment() else { return Ok(()) };
+            let numbers: Vec<_> = directory
+                .shards
+                .iter()
+                .map(|operations| (operations.shard, operations.last_number))
+                .collect();
+            self.update_index(|update| update.apply_segment(directory))?;
+            let mut removed_runs = Vec::new();
+            for (shard, indexed_number) in numbers {
+                self.tail.state.lock().remove_runs(shard, indexed_number, &mut removed_runs);
+            }
+        }
+    }
+}

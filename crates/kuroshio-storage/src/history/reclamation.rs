@@ -1,0 +1,266 @@
+//! Returns the space of dead records to the file system.
+//!
+//! The records of a segment have the same age, so with one retention they die together and the file is removed. A
+//! shorter retention, a size limit or a deletion leaves garbage among live records. Only if that is too much or too old
+//! are the live ones copied to a new segment.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use super::SegmentedStore;
+use super::extent::{Extent, Location, scan_extents};
+use super::manifest::{IndexHeader, ManifestRecord, SegmentUsage, decode_record};
+use super::operations::{Record, ShardOperations};
+use super::segment::{SegmentDirectory, ValueReader, format_file_name};
+use crate::{ReadError, ReadMode, StorageError, Table};
+
+/// Segments are rewritten while their records exceed their garbage by less than this factor.
+const MIN_TOTAL_TO_GARBAGE_RATIO: u64 = 8;
+/// The bounds on the work of one call, so that it soon removes the files that it has made obsolete.
+const MAX_REWRITE_COUNT: usize = 8;
+const MAX_SOURCE_COUNT: usize = 256;
+/// The extents that are relocated in one change of the index, for which indexing waits.
+const RELOCATED_EXTENT_COUNT: usize = 1024;
+/// The time for which a deletion waits for a seal that happens anyway.
+const SEAL_DELAY_MS: u64 = 5000;
+/// The time for which obsolete segments wait for a flush that happens anyway, while the history is `MINOR_SIZE_RATIO`
+/// times as large. Additional flushes cause compactions.
+const MINOR_FLUSH_DELAY_MS: u64 = 60_000;
+const MINOR_SIZE_RATIO: u64 = 32;
+
+struct ObsoleteSegment {
+    segment: u64,
+    file_bytes: u64,
+    /// The first revision of the index that does not refer to it.
+    revision: u64,
+    pin: Arc<()>,
+    time_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Reclamation {
+    obsolete_segments: Vec<ObsoleteSegment>,
+    /// The last indexed segment and the time, when the tail after that segment was first found to have a deletion.
+    unsealed_deletion: Option<(u64, u64)>,
+}
+
+impl SegmentedStore {
+    /// Removes and rewrites the segments that are due at the monotonic time `now_ms`. Call it every few seconds. It blocks.
+    pub fn reclaim_segments(&self, now_ms: u64) -> Result<(), StorageError> {
+        let reclamation = &mut *self.reclamation.lock();
+        self.index_deletions(reclamation, now_ms)?;
+        self.retire_segments(reclamation, now_ms)?;
+        for _ in 0..MAX_REWRITE_COUNT {
+            let sources = self.select_rewritten_segments(now_ms);
+            if sources.is_empty() {
+                break;
+            }
+            self.rewrite_segments(&sources)?;
+            self.retire_segments(reclamation, now_ms)?;
+        }
+        self.remove_files(&mut reclamation.obsolete_segments, now_ms)
+    }
+
+    /// Returns the disk space that sealing and rewriting may need before they free any.
+    pub fn get_reserve_bytes(&self) -> u64 {
+        let rewritten_bytes = 2 * MAX_REWRITE_COUNT as u64 * self.options.get_segment_bytes() as u64;
+        let statistics = self.get_statistics();
+        statistics.memory_bytes as u64 + rewritten_bytes.min(statistics.get_live_bytes())
+    }
+
+    fn index_deletions(&self, reclamation: &mut Reclamation, now_ms: u64) -> Result<(), StorageError> {
+        self.index_segments()?;
+        if !self.tail.state.lock().has_unsealed_deletion() {
+            return Ok(());
+        }
+        let indexed_segment = self.index.lock().header.indexed_segment;
+        reclamation.unsealed_deletion.take_if(|(segment, _)| *segment != indexed_segment);
+        if now_ms >= reclamation.unsealed_deletion.get_or_insert((indexed_segment, now_ms)).1 + SEAL_DELAY_MS
+        {
+            self.persist_tail()?;
+        }
+        Ok(())
+    }
+
+    /// Removes the segments without a live record from the manifest.
+    fn retire_segments(&self, reclamation: &mut Reclamation, now_ms: u64) -> Result<(), StorageError> {
+        let (revision, retired) = self.update_index(|update| {
+            let retired: Vec<_> = (update.index.segments.iter())
+                .filter(|(_, usage)| usage.get_live_bytes() == 0)
+                .map(|(&segment, usage)| (segment, usage.size.file_bytes))
+                .collect();
+            retired.iter().for_each(|&(segment, _)| update.remove_segment(segment));
+            Ok((update.index.header.revision + 1, retired))
+        })?;
+        for (segment, file_bytes) in retired {
+            let pin = Arc::make_mut(&mut self.tail.state.lock().version).segment_pins.remove(&segment);
+            let pin = pin.expect("every segment of the manifest has a pin");
+            reclamation.obsolete_segments.push(ObsoleteSegment {
+                segment,
+                file_bytes,
+                revision,
+                pin,
+                time_ms: now_ms,
+            });
+        }
+        Ok(())
+    }
+
+    /// Removes the files that neither a snapshot nor the state after a crash refers to.
+    fn remove_files(
+        &self,
+        obsolete_segments: &mut Vec<ObsoleteSegment>,
+        now_ms: u64,
+    ) -> Result<(), StorageError> {
+        if obsolete_segments.is_empty() {
+            return Ok(());
+        }
+        let read_durable_revision = || {
+            let header = self.base.get_durable_value(Table::Replica, &ManifestRecord::Header.build_key(0))?;
+            decode_record(header).map(|header: IndexHeader| header.revision)
+        };
+        let mut durable_revision = read_durable_revision()?;
+        let unflushed = &obsolete_segments
+            [obsolete_segments.partition_point(|obsolete| obsolete.revision <= durable_revision)..];
+        let unflushed_bytes: u64 = unflushed.iter().map(|obsolete| obsolete.file_bytes).sum();
+        let max_unflushed_bytes = (self.statistics.lock().file_bytes / MINOR_SIZE_RATIO)
+            .min((MAX_REWRITE_COUNT * self.options.get_segment_bytes()) as u64)
+            .max(self.options.min_garbage_bytes);
+        if unflushed_bytes > max_unflushed_bytes
+            || unflushed.first().is_some_and(|oldest| now_ms >= oldest.time_ms + MINOR_FLUSH_DELAY_MS)
+        {
+            self.base.flush_writes()?;
+            durable_revision = read_durable_revision()?;
+        }
+        let is_unused = |obsolete: &mut ObsoleteSegment| {
+            obsolete.revision <= durable_revision && Arc::get_mut(&mut obsolete.pin).is_some()
+        };
+        for obsolete in obsolete_segments.extract_if(.., is_unused) {
+            self.tail.file_system.remove_file(&format_file_name(obsolete.segment))?;
+        }
+        self.statistics.lock().obsolete_bytes =
+            obsolete_segments.iter().map(|obsolete| obsolete.file_bytes).sum();
+        Ok(())
+    }
+
+    /// Returns the segments whose live records should be copied into one new segment.
+    fn select_rewritten_segments(&self, now_ms: u64) -> Vec<u64> {
+        let (options, segments) = (&self.options, &mut self.index.lock().segments);
+        let segment_bytes = options.get_segment_bytes() as u64;
+        let (mut total_bytes, mut garbage_bytes) = (0, 0);
+        for usage in segments.values_mut() {
+            total_bytes += usage.size.record_bytes;
+            garbage_bytes += usage.get_garbage_bytes();
+            if usage.get_garbage_bytes() > 0 {
+                usage.garbage_time_ms.get_or_insert(now_ms);
+            }
+        }
+        let max_garbage_bytes = options.min_garbage_bytes.max(total_bytes / MIN_TOTAL_TO_GARBAGE_RATIO);
+        let mut candidates: Vec<(&u64, &SegmentUsage)> = Vec::new();
+        if garbage_bytes > max_garbage_bytes {
+            candidates.extend(segments.iter().filter(|(_, usage)| usage.get_garbage_bytes() > 0));
+            candidates
+                .sort_by_cached_key(|(_, usage)| 1024 * usage.get_live_bytes() / usage.size.record_bytes);
+            candidates.retain(|(_, usage)| {
+                let is_needed = garbage_bytes > max_garbage_bytes;
+                garbage_bytes -= usage.get_garbage_bytes();
+                is_needed
+            });
+        } else {
+            let is_overdue = |time_ms: u64| now_ms - time_ms >= options.max_garbage_age_ms;
+            candidates
+                .extend(segments.iter().filter(|(_, usage)| usage.garbage_time_ms.is_some_and(is_overdue)));
+        }
+        if candidates.is_empty() {
+            candidates
+                .extend(segments.iter().filter(|(_, usage)| usage.size.record_bytes < segment_bytes / 8));
+            if candidates.len() <= options.max_small_segment_count {
+                candidates.clear();
+            }
+        }
+        let mut copied_bytes = 0;
+        let has_space = |(_, usage): &(&u64, &SegmentUsage)| {
+            let is_first = copied_bytes == 0;
+            copied_bytes += usage.get_live_bytes();
+            is_first || copied_bytes <= segment_bytes / 2
+        };
+        candidates
+            .into_iter()
+            .take(MAX_SOURCE_COUNT)
+            .take_while(has_space)
+            .map(|(&segment, _)| segment)
+            .collect()
+    }
+
+    /// Returns the extents that refer to `segments`, in key order.
+    fn list_live_extents(&self, segments: &[u64]) -> Result<Vec<(Location, Vec<Record>)>, ReadError> {
+        let (base, mut extents) = (self.base.take_snapshot(), Vec::new());
+        let share_window =
+            |first: &Record, second: &Record| first.key.get_window_start() == second.key.get_window_start();
+        for &segment in segments {
+            for mut operations in SegmentDirectory::read_file(&*self.tail.file_system, segment)?.shards {
+                // The extents of a rewritten segment can overlap.
+                operations.records.sort_unstable_by_key(|record| record.key);
+                for window in operations.records.chunk_by(share_window) {
+                    let range = window[0].key..window[window.len() - 1].key.get_successor();
+                    let _ = scan_extents(&*base, &range, ReadMode::Bulk, |extent| {
+                        if extent.location.segment == segment {
+                            extents.push((extent.location, extent.decode_records()?));
+                        }
+                        Ok(ControlFlow::Continue(()))
+                    })?;
+                }
+            }
+        }
+        extents.sort_by_key(|(_, records)| records[0].key);
+        Ok(extents)
+    }
+
+    /// Copies the live records of `sources` without holding the index, and then relocates those that are still live.
+    fn rewrite_segments(&self, sources: &[u64]) -> Result<(), StorageError> {
+        let extents = self.list_live_extents(sources).map_err(ReadError::into_storage_error)?;
+        let mut writer = self.tail.create_segment()?;
+        let mut shards = BTreeMap::new();
+        let mut relocations = Vec::with_capacity(extents.len());
+        for (location, records) in extents {
+            let (shard, mut reader, mut offset_change) = (records[0].key.shard, ValueReader::default(), 0);
+            let operations = shards
+                .entry(shard)
+                .or_insert_with(|| ShardOperations { shard, ..ShardOperations::default() });
+            for (index, record) in records.iter().enumerate() {
+                let value =
+                    reader.read_value(&*self.tail.file_system, location.segment, &records[index..])?;
+                let offset = writer.append_value(record.key, value)?;
+                operations.records.push(Record { offset, ..*record });
+                offset_change = offset.wrapping_sub(record.offset);
+            }
+            relocations.push((location.build_index_key(&records), offset_change));
+        }
+        let SegmentDirectory { segment, size, .. } = writer.finish_file(shards.into_values().collect())?;
+        self.statistics.lock().rewritten_bytes += size.file_bytes;
+        self.update_index(|update| {
+            update.insert_segment(segment, size);
+            Ok(())
+        })?;
+        for relocations in relocations.chunks(RELOCATED_EXTENT_COUNT) {
+            self.update_index(|update| {
+                let base = self.base.take_snapshot();
+                for (key, offset_change) in relocations {
+                    // An extent that has kept its key has lost at most its first records.
+                    let value = base.get_value(Table::History, key, ReadMode::Blocking);
+                    let Some(value) = value.map_err(ReadError::into_storage_error)? else { continue };
+                    let extent = Extent::decode_entry(key, &value)?;
+                    let mut records = extent.decode_records()?;
+                    update.remove_extent(extent.location, &records)?;
+                    records
+                        .iter_mut()
+                        .for_each(|record| record.offset = record.offset.wrapping_add(*offset_change));
+                    update.insert_records(Location { segment, ..extent.location }, &records)?;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}
