@@ -48,6 +48,13 @@ def pin_process(pid: int, cpus: Sequence[int]) -> None:
             os.sched_setaffinity(int(thread_id), cpus)
 
 
+def evict_tables(directory: Path) -> None:
+    """Removes the nodes' tables from the page cache."""
+    for path in directory.rglob("*.sst"):
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def send_request(url: str, token: str, body: object = None, method: str | None = None, timeout_s: float = 15) -> str:
     """Sends `body` as JSON and returns the text of the response. Raises `OSError` unless the status is 2xx."""
     data = None if body is None else json.dumps(body).encode()

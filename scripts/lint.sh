@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs and runs the formatters and linters of shell, Python and Rust. test-typescript.sh runs ESLint.
+# Installs and runs the formatters and linters of shell, Python, C++ and Rust. test-typescript.sh runs ESLint.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -9,6 +9,14 @@ shellcheck .ci/run scripts/*.sh
 scripts/install-test-tools.sh
 .test-tools/python/bin/ruff format --no-cache --check
 .test-tools/python/bin/ruff check --no-cache
+
+for program in clang-format clang-tidy jq; do
+    command -v "$program" >/dev/null || scripts/install-debian-packages.sh "$program"
+done
+rocksdb_manifest=$(cargo metadata --format-version 1 --locked --filter-platform host-tuple |
+    jq -r '.packages[] | select(.name == "librocksdb-sys").manifest_path')
+clang-format --dry-run --Werror crates/*/src/*.cc
+clang-tidy --quiet crates/*/src/*.cc -- -std=c++20 -Wall -Wextra -isystem "${rocksdb_manifest%/*}/rocksdb/include"
 
 { cargo fmt --version && cargo clippy --version; } >/dev/null || rustup component add rustfmt clippy
 for manifest in Cargo.toml tools/kuroshio-peers/Cargo.toml; do

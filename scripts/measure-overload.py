@@ -7,11 +7,9 @@ beside the overload. Three of them share the overloaded database's shard, and al
 
 import argparse
 import contextlib
-import os
 import time
-from pathlib import Path
 
-from dev_cluster import Bench, DevCluster, get_available_cpus, read_steal_s, run_dev_cluster
+from dev_cluster import Bench, DevCluster, evict_tables, get_available_cpus, read_steal_s, run_dev_cluster
 
 WARMUP_S = 2
 RECOVERY_S = 3
@@ -33,13 +31,6 @@ def format_workload(fields: tuple[str, str], database_count: int, rate: int, dur
         [[tenant.transaction]]
         name = "transaction"\nweight = 1\n{fields[1]}
     """
-
-
-def evict_tables(directory: Path) -> None:
-    """Removes the nodes' tables from the page cache."""
-    for path in directory.rglob("*.sst"):
-        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def run_load(

@@ -44,11 +44,11 @@ class TableFile final : public FSRandomAccessFile {
     *result = Slice(buffer, read_bytes < 0 ? 0 : read_bytes);
     // Every cache miss returns this error, so it allocates no message.
     if (read_bytes == -EAGAIN) return IOStatus::IOError();
-    return read_bytes < 0 ? ConvertError("While reading ", path_, -read_bytes) : IOStatus::OK();
+    return read_bytes < 0 ? ConvertError("While reading ", path_, static_cast<int>(-read_bytes)) : IOStatus::OK();
   }
 
   IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions&, IODebugContext*) override {
-    posix_fadvise(descriptor_, offset, size_bytes, POSIX_FADV_WILLNEED);
+    posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size_bytes), POSIX_FADV_WILLNEED);
     return IOStatus::OK();
   }
 

@@ -1,14 +1,18 @@
 //! Lookups that start their disk reads without waiting, and the alignment of blocks.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{
     Prefetch, ReadError, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
 };
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 const ROW_COUNT: u32 = 20_000;
 const FILL_BYTE: u8 = 0xab;
@@ -36,15 +40,21 @@ fn create_store() -> (tempfile::TempDir, PathBuf) {
     (directory, table_path)
 }
 
+/// Removes the files in `directory` from the page cache.
+fn evict_files(directory: &Path) {
+    for file in directory.read_dir().unwrap().flat_map(|entry| File::open(entry?.path())) {
+        // SAFETY: `posix_fadvise` takes no pointer.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+    }
+}
+
 /// Reads `indexes` with empty caches. Returns the number of lookups that did not end at once, and the results.
 fn read_cold_keys(
-    (directory, table_path): &(tempfile::TempDir, PathBuf),
+    (directory, _): &(tempfile::TempDir, PathBuf),
     indexes: &[u32],
 ) -> (usize, Vec<Result<Option<Bytes>, ReadError>>) {
     let store = RocksStore::open(directory.path(), RocksOptions::default()).unwrap();
-    let file = File::open(table_path).unwrap();
-    // SAFETY: `posix_fadvise` takes no pointer.
-    unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+    evict_files(directory.path());
     let keys: Vec<_> = indexes.iter().copied().map(build_key).collect();
     let prefetch = Prefetch::new(store.take_snapshot(), keys.clone());
     let started_count = keys.iter().filter(|_| prefetch.start_lookup()).count();
@@ -86,4 +96,77 @@ fn small_rows_do_not_cross_pages_and_padding_is_small() {
     assert_eq!(boundaries.filter(|offset| content[offset - 4..offset + 4] == [FILL_BYTE; 8]).count(), 0);
     let value_bytes: usize = (0..ROW_COUNT).map(|index| build_value(2 * index).len()).sum();
     assert!(content.len() < value_bytes * 115 / 100, "{} bytes hold {value_bytes}", content.len());
+}
+
+/// Compares lookups of random keys with `expected` while files are evicted, and returns how many met a failed read.
+fn compare_lookups(
+    snapshot: &Arc<dyn StoreSnapshot>,
+    directory: &Path,
+    expected: &BTreeMap<Vec<u8>, Bytes>,
+    seed: u64,
+) -> usize {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let compare_round = |_| {
+        let keys: Vec<_> = (0..32).map(|_| build_key(random.random_range(0..ROW_COUNT))).collect();
+        let prefetch = Prefetch::new(snapshot.clone(), keys.clone());
+        evict_files(directory);
+        let started_count = keys.iter().filter(|_| prefetch.start_lookup()).count();
+        if random.random_ratio(1, 4) {
+            evict_files(directory);
+        }
+        while prefetch.resume_lookups() {}
+        for key in &keys {
+            // The plain snapshot shows that the failed reads have left nothing behind.
+            for source in [&*prefetch, &**snapshot] {
+                assert_eq!(
+                    source.get_value(Table::Data, key, ReadMode::Blocking),
+                    Ok(expected.get(key).cloned()),
+                    "{key:?}"
+                );
+            }
+        }
+        started_count
+    };
+    (0..20).map(compare_round).sum()
+}
+
+/// A failed read must not make RocksDB return an older version or no row, damage a table that it opens meanwhile, or
+/// stop flushes and compactions.
+#[test]
+fn failed_reads_change_no_result_during_writes_flushes_and_restarts() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (path, mut random, mut rows) = (directory.path(), SmallRng::seed_from_u64(1), BTreeMap::new());
+    let mut started_count = 0;
+    for _ in 0..6 {
+        let store =
+            RocksStore::open(path, RocksOptions { memory_bytes: 8 << 20, ..Default::default() }).unwrap();
+        for _ in 0..4 {
+            let (snapshot, expected) = (&store.take_snapshot(), &rows.clone());
+            std::thread::scope(|scope| {
+                let seeds: [u64; 3] = random.random();
+                let readers =
+                    seeds.map(|seed| scope.spawn(move || compare_lookups(snapshot, path, expected, seed)));
+                let mut batch = WriteBatch::default();
+                for _ in 0..4000 {
+                    let (key, value) =
+                        (build_key(random.random_range(0..ROW_COUNT)), build_value(random.random()));
+                    if random.random_ratio(1, 4) {
+                        batch.delete_key(Table::Data, &key);
+                        rows.remove(&key);
+                    } else {
+                        batch.put_key(Table::Data, &key, &value);
+                        rows.insert(key, value);
+                    }
+                }
+                let start_index = random.random_range(0..ROW_COUNT);
+                let range = build_key(start_index)..build_key(start_index + 500);
+                batch.delete_range(Table::Data, &range.start, &range.end);
+                rows.retain(|key, _| !range.contains(key));
+                store.write_batch(&batch).unwrap();
+                store.flush_writes().unwrap();
+                started_count += readers.map(|reader| reader.join().unwrap()).iter().sum::<usize>();
+            });
+        }
+    }
+    assert!(started_count > 100, "started_count is {started_count}, expected many failed reads");
 }
