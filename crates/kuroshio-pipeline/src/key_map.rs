@@ -97,15 +97,13 @@ impl<V> KeyMap<V> {
         if self.entry_count <= CHUNK_ENTRY_COUNT {
             return;
         }
-        let prefetch_bucket = |key| {
-            let hash = self.hash_key(key);
-            let table = &self.segments[self.find_segment(hash)].table;
-            table.prefetch_bucket(hash.0);
-            (table, hash.0)
-        };
-        let locations: SmallVec<[_; 64]> = keys.map(prefetch_bucket).collect();
+        let mut locations = SmallVec::<[_; 64]>::new();
+        keys.map(|key| self.hash_key(key))
+            .for_each(|hash| locations.push((&self.segments[self.find_segment(hash)].table, hash.0)));
+        locations.iter().for_each(|(table, hash)| table.prefetch_bucket(*hash));
         let indexes = locations.iter().filter_map(|(table, hash)| table.find_index(*hash, |_| true));
-        indexes.for_each(|index| prefetch_memory(self.get_entry(index)));
+        let entries: SmallVec<[_; 64]> = indexes.map(|index| self.get_entry(index)).collect();
+        entries.iter().for_each(|entry| prefetch_memory(*entry));
     }
 
     /// Passes the entry at the cursor to `is_retained`, removes it if that returns `false`, and advances the

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
-use kuroshio_catalog::Access;
+use kuroshio_catalog::{Access, DatabaseRecord};
 use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
 use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
@@ -181,9 +181,13 @@ impl<C: EncodedCall> Exchange<C> {
         self.local_gateway = affinity.as_ref().and_then(|affinity| affinity.get_local_gateway());
         let mut pending_requests = Vec::with_capacity(calls.len());
         let mut dispatches = Vec::with_capacity(calls.len());
+        let mut previous_record = None;
         for encoded_call in calls {
             let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
-            match request.map_err(RequestError::from).and_then(|request| self.plan_dispatch(request)) {
+            match request
+                .map_err(RequestError::from)
+                .and_then(|request| self.plan_dispatch(request, &mut previous_record))
+            {
                 Ok(dispatch) => {
                     let (overhead_bytes, preferred_gateway) = match &dispatch {
                         Dispatch::Routed(request) | Dispatch::SmallRead(request) => (
@@ -224,14 +228,22 @@ impl<C: EncodedCall> Exchange<C> {
         Ok(())
     }
 
-    fn plan_dispatch(&self, request: DatabaseOperation) -> Result<Dispatch, RequestError> {
+    /// `previous_record` is that of the batch's previous call. Every thread would otherwise contend for a hot database's.
+    fn plan_dispatch(
+        &self,
+        request: DatabaseOperation,
+        previous_record: &mut Option<Arc<DatabaseRecord>>,
+    ) -> Result<Dispatch, RequestError> {
         if self.shutdown_signal.is_none() {
             return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into());
         }
         self.session.authorize_access(&request.database, get_required_access(&request.operation))?;
         let DatabaseOperation { database, operation } = request;
-        let record = self.service.catalog.get_cached_database(&database);
-        let record = record.map(|record| self.session.authorize_database(&record)).transpose()?;
+        if previous_record.as_ref().is_none_or(|record| record.name != database) {
+            *previous_record = self.service.catalog.get_cached_database(&database);
+        }
+        let record =
+            previous_record.as_ref().map(|record| self.session.authorize_database(record)).transpose()?;
         Ok(match (operation, record) {
             (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
             (Operation::Read(read), Some(record)) if !can_be_large(&read) => {

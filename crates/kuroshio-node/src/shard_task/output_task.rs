@@ -28,14 +28,16 @@ pub(crate) struct OutputSender {
 impl OutputSender {
     /// Moves the expensive ones among the `outputs` of a turn to the task. Redirects stay in order.
     pub fn offload_outputs(&self, outputs: &mut Vec<ReplicaOutput>) {
-        let offloads_appends = self.queued_append_count.load(Ordering::Acquire) > 0
-            || outputs.iter().map(ReplicaOutput::measure_log_bytes).sum::<usize>()
-                >= MIN_OFFLOADED_ENTRY_BYTES;
+        let has_large_entries =
+            outputs.iter().map(ReplicaOutput::measure_log_bytes).sum::<usize>() >= MIN_OFFLOADED_ENTRY_BYTES;
+        let offloads_appends = has_large_entries || self.queued_append_count.load(Ordering::Acquire) > 0;
         let is_offloaded = |output: &mut ReplicaOutput| match output {
             ReplicaOutput::Replies(replies) => {
                 replies.len() >= MIN_OFFLOADED_REPLY_COUNT
                     && replies.iter().all(|(_, reply)| matches!(reply, ShardReply::Done(_)))
             }
+            // The task is woken anyway.
+            ReplicaOutput::RunJob(job) => has_large_entries && job.get_flow().is_none(),
             _ => offloads_appends && is_append(output),
         };
         let offloaded_outputs: Vec<_> = outputs.extract_if(.., is_offloaded).collect();

@@ -3,6 +3,9 @@
 //! Many batches fetch their keys at once. They are resolved in sequence order against the overlay, without
 //! waiting for earlier ones to be durable. Resolving ends a batch early if its output is large, if a bundle
 //! needs a further fetch or if the database has used its turn; the remainder becomes the next batch.
+//!
+//! After thousands of bundles that found all their keys in memory, a batch is resolved without a pass that pins its keys.
+//! That pass follows at its first missing key.
 
 use bytes::Bytes;
 use kuroshio_proto::{Outcome, RejectionReason, RequestId, Response, Versionstamp};
@@ -18,6 +21,7 @@ use crate::format::entry::{BatchKind, DatabasePosition};
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, compute_expiry_delay_ms};
+use crate::overlay::Overlay;
 use crate::record_limit::RecordUsage;
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_writes};
@@ -39,6 +43,8 @@ pub(super) struct UnresolvedBatch {
     outputs: Vec<GatedOutput>,
     max_record_bytes: u64,
     next_index: usize,
+    /// Whether its keys were pinned and fetched. If not, it is the only unresolved batch.
+    is_pinned: bool,
     pub unfinished_task_count: usize,
     /// The applied sequence number when the unfinished range fetches took their snapshot.
     pub snapshot_sequence: Option<u64>,
@@ -76,6 +82,14 @@ fn count_expiry_operations(bundle: &StampedWork) -> usize {
     keys.len() * TURN_OPERATION_COUNT / EXPIRY_BUNDLE_KEY_COUNT
 }
 
+/// Prefetches the slots of the group of `bundles` that starts at `index`, if one does.
+fn prefetch_group(overlay: &Overlay, bundles: &[StampedWork], index: usize) {
+    if index.is_multiple_of(PREFETCH_GROUP_BUNDLE_COUNT) {
+        let group = bundles[index..].iter().take(PREFETCH_GROUP_BUNDLE_COUNT);
+        overlay.prefetch_slots(group.flat_map(|bundle| bundle.work.iter_written_keys()));
+    }
+}
+
 impl Database {
     /// Cuts and resolves batches as far as possible. Returns `true` if the database used its whole turn.
     pub(super) fn evaluate_batches(&mut self, context: &mut Context) -> Result<bool, StorageError> {
@@ -106,7 +120,7 @@ impl Database {
         } else {
             self.unresolved_batches.is_empty() && self.committed_batch_count == self.evaluated_batches.len()
         };
-        if !may_start {
+        if !may_start || self.unresolved_batches.front().is_some_and(|batch| !batch.is_pinned) {
             return Ok(false);
         }
         let mut refusals = Vec::new();
@@ -121,29 +135,10 @@ impl Database {
             return Ok(false);
         };
 
-        let (mut keys, mut ranges) = (Vec::new(), Vec::new());
-        for (index, bundle) in bundles.iter().enumerate() {
-            self.prefetch_group(&bundles, index);
-            *operation_count += count_expiry_operations(bundle);
-            bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
-                Access::Key { key, needs_value } => {
-                    if self.overlay.pin_key(key, needs_value, header.sequence) {
-                        let Descriptor { contents, header: evaluated, .. } = &self.evaluated;
-                        if contents.preset_sequences.proves_absence(key, evaluated.sequence) {
-                            self.overlay.insert_fetched_row(key, None, header.sequence);
-                        } else {
-                            keys.push((key.clone(), needs_value));
-                        }
-                    }
-                }
-                Access::Range(access) => {
-                    if !access.range.is_empty() && !self.overlay.is_covered(&access.range.start) {
-                        ranges.push(access);
-                    }
-                }
-            });
-        }
+        let is_pinned = !self.unresolved_batches.is_empty()
+            || self.cached_bundle_count < 2 * context.config.slice_row_count;
         self.unresolved_batches.push_back(UnresolvedBatch {
+            is_pinned: false,
             pinned_sequence: header.sequence,
             fetched_bytes: 0,
             prefetched_bytes: 0,
@@ -157,17 +152,47 @@ impl Database {
             unfinished_task_count: 0,
             snapshot_sequence: None,
         });
-        *operation_count += keys.len() + ranges.len();
-        self.start_fetches(self.unresolved_batches.len() - 1, Missing { keys, ranges }, false, context)?;
+        if is_pinned {
+            self.pin_last_batch(operation_count, context)?;
+        }
         Ok(true)
     }
 
-    /// Prefetches the slots of the group of `bundles` that starts at `index`, if one does.
-    fn prefetch_group(&self, bundles: &[StampedWork], index: usize) {
-        if index.is_multiple_of(PREFETCH_GROUP_BUNDLE_COUNT) {
-            let group = bundles[index..].iter().take(PREFETCH_GROUP_BUNDLE_COUNT);
-            self.overlay.prefetch_slots(group.flat_map(|bundle| bundle.work.iter_written_keys()));
+    /// Pins the keys of the unevaluated bundles of the newest batch, and starts to fetch those that are not in memory.
+    fn pin_last_batch(
+        &mut self,
+        operation_count: &mut usize,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let batch = self.unresolved_batches.back_mut().expect("the caller added a batch");
+        batch.is_pinned = true;
+        let (header, bundles) = (&batch.header, &batch.bundles[batch.next_index..]);
+        let (mut keys, mut ranges) = (Vec::new(), Vec::new());
+        for (index, bundle) in bundles.iter().enumerate() {
+            prefetch_group(&self.overlay, bundles, index);
+            *operation_count += count_expiry_operations(bundle);
+            bundle.work.visit_accesses(bundle.versionstamp, |access| match access {
+                Access::Key { key, needs_value } => {
+                    if self.overlay.pin_key(key, needs_value, header.sequence) {
+                        self.cached_bundle_count = 0;
+                        let Descriptor { contents, header: evaluated, .. } = &self.evaluated;
+                        if contents.preset_sequences.proves_absence(key, evaluated.sequence) {
+                            self.overlay.insert_fetched_row(key, None, header.sequence);
+                        } else {
+                            keys.push((key.clone(), needs_value));
+                        }
+                    }
+                }
+                Access::Range(access) => {
+                    if !access.range.is_empty() && !self.overlay.is_covered(&access.range.start) {
+                        self.cached_bundle_count = 0;
+                        ranges.push(access);
+                    }
+                }
+            });
         }
+        *operation_count += keys.len() + ranges.len();
+        self.start_fetches(self.unresolved_batches.len() - 1, Missing { keys, ranges }, false, context)
     }
 
     pub(super) fn release_overlay_versions(&mut self, context: &mut Context) {
@@ -195,7 +220,7 @@ impl Database {
         let mut missing = None;
         while let Some(bundle) = batch.bundles.get(batch.next_index) {
             if batch.bundles.len() > PREFETCH_GROUP_BUNDLE_COUNT {
-                self.prefetch_group(&batch.bundles, batch.next_index);
+                prefetch_group(&self.overlay, &batch.bundles, batch.next_index);
             }
             let mut evaluation = match self.evaluate_bundle(bundle, &mut resolved, operation_count, context) {
                 Ok(evaluation) => evaluation,
@@ -219,6 +244,7 @@ impl Database {
         }
 
         let bundle_count = resolved.count_events() as u64;
+        self.cached_bundle_count += resolved.count_events();
         if batch.next_index == batch.bundles.len() {
             self.resolved_batch_count += 1;
             self.overlay.limit_coverage(2 * batch.fetched_range_count + 1);
@@ -241,6 +267,12 @@ impl Database {
             self.unresolved_batches.push_front(batch);
             return Ok(());
         };
+        self.cached_bundle_count = 0;
+        if !batch.is_pinned {
+            assert!(self.unresolved_batches.is_empty(), "a batch was started behind an unpinned one");
+            self.unresolved_batches.push_back(batch);
+            return self.pin_last_batch(operation_count, context);
+        }
         // Each bundle of a batch may need a megabyte, so these rows are pinned only for the bundle that lacks them.
         if batch.pinned_sequence == batch.header.sequence {
             batch.prefetched_bytes += std::mem::take(&mut batch.fetched_bytes);

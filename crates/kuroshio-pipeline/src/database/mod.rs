@@ -63,6 +63,8 @@ pub(crate) struct Database {
     /// The reorder buffer: fetches finish in any order, and only the first batch is resolved.
     unresolved_batches: VecDeque<UnresolvedBatch>,
     resolved_batch_count: u64,
+    /// The bundles that were resolved since a key or a range was last missing from the overlay, or eviction last ran.
+    cached_bundle_count: usize,
     /// The completed fetches of ranges that are not in the overlay yet, each with the number of its batch.
     range_fetches: VecDeque<(u64, Fetch)>,
     /// The memory of the rows that were fetched for unapplied batches.
@@ -113,6 +115,7 @@ impl Database {
             sequencer: Sequencer::default(),
             unresolved_batches: VecDeque::new(),
             resolved_batch_count: 0,
+            cached_bundle_count: 0,
             range_fetches: VecDeque::new(),
             fetched_bytes: 0,
             overlay: Overlay::default(),
@@ -187,6 +190,8 @@ impl Database {
 
     /// Advances the CLOCK hand by one row. Returns `false` once the hand has passed the whole database.
     pub fn advance_clock(&mut self, context: &mut Context) -> bool {
+        // Only pinning sets the reference bits.
+        self.cached_bundle_count = 0;
         let has_more_rows = self.overlay.advance_clock();
         if !has_more_rows {
             self.recent_ids.drop_idle_slices(context.now.monotonic_us, PRESSURE_SLICE_IDLE_US);
