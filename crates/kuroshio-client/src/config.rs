@@ -17,8 +17,8 @@ pub struct ClientConfig {
     pub attempt_timeout: Duration,
     /// The time after which a call ends with the unknown reason `Timeout`, or with that of its last refusal.
     pub total_timeout: Duration,
-    /// The time for which the backlog of one database may keep growing before its excess ends with `Overloaded`. A burst, a
-    /// stall and a fixed concurrency cause no lasting growth.
+    /// The excess of a database ends with `Overloaded` once its backlog has grown for this time, and needs as long to drain. A
+    /// burst, a stall and a fixed concurrency cause no lasting growth.
     pub overload_timeout: Duration,
     /// The time to open a stream to one gateway.
     pub connect_timeout: Duration,

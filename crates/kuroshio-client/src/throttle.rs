@@ -5,8 +5,8 @@
 //! without credits gains some.
 //!
 //! The backlog of a burst or a failover shrinks, and that of callers with a fixed concurrency is constant. Those complete
-//! whole, in order. While the backlog grows, the newest call goes first, so that the released calls are fast. Once it has grown for
-//! `overload_timeout`, the calls that get no credit quickly are refused.
+//! whole, in order. While the backlog grows steeply, the newest call goes first, so that the released calls are fast. An overload
+//! starts when it has grown for `overload_timeout`, and needs as long to drain. Calls that get no credit quickly are then refused.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +23,8 @@ const EXPIRY_MS: u64 = 1000;
 const GROWTH_INTERVAL_MS: u64 = 100;
 /// The backlog has grown if it exceeds its maximum by more than one call for this many answers.
 const ANSWERS_PER_EXCESS_CALL: i64 = 32;
+/// The growth, as a percentage of the answers, that leads to an overload soon after `overload_timeout`.
+const STEEP_GROWTH_PERCENT: i64 = 80;
 /// The longest wait for a credit during an overload.
 const MAX_OVERLOAD_WAIT_MS: u64 = 40;
 
@@ -50,6 +52,8 @@ pub(crate) struct Throttle {
     interval_answer_count: i64,
     /// The duration of the intervals with growth, minus that of the others. It is at most `overload_timeout_ms`.
     growth_ms: u64,
+    /// Whether the previous interval had steep growth.
+    was_growth_steep: bool,
     overload_end_ms: u64,
 }
 
@@ -100,7 +104,12 @@ impl Throttle {
         }
     }
 
+    fn is_growth_steep(&self) -> bool {
+        100 * (self.excess_count - self.max_excess_count) > STEEP_GROWTH_PERCENT * self.interval_answer_count
+    }
+
     fn finish_interval(&mut self, now_ms: u64) {
+        self.was_growth_steep = self.is_growth_steep();
         let answer_count = std::mem::take(&mut self.interval_answer_count);
         self.interval_start_ms = now_ms;
         if self.waiting_calls.is_empty() {
@@ -114,7 +123,9 @@ impl Throttle {
             return;
         }
         self.growth_ms = self.overload_timeout_ms.min(self.growth_ms + GROWTH_INTERVAL_MS);
-        if self.growth_ms == self.overload_timeout_ms {
+        let drain_ms =
+            (self.waiting_calls.len() as u64 * GROWTH_INTERVAL_MS).checked_div(answer_count as u64);
+        if self.growth_ms.min(drain_ms.unwrap_or(u64::MAX)) == self.overload_timeout_ms {
             self.overload_end_ms = now_ms + EXPIRY_MS;
         }
     }
@@ -141,7 +152,8 @@ impl Throttle {
 
     /// Removes the call that is sent next.
     pub(crate) fn pop_call(&mut self) -> Option<u64> {
-        let is_growing = self.growth_ms > 0 || self.excess_count > self.max_excess_count;
+        let is_growing =
+            self.was_growth_steep || self.is_growth_steep() || self.interval_start_ms < self.overload_end_ms;
         let call = if is_growing { self.waiting_calls.pop_last() } else { self.waiting_calls.pop_first() };
         call.map(|(tag, _)| tag)
     }
@@ -208,7 +220,7 @@ mod tests {
 
     #[test]
     fn overload_sends_only_recent_calls_and_refuses_the_others_within_the_timeout() {
-        for calls_per_ms in [CAPACITY_PER_MS + 1, 3 * CAPACITY_PER_MS] {
+        for calls_per_ms in [3 * CAPACITY_PER_MS, 10 * CAPACITY_PER_MS] {
             let mut model = Model::new();
             model.run_load(3000, calls_per_ms, CAPACITY_PER_MS);
             model.run_load(100, 1, CAPACITY_PER_MS);
@@ -217,6 +229,16 @@ mod tests {
             assert!(model.sent_waits_ms.iter().all(|&wait_ms| wait_ms <= MAX_OVERLOAD_WAIT_MS));
             assert_eq!(model.refused_waits_ms.iter().max(), Some(&(OVERLOAD_TIMEOUT_MS - 1)));
         }
+    }
+
+    #[test]
+    fn slight_excess_is_refused_only_once_calls_wait_for_the_timeout() {
+        let mut model = Model::new();
+        model.run_load(3000, CAPACITY_PER_MS + 2, CAPACITY_PER_MS);
+        assert_eq!(model.refused_waits_ms.len(), 0);
+        model.run_load(3000, CAPACITY_PER_MS + 2, CAPACITY_PER_MS);
+        assert!(model.refused_waits_ms.len() > 11_000);
+        assert!(model.sent_waits_ms.iter().chain(&model.refused_waits_ms).all(|&wait_ms| wait_ms < 800));
     }
 
     #[test]

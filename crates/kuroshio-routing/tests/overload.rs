@@ -23,12 +23,15 @@ struct Completion {
     call: Call,
     end_ms: u64,
     is_refused: bool,
+    credit_count: Option<u8>,
 }
 
 struct Model {
     router: Router<Call>,
     time_ms: u64,
     shard_count: u64,
+    /// The databases over which the commits are spread.
+    heavy_database_count: u64,
     request_count: u64,
     /// The requests that the server takes from its queue in each millisecond.
     service_per_ms: u64,
@@ -59,6 +62,7 @@ impl Model {
             router,
             time_ms: 0,
             shard_count,
+            heavy_database_count: 1,
             request_count: 0,
             service_per_ms: CAPACITY_PER_MS,
             latency_ms,
@@ -89,7 +93,10 @@ impl Model {
         let commit = Operation::new_commit("id".parse().unwrap(), Bundle::default());
         let interval_ms = self.time_ms..self.time_ms + duration_ms;
         while self.time_ms < interval_ms.end {
-            (0..rate_per_ms).for_each(|_| self.submit_operation(HEAVY_DATABASE, &commit));
+            for _ in 0..rate_per_ms {
+                let index = self.request_count % self.heavy_database_count;
+                self.submit_operation(DatabaseId(HEAVY_DATABASE.0 + 2 * index), &commit);
+            }
             if self.time_ms.is_multiple_of(10) {
                 self.submit_operation(LIGHT_DATABASE, &Operation::Read(ReadRequest::default()));
             }
@@ -140,8 +147,13 @@ impl Model {
                         "the result is {:?}, expected an answer or Overloaded",
                         decode_result(&result)
                     );
-                    assert_eq!(credit_count == Some(0), is_refused, "credit_count is {credit_count:?}");
-                    self.completions.push(Completion { call, end_ms: self.time_ms, is_refused });
+                    assert!(!is_refused || credit_count == Some(0), "credit_count is {credit_count:?}");
+                    self.completions.push(Completion {
+                        call,
+                        end_ms: self.time_ms,
+                        is_refused,
+                        credit_count,
+                    });
                 }
                 _ => panic!("a single node sends no message"),
             }
@@ -190,6 +202,40 @@ fn overload_keeps_the_goodput_and_a_short_queue_and_ends_without_a_backlog() {
 }
 
 #[test]
+fn region_window_bounds_the_sum_of_many_light_databases() {
+    for latency_ms in [10, 300] {
+        let mut model = Model { heavy_database_count: 10_000, ..Model::new(1, latency_ms) };
+        model.run_load(4000, 2 * CAPACITY_PER_MS);
+        let overload_ms = model.run_load(4000, 2 * CAPACITY_PER_MS);
+        let (delay_ms, goodput_percent) =
+            (model.find_max_delay_ms(&overload_ms), model.compute_goodput_percent(&overload_ms));
+        assert!(
+            goodput_percent >= 95 && delay_ms < 200,
+            "goodput_percent {goodput_percent}, delay_ms {delay_ms} with latency_ms {latency_ms}"
+        );
+    }
+}
+
+#[test]
+fn credits_shorten_a_queue_in_a_socket_without_a_refusal() {
+    let mut model = Model::new(1, 10);
+    while model.completions.last().unwrap().credit_count.is_none() {
+        assert!(model.run_load(1, 3 * CAPACITY_PER_MS).end < 2200, "no answer named credits");
+    }
+    for _ in 0..3000 {
+        let latest =
+            model.completions.iter().rev().take_while(|completion| completion.end_ms + 1 == model.time_ms);
+        let credit_count = latest.map(|completion| completion.credit_count.map_or(0, u64::from)).sum();
+        model.run_load(1, credit_count);
+    }
+    let interval_ms = 2700..model.time_ms;
+    let (delay_ms, goodput_percent) =
+        (model.find_max_delay_ms(&interval_ms), model.compute_goodput_percent(&interval_ms));
+    assert!(goodput_percent >= 95 && delay_ms < 50, "goodput_percent {goodput_percent}, delay_ms {delay_ms}");
+    assert_eq!(model.count_refusals(&(0..model.time_ms)), 0);
+}
+
+#[test]
 fn light_database_and_other_operations_pass_the_window_of_a_heavy_database() {
     let mut model = Model::new(1, 10);
     model.run_load(2000, 2 * CAPACITY_PER_MS);
@@ -207,7 +253,7 @@ fn light_database_and_other_operations_pass_the_window_of_a_heavy_database() {
 
 #[test]
 fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
-    for latency_ms in [10, 300] {
+    for (latency_ms, max_delay_ms) in [(10, 40), (300, 100)] {
         let mut model = Model::new(1, latency_ms);
         model.advance_server();
         model.fair_queue = Some(FairQueue::default());
@@ -218,7 +264,7 @@ fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
             (model.find_max_delay_ms(&overload_ms), model.compute_goodput_percent(&overload_ms));
         let refusal_percent = 100 * model.leader_refusal_count / (5000 * CAPACITY_PER_MS);
         assert!(
-            delay_ms < 40 && goodput_percent >= 95 && refusal_percent <= 5,
+            delay_ms < max_delay_ms && goodput_percent >= 95 && refusal_percent <= 5,
             "delay_ms {delay_ms}, goodput_percent {goodput_percent}, refusal_percent {refusal_percent} with latency_ms {latency_ms}"
         );
         assert!(model.find_max_delay_ms(&onset_ms) < 500);

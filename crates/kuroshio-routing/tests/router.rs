@@ -333,7 +333,7 @@ fn request_for_a_moved_database_is_forwarded() {
 }
 
 #[test]
-fn requests_over_the_memory_bound_or_whose_reply_has_a_congested_link_are_refused() {
+fn request_is_refused_over_the_memory_bound_and_not_for_a_congested_return_link() {
     for (prefers_leader, ingress) in [(false, MEMBERS[0]), (true, MEMBERS[1])] {
         let mut network =
             Network::new(RouterConfig { max_pending_bytes: 1, prefers_leader, ..RouterConfig::default() });
@@ -343,9 +343,8 @@ fn requests_over_the_memory_bound_or_whose_reply_has_a_congested_link_are_refuse
         network.get_router(ingress).set_link_status(GATEWAY, RTT_US, true);
         network.submit_request(GATEWAY, 3, false);
         network.run_for_ms(200);
-        assert_eq!(network.executed, [codec::encode(&1u64)]);
+        assert_eq!(network.executed, [1u64, 3].map(|caller| codec::encode(&caller)));
         assert_eq!(network.get_unknown_reason(2), UnknownReason::Overloaded);
-        assert_eq!(network.get_unknown_reason(3), UnknownReason::Overloaded);
     }
 }
 
@@ -383,6 +382,19 @@ fn requests_beyond_the_allowance_of_a_link_wait_for_it_until_their_deadline() {
 }
 
 #[test]
+fn lasting_excess_over_the_allowance_of_a_link_is_refused_within_a_second() {
+    let mut network = Network::new(RouterConfig::default());
+    for step in 0..90 {
+        network.get_router(GATEWAY).set_link_allowance(MEMBERS[0], Some(1));
+        (3 * step..3 * step + 3).for_each(|caller| network.submit_request(GATEWAY, caller, false));
+        network.run_for_ms(10);
+    }
+    let RouterMetrics { shed_count, pending_count, .. } = network.get_router(GATEWAY).get_metrics();
+    assert!(shed_count > 150 && pending_count < 30, "shed_count {shed_count}, pending_count {pending_count}");
+    assert!(network.executed.len() > 75, "{} requests were executed", network.executed.len());
+}
+
+#[test]
 fn congested_link_gets_no_retransmission_until_it_recovers() {
     let mut network = Network::new(RouterConfig::default());
     network.submit_request(GATEWAY, 1, false);
@@ -406,10 +418,8 @@ fn congested_link_gets_no_retransmission_until_it_recovers() {
 }
 
 #[test]
-fn old_request_is_refused_and_not_retransmitted_only_on_an_overloaded_path() {
-    for (allowance_bytes, expected_reason) in
-        [(Some(0), UnknownReason::Overloaded), (None, UnknownReason::Timeout)]
-    {
+fn unanswered_request_waits_until_its_deadline_also_on_a_full_link() {
+    for allowance_bytes in [Some(0), None] {
         let mut network = Network::new(RouterConfig::default());
         network.silent_nodes.extend(MEMBERS);
         let route = Route { shard: SHARD, database: DatabaseId::FIRST_TENANT };
@@ -420,7 +430,7 @@ fn old_request_is_refused_and_not_retransmitted_only_on_an_overloaded_path() {
         network.run_for_ms(1000);
         assert!(network.results.is_empty());
         network.run_for_ms(TIMEOUT_US / 1000);
-        assert_eq!(network.get_unknown_reason(1), expected_reason);
+        assert_eq!(network.get_unknown_reason(1), UnknownReason::Timeout);
     }
 }
 

@@ -10,6 +10,8 @@ pub const TARGET_DELAY_US: u64 = 30_000;
 /// An overload starts after this many intervals in each of which the backlog exceeded its maximum by an eighth.
 const GROWTH_INTERVAL_COUNT: u32 = 3;
 const GROWTH_INTERVAL_US: u64 = 150_000;
+/// Such a wait replaces the last of those intervals, because the gateways' windows may have taken over the growth.
+const MAX_ONSET_DELAY_US: u64 = 500_000;
 
 /// A period in which requests are served late.
 #[derive(Default)]
@@ -52,6 +54,9 @@ impl OverloadDetector {
                 episode.reference_count = episode.peak_count;
                 episode.growth_count = episode.growth_count.saturating_add(1);
             }
+        }
+        if delay_us > MAX_ONSET_DELAY_US && episode.growth_count == GROWTH_INTERVAL_COUNT - 1 {
+            episode.growth_count = GROWTH_INTERVAL_COUNT;
         }
     }
 

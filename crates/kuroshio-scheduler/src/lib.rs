@@ -1,16 +1,16 @@
 //! The overload control of all stages at which requests wait. It performs no I/O and takes the time as a parameter.
 //!
 //! A *flow* is the requests of one class to one database. In a [`FairQueue`], flows take turns by cost, so only a flow
-//! above its share waits for long. An [`OverloadDetector`] decides when such a wait ends in a refusal. After a refusal,
-//! the flow's [`CreditAccounts`] at the gateways admit it only as fast as it is answered. See `docs/overload.md`.
+//! above its share waits for long. An [`OverloadDetector`] decides when such a wait ends in a refusal. A gateway's
+//! [`RequestWindow`] moves the backlog from the cluster to its own queue, and by credits to the clients. See `docs/overload.md`.
 
-mod credits;
 mod detector;
 mod queue;
+mod window;
 
-pub use credits::CreditAccounts;
 pub use detector::{OverloadDetector, TARGET_DELAY_US};
 pub use queue::{FairQueue, Terms, Verdict};
+pub use window::{Permit, RequestWindow, ResultKind, WindowPolicy};
 
 /// The time without a sign of an overload after which it has ended.
 const OVERLOAD_TIMEOUT_US: u64 = 1_000_000;

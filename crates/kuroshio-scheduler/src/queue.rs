@@ -106,6 +106,20 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         has_capacity
     }
 
+    /// Returns whether an item of the flow of `key` waits.
+    pub fn has_flow(&self, key: K) -> bool {
+        self.flows.contains_key(&key)
+    }
+
+    /// Returns `false` during an overload in which the flow of `key` has a waiting item. That counts as a refusal.
+    pub fn check_admission(&mut self, now_us: u64, key: K) -> bool {
+        let is_refused = self.has_flow(key) && self.detector.is_overloaded(now_us);
+        if is_refused {
+            self.detector.record_overload(now_us);
+        }
+        !is_refused
+    }
+
     /// Appends `item` to the flow of `key`.
     pub fn push_item(&mut self, now_us: u64, key: K, item: T, terms: Terms) {
         let flow = self.flows.entry(key).or_insert_with(|| {

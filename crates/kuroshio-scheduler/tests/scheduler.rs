@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use kuroshio_scheduler::{CreditAccounts, FairQueue, TARGET_DELAY_US, Terms, Verdict};
+use kuroshio_scheduler::{
+    FairQueue, RequestWindow, ResultKind, TARGET_DELAY_US, Terms, Verdict, WindowPolicy,
+};
 
 const HEAVY: u32 = 0;
 const LIGHT: u32 = 1;
@@ -179,21 +181,22 @@ fn full_flow_leaves_memory_to_others_and_counts_as_growing() {
 
 #[test]
 fn refused_flow_is_admitted_as_fast_as_it_is_answered() {
-    let mut accounts = CreditAccounts::default();
-    let count_admissions = |accounts: &mut CreditAccounts<u32>, now_us, key| {
-        (0..1000).filter(|_| accounts.try_spend_credit(now_us, &key)).count()
+    let mut window = RequestWindow::new(WindowPolicy { start_delay_us: 50_000.0, target_delay_us: 30_000.0 });
+    let fill_window = |window: &mut RequestWindow, now_us| {
+        Vec::from_iter(
+            (0..1000).map_while(|_| window.has_capacity(now_us).then(|| window.add_request(now_us))),
+        )
     };
-    accounts.record_refusal(0, HEAVY);
-    assert_eq!([HEAVY, LIGHT].map(|key| count_admissions(&mut accounts, 0, key)), [0, 1000]);
-    assert_eq!(accounts.record_answer(0, &LIGHT), None);
-    assert_eq!(count_admissions(&mut accounts, 10_000, HEAVY), 1);
-    for (now_us, expected_count) in [(20_000, 330), (300_000, 340), (900_000, 480)] {
-        let credits = (0..320).map(|_| usize::from(accounts.record_answer(now_us, &HEAVY).unwrap()));
-        assert_eq!(credits.sum::<usize>(), expected_count);
-        assert_eq!(count_admissions(&mut accounts, now_us, HEAVY), expected_count);
+    let mut permits = fill_window(&mut window, 0);
+    assert_eq!(window.remove_request(1000, permits.pop().unwrap(), ResultKind::Answer), None);
+    assert_eq!(window.remove_request(1000, permits.pop().unwrap(), ResultKind::Refusal), Some(0));
+    assert!(!window.has_capacity(1000));
+    for permit in permits.drain(..320) {
+        assert_eq!(window.remove_request(2000, permit, ResultKind::Answer), Some(1));
     }
-    assert_eq!(count_admissions(&mut accounts, 1_000_000, HEAVY), 1000);
-    assert_eq!(accounts.record_answer(1_000_000, &HEAVY), None);
+    assert_eq!(fill_window(&mut window, 2000).len(), 320);
+    assert_eq!(fill_window(&mut window, 1_001_000).len(), 1000);
+    assert_eq!(window.remove_request(1_001_000, permits.pop().unwrap(), ResultKind::Answer), None);
 }
 
 #[test]

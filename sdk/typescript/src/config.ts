@@ -24,8 +24,8 @@ export interface ClientConfig {
   /** The time after which a call ends with `timeout`, or with its last refusal. The default is 30,000. */
   totalTimeoutMs?: number;
   /**
-   * The time for which the backlog of one database may keep growing before its excess fails with `overloaded`. The
-   * default is 700. A burst, a stall and a fixed concurrency cause no lasting growth.
+   * The excess of a database fails with `overloaded` once its backlog has grown for this time, and needs as long to
+   * drain. The default is 700. A burst, a stall and a fixed concurrency cause no lasting growth.
    */
   overloadTimeoutMs?: number;
   /** The retries per second that are permitted while no call succeeds. The default is 100. */

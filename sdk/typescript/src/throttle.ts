@@ -3,8 +3,8 @@
  *
  * A refusal costs the cluster a large part of a commit, so the excess of an overloaded database waits in the client.
  * Each credit releases one call, and a timer releases probes. A backlog that shrinks or is constant completes whole, in
- * order. While it grows, the newest call goes first. Once it has grown for `overloadTimeoutMs`, the calls that get no
- * credit quickly fail.
+ * order. While it grows steeply, the newest call goes first. An overload starts when it has grown for
+ * `overloadTimeoutMs`, and needs as long to drain. Calls that get no credit quickly then fail.
  */
 
 import type { Call } from "./call.js";
@@ -20,6 +20,8 @@ const MAX_PROBE_COUNT = 100;
 const GROWTH_INTERVAL_MS = 100;
 /** The backlog has grown if it exceeds its maximum by more than one call for this many answers. */
 const ANSWERS_PER_EXCESS_CALL = 32;
+/** The growth per answer that leads to an overload soon after `overloadTimeoutMs`. */
+const STEEP_GROWTH_RATIO = 0.8;
 /** The longest wait for a credit during an overload. */
 const MAX_OVERLOAD_WAIT_MS = 40;
 /** The time without an excess after which an overload has ended. */
@@ -38,6 +40,8 @@ export class Throttle {
   #intervalAnswerCount = 0;
   /** The duration of the intervals with growth, minus that of the others. It is at most `overloadTimeoutMs`. */
   #growthMs = 0;
+  /** Whether the previous interval had steep growth. */
+  #wasGrowthSteep = false;
   #overloadEndMs = 0;
   #probeCount = 0;
   readonly #probeTimer = setInterval(() => this.#handleTimer(), PROBE_INTERVAL_MS);
@@ -84,7 +88,12 @@ export class Throttle {
     while (this.#findOldestCall()) this.#takeCall().queueAttempt();
   }
 
+  #isGrowthSteep(): boolean {
+    return this.#excessCount - this.#maxExcessCount > STEEP_GROWTH_RATIO * this.#intervalAnswerCount;
+  }
+
   #finishInterval(nowMs: number): void {
+    this.#wasGrowthSteep = this.#isGrowthSteep();
     const answerCount = this.#intervalAnswerCount;
     [this.#intervalStartMs, this.#intervalAnswerCount] = [nowMs, 0];
     if (!this.#findOldestCall()) {
@@ -98,7 +107,8 @@ export class Throttle {
       return;
     }
     this.#growthMs = Math.min(this.#growthMs + GROWTH_INTERVAL_MS, this.overloadTimeoutMs);
-    if (this.#growthMs === this.overloadTimeoutMs) this.#overloadEndMs = nowMs + OVERLOAD_EXPIRY_MS;
+    const drainMs = ((this.#calls.length - this.#headIndex) * GROWTH_INTERVAL_MS) / answerCount;
+    if (Math.min(this.#growthMs, drainMs) === this.overloadTimeoutMs) this.#overloadEndMs = nowMs + OVERLOAD_EXPIRY_MS;
   }
 
   #handleTimer(): void {
@@ -132,7 +142,8 @@ export class Throttle {
 
   /** `#findOldestCall` must have returned a call. */
   #takeCall(): Call {
-    if (this.#growthMs === 0 && this.#excessCount <= this.#maxExcessCount) return this.#calls[this.#headIndex++]!;
+    const isGrowing = this.#wasGrowthSteep || this.#isGrowthSteep() || this.#intervalStartMs < this.#overloadEndMs;
+    if (!isGrowing) return this.#calls[this.#headIndex++]!;
     while (this.#calls.at(-1)!.state !== "throttled") this.#calls.pop();
     return this.#calls.pop()!;
   }

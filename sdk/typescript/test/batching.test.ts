@@ -185,6 +185,29 @@ for (const [senderName, sender] of [
     assert.ok(client.getMetrics().retryCount < 100, `retryCount is ${client.getMetrics().retryCount}`);
   });
 
+  test(`${senderName}: without credits, a burst completes and a lasting excess fails`, async (context) => {
+    const handleRequest = (request: ReceivedRequest) => {
+      if (request.lines.length > 1) return refuseBatch(request);
+      const reply = formatReply(0, buildOutcome(request.lines[0]!), { credit_count: 0 });
+      request.response.writeHead(200, LINES_HEADERS).end(reply);
+    };
+    const { startCommits, expectCommits } = await startGateways(context, 1, handleRequest, { totalTimeoutMs: 600_000 });
+    // The probes need more than twice the overload timeout.
+    await expectCommits(150);
+    const outcomes: Promise<unknown>[] = [];
+    const statuses = new Set<string>();
+    await waitUntil("a call has failed", () => {
+      for (const outcome of startCommits(20)) {
+        outcomes.push(
+          outcome.then((result) => statuses.add(result.status === "unknown" ? result.reason : result.status)),
+        );
+      }
+      return statuses.has("overloaded");
+    });
+    await Promise.all(outcomes);
+    assert.deepEqual(statuses, new Set(["committed", "overloaded"]));
+  });
+
   test(`${senderName}: credits release waiting calls to the gateway that granted them`, async (context) => {
     const handleRequest = (request: ReceivedRequest, index: number) => {
       if (index === 0) return refuseBatch(request);

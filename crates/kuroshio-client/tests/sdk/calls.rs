@@ -261,6 +261,43 @@ async fn overloaded_database_refuses_its_calls_before_their_deadline_and_delays_
     for outcome in tokio::time::timeout(WAIT_TIMEOUT, outcomes).await.unwrap() {
         assert_eq!(get_unknown_reason(outcome.unwrap()), UnknownReason::Overloaded);
     }
+    let attempt_count = client.get_metrics().attempt_count;
+    assert!(attempt_count < CALL_COUNT / 10, "attempt_count is {attempt_count}, expected only probes");
+}
+
+#[tokio::test]
+async fn calls_that_wait_for_credits_delay_no_other_database_and_commit_after_the_overload() {
+    const CALL_COUNT: u64 = 1000;
+    let mut cluster = MockCluster::start(1, None);
+    let client = cluster
+        .connect_client(|config| (config.total_timeout, config.overload_timeout) = (NEVER, NEVER))
+        .await;
+    let first_call = spawn_commit(&client);
+    let first_attempt = cluster.receive_attempt().await;
+    let Operation::Commit { bundle: refused_bundle, .. } = first_attempt.operation.clone() else {
+        panic!("expected a commit")
+    };
+    first_attempt.send_credit_refusal();
+    // The commit of the other database ends the overload.
+    let has_recovered = std::sync::OnceLock::new();
+    cluster.answer_attempts(move |attempt| match &attempt.operation {
+        Operation::Commit { bundle, .. } if *bundle == refused_bundle && has_recovered.get().is_none() => {
+            attempt.send_credit_refusal()
+        }
+        _ => {
+            has_recovered.get_or_init(|| ());
+            attempt.send_commit(1);
+        }
+    });
+    wait_until("the call is refused", async || client.get_metrics().refusal_count > 0).await;
+    let calls: Vec<_> = (0..CALL_COUNT).map(|_| spawn_commit(&client)).collect();
+    wait_until("the calls have started", async || client.get_metrics().call_count == CALL_COUNT + 1).await;
+
+    let other_outcome = client.get_database("other").commit(BundleBuilder::new()).await;
+    let outcomes = join_all(calls.into_iter().chain([first_call])).await;
+    for outcome in outcomes.into_iter().map(Result::unwrap).chain([other_outcome]) {
+        assert_eq!(outcome, CommitOutcome::Committed(build_commit(1)));
+    }
 }
 
 #[tokio::test]

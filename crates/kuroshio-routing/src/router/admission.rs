@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kuroshio_budget::compute_share_index;
 use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardRequest, UnknownReason};
 
-use super::scheduling::{CREDIT_REFUSAL, is_scheduled};
+use super::scheduling::{Permits, REFUSAL, is_scheduled};
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, encode_unknown};
 use crate::message::{Header, Relay};
 
@@ -63,20 +63,13 @@ impl<C> Router<C> {
             // A gateway must not take the backlog of a failover for an overload of the database.
             let reason =
                 if target == Target::Parked { UnknownReason::Unavailable } else { UnknownReason::Overloaded };
-            return self.refuse_request(origin, reason, message);
-        }
-        if let Origin::Gateway(ReplyAddress { node, .. }) = origin
-            && self.ingresses.get_peer(node).is_congested
-        {
-            let message = format!("the link from node {} to node {node} is congested", self.node);
-            return self.refuse_request(origin, UnknownReason::Overloaded, message);
+            self.metrics.refused_count += 1;
+            return self.deliver_result(origin, None, encode_unknown(reason, message), None);
         }
         let is_scheduled = is_scheduled(&origin, &request);
-        let may_bypass = is_scheduled
-            && self.get_path(request.route.shard.get_region()).record_arrival(request.get_flow());
-        if is_scheduled && !self.credits.try_spend_credit(now_us, &request.get_flow()) {
+        if is_scheduled && !self.stages.check_admission(now_us, request.get_flow()) {
             self.metrics.shed_count += 1;
-            return self.deliver_result(origin, None, CREDIT_REFUSAL.clone(), Some(0));
+            return self.deliver_result(origin, None, REFUSAL.clone(), Some(0));
         }
         let token = self.next_token;
         self.next_token += 1;
@@ -88,7 +81,7 @@ impl<C> Router<C> {
         let pending = Pending {
             origin,
             request,
-            permit: None,
+            permits: Permits::default(),
             hop_count,
             deadline_us,
             target,
@@ -96,16 +89,12 @@ impl<C> Router<C> {
             resend_at_us,
             check_at_us,
         };
-        if is_scheduled {
-            return self.schedule_request(now_us, token, pending, may_bypass);
-        }
         self.pending.insert(token, pending);
-        self.transmit_request(now_us, token, target);
-    }
-
-    fn refuse_request(&mut self, origin: Origin<C>, reason: UnknownReason, message: String) {
-        self.metrics.refused_count += 1;
-        self.deliver_result(origin, None, encode_unknown(reason, message), None);
+        if is_scheduled {
+            self.schedule_request(now_us, token);
+        } else {
+            self.transmit_request(now_us, token, target);
+        }
     }
 
     /// Removes the pending request `token`, and returns `result` to its origin.

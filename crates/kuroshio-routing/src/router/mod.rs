@@ -7,7 +7,6 @@ mod replies;
 mod scheduling;
 mod timeouts;
 mod transmission;
-mod window;
 
 use std::collections::HashSet;
 
@@ -15,15 +14,13 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use kuroshio_budget::SHARE_COUNT;
 use kuroshio_proto::{
-    Flow, NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardRequest, Unknown,
-    UnknownReason, codec,
+    NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardRequest, Unknown, UnknownReason,
+    codec,
 };
-use kuroshio_scheduler::CreditAccounts;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::feed_offload::FeedOffload;
-use self::scheduling::{Path, Permit};
-use crate::DeterministicMap;
+use self::scheduling::{Permits, Stages};
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
 use crate::message::{Header, RouterMessage};
@@ -99,7 +96,7 @@ pub struct RouterMetrics {
     pub relayed_count: u64,
     /// Transmissions after the first of a request.
     pub retransmitted_count: u64,
-    /// Requests refused because of memory or link congestion.
+    /// Requests refused for lack of memory.
     pub refused_count: u64,
     /// Requests refused for lack of a credit, or after waiting for a full window or link.
     pub shed_count: u64,
@@ -131,7 +128,7 @@ enum Origin<C> {
 /// The latest transmission of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Target {
-    /// The request waits for capacity on the path to its region.
+    /// The request waits for a window or a link.
     Queued,
     /// The request waits for a leader or an ingress to be known.
     Parked,
@@ -142,7 +139,7 @@ enum Target {
 struct Pending<C> {
     origin: Origin<C>,
     request: ShardRequest,
-    permit: Option<Permit>,
+    permits: Permits,
     hop_count: u8,
     deadline_us: u64,
     target: Target,
@@ -169,8 +166,7 @@ pub struct Router<C> {
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
     timers: TimerQueue,
     retry_budget: RetryBudget,
-    paths: DeterministicMap<RegionId, Path>,
-    credits: CreditAccounts<Flow>,
+    stages: Stages,
     shards: LeaderTable,
     ingresses: IngressTable,
     outputs: Vec<RouterOutput<C>>,
@@ -206,8 +202,7 @@ impl<C> Router<C> {
             relayed_addresses: HashSet::default(),
             timers: TimerQueue::default(),
             retry_budget: RetryBudget::default(),
-            paths: DeterministicMap::default(),
-            credits: CreditAccounts::default(),
+            stages: Stages::default(),
             shards: LeaderTable::default(),
             ingresses: IngressTable::default(),
             outputs: Vec::new(),

@@ -26,7 +26,7 @@ impl<C> Router<C> {
         leader: Option<NodeId>,
         result: Bytes,
     ) {
-        let Some(&Pending { ref request, target, .. }) = self.pending.get(&token) else { return };
+        let Some(&Pending { ref request, target, permits, .. }) = self.pending.get(&token) else { return };
         let state = self.shards.entry(request.route.shard).or_default();
         match target {
             Target::Ingress(_) if state.local_view.is_none() => state.leader = leader.or(state.leader),
@@ -36,9 +36,9 @@ impl<C> Router<C> {
         if result.len() >= self.config.large_feed_page_bytes && request.class == RequestClass::Feed {
             state.feed_offload.record_large_page(now_us);
         }
-        let (known_leader, region) = (state.leader, request.route.shard.get_region());
+        let known_leader = state.leader;
         self.finish_request(now_us, token, known_leader, result);
-        self.serve_queue(now_us, region);
+        self.serve_queues(now_us, permits);
     }
 
     pub(super) fn handle_not_leader(

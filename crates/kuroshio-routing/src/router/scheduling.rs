@@ -1,79 +1,116 @@
 //! Schedules the commits and reads of this node's clients.
 //!
-//! A flow that has been refused needs a credit for each request. A request then waits in the queue of its home region
-//! while that region's window or link is full. Other classes are rare, wait by design, or are the means to end an overload.
+//! A request passes two stages, each a window with a queue in front: that of its flow, and that of its home region. The first
+//! confines the backlog of one database. The second bounds the sum of many light flows, and also waits for the link. Other
+//! classes are rare, wait by design, or are the means to end an overload.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use kuroshio_proto::{Flow, RegionId, RequestClass, RequestError, ShardRequest, UnknownReason};
-use kuroshio_scheduler::{FairQueue, Terms, Verdict};
+use kuroshio_scheduler::{FairQueue, Permit, RequestWindow, ResultKind, Terms, Verdict, WindowPolicy};
 
-use super::window::RequestWindow;
+use super::admission::get_share_index;
 use super::{Origin, Pending, Router, Target, encode_unknown};
 use crate::{DeterministicMap, decode_result, is_ok_result};
 
-/// The requests over which the shares of the flows are measured.
-const SAMPLE_REQUEST_COUNT: u32 = 1024;
-/// At most one in this many requests bypasses a window, and only in flows with a smaller share.
-const BYPASS_DIVISOR: u32 = 4;
-/// The requests with which a flow may bypass a window before the sample shows its share.
-const SPARE_REQUEST_COUNT: u32 = 8;
+/// A lower target costs goodput, because batches shrink with the queue.
+const FLOW_POLICY: WindowPolicy = WindowPolicy { start_delay_us: 50_000.0, target_delay_us: 30_000.0 };
+/// A slow node sustains its load in large batches behind a long queue, and an earlier start would lengthen the tail.
+const REGION_POLICY: WindowPolicy = WindowPolicy { start_delay_us: 400_000.0, target_delay_us: 60_000.0 };
+/// A flow gets a stage at a refusal, or when its database has about this many pending requests and this share of all. The delay
+/// of a lighter flow is probably the queue of another.
+const HEAVY_REQUEST_COUNT: usize = 32;
+const HEAVY_SHARE_DIVISOR: usize = 4;
+/// The interval at which the stages of idle flows are removed.
+const CLEANUP_INTERVAL_US: u64 = 1_000_000;
 
-pub(super) static CREDIT_REFUSAL: LazyLock<Bytes> = LazyLock::new(|| {
-    let message =
-        "the database is overloaded, and the gateway has no credit for another request of this class";
+pub(super) static REFUSAL: LazyLock<Bytes> = LazyLock::new(|| {
+    let message = "the database or the path to its home region is overloaded, and the gateway has no credit";
     encode_unknown(UnknownReason::Overloaded, message.to_owned())
 });
-static QUEUE_REFUSAL: LazyLock<Bytes> = LazyLock::new(|| {
-    encode_unknown(
-        UnknownReason::Overloaded,
-        "the database's home region, or the link to it, is overloaded".to_owned(),
-    )
-});
 
-/// The requests to one home region.
-#[derive(Default)]
-pub(super) struct Path {
-    pub window: RequestWindow,
-    /// The tokens of the requests whose target is `Queued`, and of some that have expired.
-    pub queue: FairQueue<Flow, u64>,
-    arrivals: RecentArrivals,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum StageKey {
+    Flow(Flow),
+    Region(RegionId),
 }
 
-/// The latest requests that were offered to a limited window, with or without a credit.
-#[derive(Default)]
-struct RecentArrivals {
-    flow_counts: DeterministicMap<Flow, u32>,
-    total_count: u32,
-    bypass_count: u32,
+struct Stage {
+    window: RequestWindow,
+    /// The tokens of requests whose target is `Queued`, and of some that have expired.
+    queue: FairQueue<Flow, u64>,
 }
 
-impl Path {
-    /// Counts a request, and returns whether it bypasses the window. Results can be further apart than the queue's target, so
-    /// a turn alone does not keep a light flow from being refused.
-    pub fn record_arrival(&mut self, flow: Flow) -> bool {
-        if !self.window.is_limited() {
-            return false;
+#[derive(Default)]
+pub(super) struct Stages {
+    stages: DeterministicMap<StageKey, Stage>,
+    /// Includes the key of every stage whose queue has an item.
+    backlogged_keys: HashSet<StageKey, FixedState>,
+    next_cleanup_us: u64,
+    next_sweep_us: Option<u64>,
+}
+
+impl Stages {
+    /// The stage must have a request in its window or in its queue, or have been opened for the current one.
+    fn get_stage(&mut self, key: StageKey) -> &mut Stage {
+        self.stages.get_mut(&key).expect("only idle stages are removed")
+    }
+
+    fn open_stage(&mut self, key: StageKey, region: RegionId) -> &mut Stage {
+        if !self.stages.contains_key(&key) {
+            let window = match key {
+                StageKey::Flow(_) => {
+                    self.open_stage(StageKey::Region(region), region).window.derive_window(FLOW_POLICY)
+                }
+                StageKey::Region(_) => RequestWindow::new(REGION_POLICY),
+            };
+            self.stages.insert(key, Stage { window, queue: FairQueue::default() });
         }
-        if self.arrivals.total_count == SAMPLE_REQUEST_COUNT {
-            self.arrivals = RecentArrivals::default();
+        self.get_stage(key)
+    }
+
+    fn remove_idle_stages(&mut self, now_us: u64) {
+        if now_us >= self.next_cleanup_us {
+            self.next_cleanup_us = now_us + CLEANUP_INTERVAL_US;
+            self.stages.retain(|key, stage| {
+                matches!(key, StageKey::Region(_))
+                    || !stage.window.is_idle(now_us)
+                    || self.backlogged_keys.contains(key)
+            });
         }
-        let RecentArrivals { flow_counts, total_count, bypass_count } = &mut self.arrivals;
-        let flow_count = flow_counts.entry(flow).or_default();
-        let may_bypass = *flow_count < SPARE_REQUEST_COUNT + *total_count / BYPASS_DIVISOR
-            && *bypass_count < SAMPLE_REQUEST_COUNT / BYPASS_DIVISOR;
-        *flow_count += 1;
-        *total_count += 1;
-        *bypass_count += u32::from(may_bypass);
-        may_bypass
+    }
+
+    pub fn get_region_window(&self, region: RegionId) -> Option<&RequestWindow> {
+        self.stages.get(&StageKey::Region(region)).map(|stage| &stage.window)
+    }
+
+    /// Returns whether a new request of `flow` has a chance to be sent. Refusing it before it is pending costs much less.
+    pub fn check_admission(&mut self, now_us: u64, flow: Flow) -> bool {
+        self.stages
+            .get_mut(&StageKey::Flow(flow))
+            .is_none_or(|stage| stage.queue.check_admission(now_us, flow))
+    }
+
+    pub fn get_sweep_deadline_us(&self) -> Option<u64> {
+        self.next_sweep_us
     }
 }
 
-/// The presence of one request in a window. It keeps the first region of a request that is forwarded.
-pub(super) struct Permit {
-    region: RegionId,
-    pub start_us: u64,
+/// The windows that a request occupies. They stay the same if it is forwarded.
+#[derive(Default, Clone, Copy)]
+pub(super) struct Permits {
+    flow: Option<(Flow, Permit)>,
+    region: Option<(RegionId, Permit)>,
+}
+
+impl Permits {
+    fn iter_permits(self) -> impl DoubleEndedIterator<Item = (StageKey, Permit)> {
+        let flow = self.flow.map(|(flow, permit)| (StageKey::Flow(flow), permit));
+        flow.into_iter().chain(self.region.map(|(region, permit)| (StageKey::Region(region), permit)))
+    }
 }
 
 pub(super) fn is_scheduled<C>(origin: &Origin<C>, request: &ShardRequest) -> bool {
@@ -81,113 +118,153 @@ pub(super) fn is_scheduled<C>(origin: &Origin<C>, request: &ShardRequest) -> boo
         && !matches!(request.class, RequestClass::Feed | RequestClass::Control)
 }
 
-fn is_overloaded_result(result: &[u8]) -> bool {
-    !is_ok_result(result)
-        && matches!(decode_result(result), Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Overloaded)
+fn classify_result(result: &[u8]) -> ResultKind {
+    if is_ok_result(result) {
+        return ResultKind::Answer;
+    }
+    match decode_result(result) {
+        Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::Overloaded => ResultKind::Refusal,
+        _ => ResultKind::Error,
+    }
 }
 
 impl<C> Router<C> {
-    /// Returns whether the window of `region`, and the link to `target`, take another request.
-    fn check_path_capacity(&mut self, now_us: u64, region: RegionId, target: Target) -> bool {
-        !self.is_link_full(target) && self.get_path(region).window.check_capacity(now_us)
+    /// Passes the new request `token` through its stages.
+    pub(super) fn schedule_request(&mut self, now_us: u64, token: u64) {
+        self.stages.remove_idle_stages(now_us);
+        let Pending { ref request, target, .. } = self.pending[&token];
+        let flow_key = StageKey::Flow(request.get_flow());
+        let heavy_bytes =
+            (HEAVY_REQUEST_COUNT * request.get_memory_bytes()).max(self.pending_bytes / HEAVY_SHARE_DIVISOR);
+        let is_heavy = self.share_bytes[get_share_index(request)] > heavy_bytes
+            || self.stages.stages.contains_key(&flow_key);
+        let key = if is_heavy { flow_key } else { StageKey::Region(request.route.shard.get_region()) };
+        self.enter_stage(now_us, key, token, target);
     }
 
-    fn is_link_full(&mut self, target: Target) -> bool {
-        let Target::Ingress(peer) = target else { return false };
+    fn is_link_full(&mut self, key: StageKey, target: Target) -> bool {
+        let (StageKey::Region(_), Target::Ingress(peer)) = (key, target) else { return false };
         let link = self.ingresses.get_peer(peer);
         link.is_congested || link.allowance_bytes == Some(0)
     }
 
-    pub(super) fn get_path(&mut self, region: RegionId) -> &mut Path {
-        self.paths.entry(region).or_default()
-    }
-
-    fn acquire_permit(&mut self, now_us: u64, region: RegionId) -> Permit {
-        self.get_path(region).window.add_request(now_us);
-        Permit { region, start_us: now_us }
-    }
-
-    /// Sends the new request `pending` to its target, or queues it.
-    pub(super) fn schedule_request(
-        &mut self,
-        now_us: u64,
-        token: u64,
-        pending: Pending<C>,
-        may_bypass: bool,
-    ) {
-        let (region, target) = (pending.request.route.shard.get_region(), pending.target);
-        if (may_bypass && !self.is_link_full(target))
-            || (self.get_path(region).queue.is_empty() && self.check_path_capacity(now_us, region, target))
-        {
-            let permit = Some(self.acquire_permit(now_us, region));
-            self.pending.insert(token, Pending { permit, ..pending });
-            return self.transmit_request(now_us, token, target);
+    fn enter_stage(&mut self, now_us: u64, key: StageKey, token: u64, target: Target) {
+        let is_link_full = self.is_link_full(key, target);
+        let pending = self.pending.get_mut(&token).expect("only a pending request is scheduled");
+        let Stage { window, queue } = self.stages.open_stage(key, pending.request.route.shard.get_region());
+        if queue.is_empty() && window.has_capacity(now_us) && !is_link_full {
+            let permit = window.add_request(now_us);
+            return self.leave_stage(now_us, key, token, target, permit);
         }
+        (pending.target, pending.resend_at_us) = (Target::Queued, u64::MAX);
         // The router itself bounds the memory, and has a timer for the deadline.
         let cost_us = pending.request.estimate_cost_us();
         let terms = Terms { cost_us, size_bytes: 0, deadline_us: u64::MAX, is_refusable: true };
-        self.get_path(region).queue.push_item(now_us, pending.request.get_flow(), token, terms);
-        self.pending.insert(token, Pending { target: Target::Queued, resend_at_us: u64::MAX, ..pending });
+        queue.push_item(now_us, pending.request.get_flow(), token, terms);
+        let sweep_us = queue.get_sweep_deadline_us();
+        self.stages.next_sweep_us = self.stages.next_sweep_us.or(sweep_us);
+        self.stages.backlogged_keys.insert(key);
         self.schedule_check(now_us, token);
     }
 
-    /// Sends the queued requests for which the path to `region` has capacity.
-    pub(super) fn serve_queue(&mut self, now_us: u64, region: RegionId) {
-        while let Some(&next_token) = self.get_path(region).queue.peek_item(0) {
-            if let Some(next) = self.pending.get(&next_token) {
-                let target = self.choose_target(next.request.route.shard, next.request.allows_follower, 0);
-                if !self.check_path_capacity(now_us, region, target) {
-                    return;
-                }
+    fn leave_stage(&mut self, now_us: u64, key: StageKey, token: u64, target: Target, permit: Permit) {
+        let pending = self.pending.get_mut(&token).expect("only a pending request is scheduled");
+        match key {
+            StageKey::Flow(flow) => {
+                pending.permits.flow = Some((flow, permit));
+                let region = pending.request.route.shard.get_region();
+                self.enter_stage(now_us, StageKey::Region(region), token, target);
             }
+            StageKey::Region(region) => {
+                pending.permits.region = Some((region, permit));
+                // The wait for this stage must not start the limit of the previous one.
+                pending.permits.flow.iter_mut().for_each(|(_, permit)| permit.start_us = now_us);
+                self.transmit_request(now_us, token, target);
+            }
+        }
+    }
+
+    /// Serves the queues in front of the windows that a finished request had `permits` for.
+    pub(super) fn serve_queues(&mut self, now_us: u64, permits: Permits) {
+        if !self.stages.backlogged_keys.is_empty() {
+            permits.iter_permits().rev().for_each(|(key, _)| self.serve_queue(now_us, key));
+        }
+    }
+
+    fn serve_queue(&mut self, now_us: u64, key: StageKey) {
+        while let Stage { window, queue } = self.stages.get_stage(key)
+            && window.has_capacity(now_us)
+            && let Some(&next_token) = queue.peek_item(0)
+            && !self.choose_first_target(next_token).is_some_and(|target| self.is_link_full(key, target))
+        {
             let (token, verdict) =
-                self.get_path(region).queue.pop_item(now_us, |_| true).expect("an item was peeked");
-            self.apply_verdict(now_us, region, token, verdict);
+                self.stages.get_stage(key).queue.pop_item(now_us, |_| true).expect("an item was peeked");
+            self.apply_verdict(now_us, key, token, verdict);
         }
     }
 
-    /// Serves all queues, because links change and requests are presumed lost without any input.
+    /// Returns `None` if the request has expired.
+    fn choose_first_target(&mut self, token: u64) -> Option<Target> {
+        let request = &self.pending.get(&token)?.request;
+        Some(self.choose_target(request.route.shard, request.allows_follower, 0))
+    }
+
+    /// Serves all queues, because links change and limits end without any input.
     pub(super) fn sweep_queues(&mut self, now_us: u64) {
-        let paths = self.paths.iter().filter(|(_, path)| !path.queue.is_empty());
-        for region in paths.map(|(&region, _)| region).collect::<Vec<_>>() {
-            for (token, verdict) in self.get_path(region).queue.sweep_items(now_us) {
-                self.apply_verdict(now_us, region, token, verdict);
-            }
-            self.serve_queue(now_us, region);
-        }
-    }
-
-    fn apply_verdict(&mut self, now_us: u64, region: RegionId, token: u64, verdict: Verdict) {
-        if self.pending.get(&token).is_none() {
+        if self.stages.next_sweep_us.is_none_or(|sweep_us| now_us < sweep_us) {
             return;
         }
+        for key in Vec::from_iter(self.stages.backlogged_keys.iter().copied()) {
+            for (token, verdict) in self.stages.get_stage(key).queue.sweep_items(now_us) {
+                self.apply_verdict(now_us, key, token, verdict);
+            }
+            self.serve_queue(now_us, key);
+        }
+        let Stages { stages, backlogged_keys, next_sweep_us, .. } = &mut self.stages;
+        backlogged_keys.retain(|key| !stages[key].queue.is_empty());
+        // The latest deadline lets all queues share one sweep.
+        *next_sweep_us =
+            backlogged_keys.iter().filter_map(|key| stages[key].queue.get_sweep_deadline_us()).max();
+    }
+
+    fn apply_verdict(&mut self, now_us: u64, key: StageKey, token: u64, verdict: Verdict) {
+        let Some(target) = self.choose_first_target(token) else { return };
         if verdict == Verdict::Serve {
-            self.pending.get_mut(&token).expect("found above").permit =
-                Some(self.acquire_permit(now_us, region));
-            self.resend_request(now_us, token);
+            let permit = self.stages.get_stage(key).window.add_request(now_us);
+            self.leave_stage(now_us, key, token, target, permit);
         } else {
             self.metrics.shed_count += 1;
-            self.finish_request(now_us, token, None, QUEUE_REFUSAL.clone());
+            self.finish_request(now_us, token, None, REFUSAL.clone());
         }
     }
 
-    /// Removes `pending` from its window, and returns the credits that its `result` earns if its flow needs any.
+    /// Removes `pending` from its windows. Returns the credits for its client, or `None` if that needs none.
     pub(super) fn record_result(&mut self, now_us: u64, pending: &Pending<C>, result: &[u8]) -> Option<u8> {
-        if let Some(Permit { region, start_us }) = pending.permit {
-            let Path { window, queue, .. } = self.get_path(region);
-            let was_limited = window.is_limited();
-            window.remove_request(now_us, start_us, !is_ok_result(result));
-            if window.is_limited() && !was_limited {
-                queue.record_overload(now_us);
-            }
-        }
         if !is_scheduled(&pending.origin, &pending.request) {
-            None
-        } else if is_overloaded_result(result) {
-            self.credits.record_refusal(now_us, pending.request.get_flow());
-            Some(0)
-        } else {
-            self.credits.record_answer(now_us, &pending.request.get_flow())
+            return None;
         }
+        let (flow, kind) = (pending.request.get_flow(), classify_result(result));
+        let credit_counts = pending.permits.iter_permits().filter_map(|(key, permit)| {
+            // Only a refusal behind this gateway is a signal, and only for its flow.
+            let is_ignored = kind == ResultKind::Refusal
+                && (matches!(key, StageKey::Region(_)) || pending.target == Target::Queued);
+            let Stage { window, queue } = self.stages.get_stage(key);
+            let credit_count =
+                window.remove_request(now_us, permit, if is_ignored { ResultKind::Error } else { kind });
+            // A request that waits here takes the credits before the client does.
+            if queue.has_flow(flow) { Some(0) } else { credit_count }
+        });
+        let credit_count = credit_counts.min();
+        if kind != ResultKind::Refusal {
+            return credit_count;
+        }
+        if pending.target != Target::Queued {
+            // A later queue has seen the backlog grow, so it need not grow here a second time.
+            let Stage { window, queue } =
+                self.stages.open_stage(StageKey::Flow(flow), pending.request.route.shard.get_region());
+            window.record_refusal(now_us);
+            queue.record_overload(now_us);
+        }
+        Some(0)
     }
 }

@@ -14,8 +14,6 @@ const LEADER_SILENCE_US: u64 = 80_000;
 const CHECK_SPACING_US: u64 = 5;
 /// The interval between pings to a suspect ingress.
 const PING_INTERVAL_US: u64 = 250_000;
-/// The age, beyond the round trip, at which a request on an overloaded path is refused in place of a retransmission.
-const MAX_OVERLOADED_AGE_US: u64 = 1_000_000;
 
 impl<C> Router<C> {
     /// Runs the timers that are due.
@@ -33,8 +31,7 @@ impl<C> Router<C> {
 
     /// Returns the time at which [`Self::handle_timeout`] has work.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        let sweep_deadlines = self.paths.values().filter_map(|path| path.queue.get_sweep_deadline_us());
-        sweep_deadlines.chain(self.timers.get_next_deadline_us()).min()
+        self.stages.get_sweep_deadline_us().into_iter().chain(self.timers.get_next_deadline_us()).min()
     }
 
     /// Ensures that a timer fires when the request next needs attention.
@@ -67,12 +64,12 @@ impl<C> Router<C> {
             return self.expire_request(now_us, token);
         }
         let request_bytes = pending.request.operation.len();
-        let permit_start_us = pending.permit.as_ref().map(|permit| permit.start_us);
         // While answers are late, a request that is as late is probably queued, and its ingress alive.
         let queue_margin_us = match target {
             Target::Ingress(_) => {
-                let window = &self.paths.entry(shard.get_region()).or_default().window;
-                (2 * window.get_mean_delay_us(now_us)).saturating_sub(RELAY_MARGIN_US)
+                let window = self.stages.get_region_window(shard.get_region());
+                (2 * window.map_or(0, |window| window.get_mean_delay_us(now_us)))
+                    .saturating_sub(RELAY_MARGIN_US)
             }
             Target::Queued | Target::Parked | Target::Replica(_) => 0,
         };
@@ -83,14 +80,11 @@ impl<C> Router<C> {
             pending.check_at_us = (pending.resend_at_us + queue_margin_us).min(pending.deadline_us);
             self.timers.schedule_token(pending.check_at_us, token);
         } else if let Target::Ingress(peer) = target
-            && let Some(start_us) = permit_start_us
-            && now_us >= start_us + self.ingresses.get_rtt_us(peer) + MAX_OVERLOADED_AGE_US
-            && self.is_path_overloaded(shard, peer)
-        {
-            return self.abandon_request(now_us, token, peer);
-        } else if let Target::Ingress(peer) = target
-            && let margin_us =
-                if self.is_path_overloaded(shard, peer) { 2 * OVERLOAD_MARGIN_US } else { queue_margin_us }
+            && let margin_us = if self.is_path_overloaded(now_us, shard, peer) {
+                2 * OVERLOAD_MARGIN_US
+            } else {
+                queue_margin_us
+            }
             && let state = self.ingresses.get_peer(peer)
             && !state.is_suspect
             && state.last_message_us + RELAY_MARGIN_US + margin_us <= now_us
@@ -154,16 +148,12 @@ impl<C> Router<C> {
         self.finish_request(now_us, token, None, result);
     }
 
-    fn is_path_overloaded(&mut self, shard: ShardId, ingress: NodeId) -> bool {
+    fn is_path_overloaded(&mut self, now_us: u64, shard: ShardId, ingress: NodeId) -> bool {
         self.ingresses.get_peer(ingress).allowance_bytes.is_some()
-            || self.get_path(shard.get_region()).window.is_limited()
-    }
-
-    /// Leaves the retry to the client, which knows whether it still waits. A copy from here would displace a new request.
-    fn abandon_request(&mut self, now_us: u64, token: u64, peer: NodeId) {
-        self.metrics.refused_count += 1;
-        let message = format!("the path through node {peer} is overloaded, and the request got no reply");
-        self.finish_request(now_us, token, None, encode_unknown(UnknownReason::Overloaded, message));
+            || self
+                .stages
+                .get_region_window(shard.get_region())
+                .is_some_and(|window| window.is_limited(now_us))
     }
 
     /// Avoids `peer` until it sends a message, and sends its requests through another ingress.

@@ -71,9 +71,9 @@ impl<C> Router<C> {
                 *allowance_bytes = allowance_bytes.map(|bytes| bytes.saturating_sub(request.operation.len()));
                 if allowance_bytes.is_some()
                     || self
-                        .paths
-                        .get(&request.route.shard.get_region())
-                        .is_some_and(|path| path.window.is_limited())
+                        .stages
+                        .get_region_window(request.route.shard.get_region())
+                        .is_some_and(|window| window.is_limited(now_us))
                 {
                     hold_us += OVERLOAD_MARGIN_US;
                 }

@@ -46,36 +46,63 @@ fn assert_recovery(before: &LoadStatistics, after: &LoadStatistics) {
     );
 }
 
+const OVERLOADS: [(OperationKind, u64); 2] = [(OperationKind::Commit, 30_000), (OperationKind::Scan, 2_000)];
+
+/// Overloads a database for 3 s with clients that ignore credits, and checks that its neighbor loses no request. Returns the
+/// results of the neighbor and of that database, without the first second.
+fn run_overload(kind: OperationKind, operations_per_s: u64, gateway_slowdown: u64) -> [LoadStatistics; 2] {
+    let mut scenario = start_scenario();
+    [GATEWAY, SPARE]
+        .into_iter()
+        .for_each(|node| scenario.simulation.set_cpu_slowdown(node, gateway_slowdown));
+    let (term, simulation) = (scenario.get_status(A).term, &mut scenario.simulation);
+    let route = Route { shard: scenario.shard, database: DatabaseId(DatabaseId::FIRST_TENANT.0 + 1) };
+    let neighbor = DatabaseClient::new(simulation, route, DatabaseSettings::default());
+    simulation.block_on(neighbor.clone().create_database());
+    let options = build_options(OperationKind::Commit, 500, 1);
+    FixedRateLoad::start(simulation, scenario.client.clone(), Duration::ZERO, options)
+        .wait_until_finished(simulation);
+
+    let start_us = simulation.get_time_us();
+    let options = build_options(OperationKind::Commit, 200, 9);
+    let neighbor_load = FixedRateLoad::start(simulation, neighbor.clone(), Duration::ZERO, options);
+    let options = build_options(kind, operations_per_s, 3);
+    let overload = FixedRateLoad::start(simulation, scenario.client.clone(), 2 * SECOND, options);
+    neighbor_load.wait_until_finished(simulation);
+    overload.wait_until_finished(simulation);
+    neighbor.check_history(simulation);
+
+    let [before, during, after] =
+        [0..2, 2..7, 7..9].map(|seconds| compute_statistics(&neighbor_load, start_us, seconds));
+    let excess = compute_statistics(&overload, start_us, 2..6);
+    tracing::info!(?kind, ?before, ?during, ?after, ?excess);
+    assert!(excess.refusal_count > 0, "{kind:?} caused no overload: {excess:?}");
+    assert!(during.refusal_count + during.error_count == 0, "isolation: beside {kind:?}, {during:?}");
+    assert_recovery(&before, &after);
+    assert_eq!(scenario.get_status(A).term, term, "{kind:?}");
+    assert!(excess.max_failure_us < 1_000_000, "a refusal of {kind:?} was late: {excess:?}");
+    scenario.finish();
+    [neighbor_load, overload].map(|load| compute_statistics(&load, start_us, 3..5))
+}
+
 #[test]
-fn overloaded_database_fails_no_request_of_its_neighbor() {
-    for (kind, operations_per_s) in [(OperationKind::Commit, 30_000), (OperationKind::Scan, 2_000)] {
-        let mut scenario = start_scenario();
-        let (term, simulation) = (scenario.get_status(A).term, &mut scenario.simulation);
-        let route = Route { shard: scenario.shard, database: DatabaseId(DatabaseId::FIRST_TENANT.0 + 1) };
-        let neighbor = DatabaseClient::new(simulation, route, DatabaseSettings::default());
-        simulation.block_on(neighbor.clone().create_database());
-        let options = build_options(OperationKind::Commit, 500, 1);
-        FixedRateLoad::start(simulation, scenario.client.clone(), Duration::ZERO, options)
-            .wait_until_finished(simulation);
+fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() {
+    for (kind, operations_per_s) in OVERLOADS {
+        run_overload(kind, operations_per_s, CPU_SLOWDOWN);
+    }
+}
 
-        let start_us = simulation.get_time_us();
-        let options = build_options(OperationKind::Commit, 200, 9);
-        let neighbor_load = FixedRateLoad::start(simulation, neighbor.clone(), Duration::ZERO, options);
-        let options = build_options(kind, operations_per_s, 3);
-        let overload = FixedRateLoad::start(simulation, scenario.client.clone(), 2 * SECOND, options);
-        neighbor_load.wait_until_finished(simulation);
-        overload.wait_until_finished(simulation);
-        neighbor.check_history(simulation);
-
-        let [before, during, after] =
-            [0..2, 2..7, 7..9].map(|seconds| compute_statistics(&neighbor_load, start_us, seconds));
-        let excess = compute_statistics(&overload, start_us, 2..6);
-        tracing::info!(?kind, ?before, ?during, ?after, ?excess);
-        assert!(excess.refusal_count > 0, "{kind:?} caused no overload: {excess:?}");
-        assert!(during.refusal_count + during.error_count == 0, "isolation: beside {kind:?}, {during:?}");
-        assert_recovery(&before, &after);
-        assert_eq!(scenario.get_status(A).term, term, "{kind:?}");
-        scenario.finish();
+#[test]
+fn overloaded_database_keeps_its_goodput_and_short_queues() {
+    // In two seconds, the leader can complete about 24,000 commits or 1,000 scans.
+    for ((kind, operations_per_s), min_success_count) in OVERLOADS.into_iter().zip([21_000, 880]) {
+        let [neighbor, overloaded] = run_overload(kind, operations_per_s, 1);
+        tracing::info!(?kind, ?neighbor, ?overloaded);
+        assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
+        assert!(
+            overloaded.success_count >= min_success_count && overloaded.p99_success_us < 200_000,
+            "{kind:?}: {overloaded:?}"
+        );
     }
 }
 
