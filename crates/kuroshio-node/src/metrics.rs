@@ -161,7 +161,7 @@ fn register_network_metrics(registry: &mut Registry, node: &Node) {
         add_counter "router_submitted_requests" "Requests of this node's clients" = router.submitted_count;
         add_counter "router_relayed_requests" "Requests handled as an ingress" = router.relayed_count;
         add_counter "router_retransmissions" "Requests sent again" = router.retransmitted_count;
-        add_counter "router_refusals" "Requests refused for memory or congestion" = router.refused_count;
+        add_counter "router_refusals" "Requests refused for lack of memory" = router.refused_count;
         add_counter "router_shed_requests" "Requests refused because earlier ones were queueing" = router.shed_count;
         add_counter "router_timeouts" "Requests that reached their deadline" = router.timeout_count;
         add_gauge "router_pending_requests" "Requests without a result" = router.pending_count;
