@@ -53,6 +53,7 @@ mod writer;
 pub use applier::Applier;
 pub use budget::NodeBudget;
 pub use config::PipelineConfig;
+pub use fetch::build_prefetch;
 pub use follower_feed::{FeedIndex, UnappliedFeed, serve_follower_changes};
 pub use format::layout::decode_history_time_ms;
 pub use inspection::{DatabaseDigest, compute_database_digest, list_move_statuses, list_request_sizes};

@@ -10,6 +10,9 @@ use crate::context::Context;
 const PERIOD_US: u64 = 10_000;
 /// The unevaluated bundles that a database may have in addition, which is all that an idle one may have.
 const SPARE_BUNDLE_COUNT: u64 = 256;
+/// A database whose fetches have no result for this long takes no bundle. The spare bundles of hundreds of cold databases
+/// would otherwise be seconds of disk reads.
+const MAX_FETCH_DELAY_US: u64 = PERIOD_US;
 /// The size of a database's uncommitted batches, behind which the other databases wait for the log.
 const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
 /// The time without a commit after which the log is stalled, not saturated. Evaluation then continues speculatively.
@@ -61,6 +64,7 @@ impl Database {
         let unevaluated_count =
             unstamped_count as u64 + stamped_sequence.saturating_sub(self.evaluated.header.sequence);
         unevaluated_count < SPARE_BUNDLE_COUNT + progress.get_bundle_counts(now_us).iter().sum::<u64>()
+            && self.tasks.get_fetch_delay_us(now_us) < MAX_FETCH_DELAY_US
             && (progress.uncommitted_bytes < MAX_UNCOMMITTED_BYTES || now_us >= progress.log_stall_us)
     }
 }

@@ -21,6 +21,9 @@ pub(super) struct TaskState {
     running_job_count: usize,
     /// The waiting and running jobs that are reads.
     pub read_job_count: usize,
+    /// The waiting and running jobs that are fetches, and the time since which none of them has finished.
+    fetch_job_count: usize,
+    fetch_progress_us: u64,
     /// The reads of the current turn that will share a job, and their store reads.
     read_group: Vec<Task>,
     group_read_count: usize,
@@ -33,6 +36,11 @@ pub(super) struct TaskState {
 impl TaskState {
     pub fn start_turn(&mut self) {
         self.inline_read_count = 0;
+    }
+
+    /// Returns the time for which fetches have been waiting without any result.
+    pub fn get_fetch_delay_us(&self, now_us: u64) -> u64 {
+        if self.fetch_job_count == 0 { 0 } else { now_us.saturating_sub(self.fetch_progress_us) }
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -113,6 +121,12 @@ impl Database {
 
     fn start_job(&mut self, task: Task, context: &mut Context) {
         self.tasks.read_job_count += usize::from(is_read(&task));
+        if let Task::Fetch { .. } = task {
+            if self.tasks.fetch_job_count == 0 {
+                self.tasks.fetch_progress_us = context.now.monotonic_us;
+            }
+            self.tasks.fetch_job_count += 1;
+        }
         let job = context.build_job(self.id, task);
         if self.tasks.running_job_count < context.config.max_database_job_count {
             self.tasks.running_job_count += 1;
@@ -124,6 +138,10 @@ impl Database {
 
     pub fn handle_job_result(&mut self, task: Task, context: &mut Context) -> Result<(), StorageError> {
         self.tasks.read_job_count -= usize::from(is_read(&task));
+        if let Task::Fetch { .. } = task {
+            self.tasks.fetch_job_count -= 1;
+            self.tasks.fetch_progress_us = context.now.monotonic_us;
+        }
         match self.tasks.waiting_jobs.pop_front() {
             Some(job) => context.start_job(job),
             None => self.tasks.running_job_count -= 1,

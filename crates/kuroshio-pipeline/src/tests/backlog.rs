@@ -56,6 +56,20 @@ fn database_takes_as_many_bundles_as_it_recently_evaluated() {
 }
 
 #[test]
+fn database_takes_no_bundle_while_its_fetch_is_late() {
+    let mut host = start_default_host();
+    host.replica.store.set_not_cached_probability(1.0);
+    host.send_mutations(DATABASE, vec![build_add()]);
+    for (duration_ms, expected) in [(0, true), (9, true), (1, false)] {
+        host.advance_time(duration_ms);
+        host.advance_pipeline();
+        assert_eq!(host.pipeline.has_bundle_capacity(DATABASE), expected);
+    }
+    host.finish_jobs();
+    assert!(host.pipeline.has_bundle_capacity(DATABASE));
+}
+
+#[test]
 fn saturated_log_holds_bundles_back_but_a_stalled_one_does_not() {
     let mut host = start_default_host();
     (0..200_u32).for_each(|index| _ = host.send_mutations(DATABASE, vec![build_set(key![index], 50_000)]));

@@ -1,12 +1,17 @@
 //! Serves eventual reads and pages of the change feed from the committed state of a replica that does not lead.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use kuroshio_pipeline::{
-    FeedIndex, ResultLimit, UnappliedFeed, exceeds_revision, serve_eventual_read, serve_follower_changes,
+    FeedIndex, ResultLimit, UnappliedFeed, build_prefetch, exceeds_revision, serve_eventual_read,
+    serve_follower_changes,
 };
 use kuroshio_proto::{
-    ChangesRequest, Consistency, FencedRoute, Operation, ReadRequest, ReplyAddress, ShardReply, ShardRequest,
-    codec,
+    ChangesRequest, Consistency, FencedRoute, Flow, Key, Operation, ReadRequest, ReplyAddress, RequestClass,
+    ShardReply, ShardRequest, codec,
 };
+use kuroshio_storage::StoreSnapshot;
 
 use crate::Replica;
 use crate::context::Context;
@@ -39,12 +44,22 @@ impl FollowerRead {
             _ => None,
         }
     }
+
+    /// Returns the keys of a read without ranges.
+    fn get_point_keys(&self) -> &[Key] {
+        match self {
+            Self::Keys(read) if read.ranges.is_empty() => &read.keys,
+            _ => &[],
+        }
+    }
 }
+
+type QueuedRead = (ReplyAddress, FencedRoute, FollowerRead, ResultLimit);
 
 #[derive(Default)]
 pub(super) struct FollowerReads {
     /// The reads that are not yet in a job.
-    queued: Vec<(ReplyAddress, FencedRoute, FollowerRead, ResultLimit)>,
+    queued: Vec<QueuedRead>,
     unanswered_count: usize,
     unapplied_entries: UnappliedEntries,
 }
@@ -109,7 +124,7 @@ impl Replica {
                 .handle_reads_served(reads.into_iter().map(|(address, ..)| (address, None)).collect());
         }
         // The view is taken here, so that an install or a removal that begins later does not affect it.
-        let (shard, view) = (self.context.config.shard, self.context.store.handle.take_snapshot());
+        let view = self.context.store.handle.take_snapshot();
         let entries = &mut self.follower_reads.unapplied_entries;
         if reads.iter().any(|(_, _, read, _)| matches!(read, FollowerRead::Changes(..))) {
             entries.index_committed_entries(&self.context);
@@ -119,31 +134,50 @@ impl Replica {
                 *feed = entries.feed_index.select_feed(route.route.database, changes);
             }
         }
-        while !reads.is_empty() {
-            let reads = reads.split_off(reads.len().saturating_sub(READS_PER_JOB));
-            let view = view.clone();
-            self.context.outbox.start_job(JobKind::Read, move || {
-                let replies = reads.into_iter().map(|(address, route, read, limit)| {
-                    let database = route.route.database;
-                    if let Some(max_revision) = route.max_revision
-                        && exceeds_revision(shard, &*view, database, max_revision)?
-                    {
-                        // The leader sends the refusal.
-                        return Ok((address, None));
-                    }
-                    let reply = match read {
-                        FollowerRead::Keys(read) => {
-                            serve_eventual_read(shard, &*view, database, &read, limit)
-                        }
-                        FollowerRead::Changes(changes, feed) => {
-                            serve_follower_changes(shard, &*view, feed, database, &changes, limit)
-                        }
-                    };
-                    reply.map(|reply| (address, reply))
-                });
-                replies.collect::<Result<_, _>>().map(Completion::ReadsServed)
-            });
+        // The rows of one database may be cold, so its reads share no job with those of another. Feed pages are recent.
+        let mut groups: BTreeMap<_, Vec<QueuedRead>> = BTreeMap::new();
+        for queued in reads {
+            let (_, route, read, _) = &queued;
+            let database = matches!(read, FollowerRead::Keys(_)).then_some(route.route.database);
+            groups.entry((database, read.get_point_keys().is_empty())).or_default().push(queued);
         }
+        for ((database, _), mut reads) in groups {
+            let tenant = database.filter(|database| !database.is_system());
+            let flow = tenant.map(|database| Flow { database, class: RequestClass::EventualRead });
+            while !reads.is_empty() {
+                self.start_read_job(
+                    flow,
+                    reads.split_off(reads.len().saturating_sub(READS_PER_JOB)),
+                    view.clone(),
+                );
+            }
+        }
+    }
+
+    fn start_read_job(&mut self, flow: Option<Flow>, reads: Vec<QueuedRead>, view: Arc<dyn StoreSnapshot>) {
+        let shard = self.context.config.shard;
+        let keys = reads.iter().flat_map(|(_, _, read, _)| read.get_point_keys());
+        let prefetch = flow.and_then(|flow| build_prefetch(shard, &view, flow.database, keys));
+        let view = prefetch.clone().map_or(view, |prefetch| prefetch);
+        self.context.outbox.start_flow_job(JobKind::Read, flow, prefetch, move || {
+            let replies = reads.into_iter().map(|(address, route, read, limit)| {
+                let database = route.route.database;
+                if let Some(max_revision) = route.max_revision
+                    && exceeds_revision(shard, &*view, database, max_revision)?
+                {
+                    // The leader sends the refusal.
+                    return Ok((address, None));
+                }
+                let reply = match read {
+                    FollowerRead::Keys(read) => serve_eventual_read(shard, &*view, database, &read, limit),
+                    FollowerRead::Changes(changes, feed) => {
+                        serve_follower_changes(shard, &*view, feed, database, &changes, limit)
+                    }
+                };
+                reply.map(|reply| (address, reply))
+            });
+            replies.collect::<Result<_, _>>().map(Completion::ReadsServed)
+        });
     }
 
     pub(super) fn handle_reads_served(&mut self, replies: Vec<(ReplyAddress, Option<ShardReply>)>) {
