@@ -32,7 +32,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A stream that lasted this long resets the backoff between connection attempts.
 const STABLE_STREAM_DURATION: Duration = Duration::from_secs(1);
 /// The pause of a busy stream. The timer rounds it up, by half a millisecond on average.
-const STREAM_PAUSE: Duration = Duration::from_millis(2);
+const STREAM_PAUSE: Duration = Duration::from_millis(1);
 
 /// The generated client of one gateway. It connects on first use, and again after a failure.
 pub(crate) type GatewayStub = KuroshioClient<InterceptedService<Channel, TokenInterceptor>>;

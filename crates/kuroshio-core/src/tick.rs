@@ -4,26 +4,25 @@
 //! its own, which costs several times its useful work. So a loop that has run out of work pauses until its *tick* ends,
 //! and then handles everything that has arrived together.
 //!
-//! The tick is the shortest that keeps the loop's busy time at a target share, and a quiet loop has none. Each hop of a
-//! request waits half a tick on average, so the log's sync time limits the length. The end of a sync also ends the
-//! tick, whose records then start the next sync at once.
-//! `journal/tick.md` has the measurements.
+//! A remote commit waits half a tick at each of five hops, so the length is a small share of the log's sync time, and a
+//! quiet loop has no tick. Only a loop that lacks CPU time gets a longer one. The end of a sync also ends the tick, whose
+//! records then start the next sync at once. `journal/tick.md` has the measurements.
 
-/// The share of the time in which a loop should be busy.
-const TARGET_BUSY_PERCENT: u64 = 12;
 /// The interval at which the length is adjusted.
 const MEASUREMENT_INTERVAL_US: u64 = 100_000;
-/// A shorter tick saves less than the wake-up that ends it costs.
-const MIN_LENGTH_US: u64 = 200;
-/// The longest tick as a share of the sync time. Twice as much saves 16% of the CPU, and adds 6 ms at p99.
-const MAX_SYNC_PERCENT: u64 = 31;
-/// Below this rate, few requests would share a packet, so that limit falls with the square of the rate.
+/// A loop with a lower share of busy time does not pause.
+const MIN_BUSY_PERCENT: u64 = 10;
+/// The bounds of the length, for a fast or idle log and for a slow one.
+const MIN_LENGTH_US: u64 = 500;
+const MAX_LENGTH_US: u64 = 4_000;
+/// The length with spare CPU time, as a share of the sync time. Two ticks span the interval between overlapped syncs.
+const NORMAL_SYNC_PERCENT: u64 = 18;
+/// The length without spare CPU time. One tick spans that interval.
+const MAX_SYNC_PERCENT: u64 = 36;
+/// Below this rate, few requests would share a packet, so the normal length falls with the square of the rate.
 const FULL_LENGTH_REQUESTS_PER_S: u64 = 2_000;
-/// The bounds of that limit, for a fast or idle log and for a slow one.
-const MIN_LIMIT_US: u64 = 500;
-const MAX_LIMIT_US: u64 = 4_000;
-/// The share of a tick after which the end of a sync ends it.
-const EARLIEST_END_PERCENT: u64 = 65;
+/// The time after which the end of a sync ends a tick.
+const EARLIEST_END_US: u64 = 325;
 
 /// The monotonic times at which a loop's pause ends.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,23 +55,27 @@ impl TickPolicy {
         self.busy_us += busy_us;
         let elapsed_us = now_us - self.measurement_start_us;
         if elapsed_us >= MEASUREMENT_INTERVAL_US {
-            let target_us = elapsed_us * TARGET_BUSY_PERCENT / 100;
-            let length_us = self.length_us.max(MIN_LENGTH_US) * self.busy_us.min(2 * target_us) / target_us;
+            let busy_percent = self.busy_us * 100 / elapsed_us;
             let rate = (self.request_count * 1_000_000 / elapsed_us).min(FULL_LENGTH_REQUESTS_PER_S);
-            let full_length_us = get_sync_us() * MAX_SYNC_PERCENT / 100;
-            let limit_us = (full_length_us * rate.pow(2) / FULL_LENGTH_REQUESTS_PER_S.pow(2))
-                .clamp(MIN_LIMIT_US, MAX_LIMIT_US);
-            *self =
-                Self { length_us: length_us.min(limit_us), measurement_start_us: now_us, ..Self::default() };
+            let normal_percent = NORMAL_SYNC_PERCENT * rate.pow(2) / FULL_LENGTH_REQUESTS_PER_S.pow(2);
+            // Busy time is elapsed time, so it includes the waits for a core and for the hypervisor. From a share of 42%
+            // to one of 60%, the length doubles.
+            let pressure_percent = (busy_percent.pow(2) / 100).clamp(NORMAL_SYNC_PERCENT, MAX_SYNC_PERCENT);
+            let length_us = get_sync_us() * normal_percent * pressure_percent / (100 * NORMAL_SYNC_PERCENT);
+            let length_us = if busy_percent < MIN_BUSY_PERCENT {
+                0
+            } else {
+                length_us.clamp(MIN_LENGTH_US, MAX_LENGTH_US)
+            };
+            *self = Self { length_us, measurement_start_us: now_us, ..Self::default() };
         }
     }
 
     /// Returns the rest of the tick that began at `start_us`, or `None` if the next event is handled at once.
     pub fn plan_pause(&self, now_us: u64, start_us: u64) -> Option<Pause> {
-        let earliest_end_us = start_us + self.length_us * EARLIEST_END_PERCENT / 100;
+        let earliest_end_us = start_us + EARLIEST_END_US;
         let latest_end_us = start_us + self.length_us;
-        (self.length_us >= MIN_LENGTH_US && now_us < latest_end_us)
-            .then_some(Pause { earliest_end_us, latest_end_us })
+        (now_us < latest_end_us).then_some(Pause { earliest_end_us, latest_end_us })
     }
 }
 
@@ -80,59 +83,41 @@ impl TickPolicy {
 mod tests {
     use super::*;
 
-    /// A loop for which a wake-up costs 100 µs, and a request 20 µs.
-    #[derive(Default)]
-    struct LoopModel {
-        policy: TickPolicy,
-        now_us: u64,
-    }
-
-    impl LoopModel {
-        /// Returns the interval between wake-ups after 2 s with a request every `event_interval_us`.
-        fn measure_interval_us(&mut self, event_interval_us: u64, sync_us: u64) -> u64 {
-            let (end_us, mut interval_us) = (self.now_us + 2_000_000, event_interval_us);
-            while self.now_us < end_us {
-                let (start_us, busy_us) = (self.now_us, 100 + 20 * interval_us / event_interval_us);
-                self.policy.record_requests(interval_us.div_ceil(event_interval_us) as usize);
-                self.policy.record_work(start_us + busy_us, busy_us, || sync_us);
-                let pause = self.policy.plan_pause(start_us + busy_us, start_us);
-                interval_us =
-                    pause.map_or(busy_us, |pause| pause.latest_end_us - start_us).max(event_interval_us);
-                self.now_us += interval_us;
-            }
-            interval_us
-        }
+    /// Returns the tick length after one more second with the given load.
+    fn measure_length_us(
+        policy: &mut TickPolicy,
+        request_count: usize,
+        busy_percent: u64,
+        sync_us: u64,
+    ) -> u64 {
+        policy.record_requests(request_count);
+        policy.record_work(policy.measurement_start_us + 1_000_000, busy_percent * 10_000, || sync_us);
+        policy.plan_pause(0, 0).map_or(0, |pause| pause.latest_end_us)
     }
 
     #[test]
-    fn length_keeps_the_busy_share_at_its_target_and_is_zero_once_the_load_ends() {
-        let mut model = LoopModel::default();
-        // The events take 5% of the time, and the wake-ups may take the rest of the target.
-        let expected_us = 100 * 100 / (TARGET_BUSY_PERCENT - 5);
-        let interval_us = model.measure_interval_us(400, 8_000);
-        assert!(interval_us.abs_diff(expected_us) < expected_us / 20, "interval_us is {interval_us}");
-        model.measure_interval_us(5_000, 8_000);
-        assert_eq!(model.policy.plan_pause(model.now_us, model.now_us), None);
-    }
-
-    #[test]
-    fn busy_loop_with_few_requests_has_a_short_tick() {
+    fn length_follows_the_request_rate_and_doubles_only_without_spare_cpu_time() {
         let mut policy = TickPolicy::default();
-        for now_us in (1..=10).map(|second| second * 1_000_000) {
-            policy.record_requests(FULL_LENGTH_REQUESTS_PER_S as usize / 2);
-            policy.record_work(now_us, 500_000, || 8_000);
-        }
-        assert_eq!(policy.plan_pause(0, 0).unwrap().latest_end_us, 80 * MAX_SYNC_PERCENT / 4);
+        let loads = [
+            (600, 30),
+            (1_500, 30),
+            (2_000, 30),
+            (50_000, 40),
+            (50_000, 50),
+            (2_000, 90),
+            (600, 90),
+            (2_000, 5),
+        ];
+        let lengths_us =
+            loads.map(|(rate, busy_percent)| measure_length_us(&mut policy, rate, busy_percent, 10_000));
+        assert_eq!(lengths_us, [500, 1_000, 1_800, 1_800, 2_500, 3_600, 500, 0]);
     }
 
     #[test]
-    fn sync_time_limits_the_length() {
-        let mut model = LoopModel::default();
-        for (sync_us, expected_us) in
-            [(8_000, 80 * MAX_SYNC_PERCENT), (0, MIN_LIMIT_US), (1_000_000, MAX_LIMIT_US)]
-        {
-            assert_eq!(model.measure_interval_us(50, sync_us), expected_us);
-        }
-        assert_eq!(model.policy.plan_pause(MAX_LIMIT_US, 0), None, "a saturated loop must not pause");
+    fn length_is_bounded_for_an_idle_log_and_for_a_stalled_one() {
+        let mut policy = TickPolicy::default();
+        let lengths_us = [0, 1_000_000].map(|sync_us| measure_length_us(&mut policy, 50_000, 90, sync_us));
+        assert_eq!(lengths_us, [MIN_LENGTH_US, MAX_LENGTH_US]);
+        assert_eq!(policy.plan_pause(MAX_LENGTH_US, 0), None, "a saturated loop must not pause");
     }
 }

@@ -12,6 +12,9 @@ use kuroshio_proto::{NodeId, ShardId};
 
 use super::ProcessInput;
 
+/// The documented bound of the time for which an input waits while the event loops are idle.
+const MAX_PAUSE_US: u64 = 4_000;
+
 /// A sequence of inputs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TaskId {
@@ -79,7 +82,12 @@ impl Cpu {
         let start_us = self.tick_start_us.take_if(|_| self.task_inputs.is_empty())?;
         self.tick_policy.record_work(now_us, now_us - start_us, || sync_us / self.core_count as u64);
         self.pause = self.tick_policy.plan_pause(now_us, start_us);
-        self.pause.map(|pause| pause.latest_end_us - now_us)
+        let pause_us = self.pause?.latest_end_us - now_us;
+        assert!(
+            pause_us <= MAX_PAUSE_US,
+            "tick length: pause_us is {pause_us}, expected at most {MAX_PAUSE_US}"
+        );
+        Some(pause_us)
     }
 
     pub fn handle_sync_end(&mut self, now_us: u64) {

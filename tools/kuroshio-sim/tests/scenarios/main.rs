@@ -13,3 +13,4 @@ mod restarts;
 mod retries;
 mod scenario;
 mod snapshots;
+mod ticks;
