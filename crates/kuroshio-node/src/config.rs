@@ -107,7 +107,7 @@ pub struct ClientTlsConfig {
     pub key_file: PathBuf,
 }
 
-/// Overrides of the defaults of the pipeline, the replicas and the log.
+/// Overrides of the defaults of the pipeline and the replicas.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TuningConfig {
@@ -120,8 +120,9 @@ pub struct TuningConfig {
     /// Gives two removed settings an error that explains them.
     #[serde(alias = "max_request_interval_us", deserialize_with = "refuse_tick_setting", skip_serializing)]
     pub event_window_us: (),
-    /// The number of log fsyncs that may overlap.
-    pub max_concurrent_syncs: Option<NonZeroUsize>,
+    /// Gives a removed setting an error that explains it.
+    #[serde(deserialize_with = "refuse_sync_setting", skip_serializing)]
+    pub max_concurrent_syncs: (),
     /// The total rate at which this node copies the snapshots of moving databases.
     pub move_mib_per_s: Option<std::num::NonZeroU16>,
 }
@@ -130,6 +131,12 @@ fn refuse_tick_setting<'de, D: serde::Deserializer<'de>>(_: D) -> Result<(), D::
     Err(serde::de::Error::custom(
         "tuning.event_window_us and tuning.max_request_interval_us were removed, because the node chooses its tick \
          length itself; delete them",
+    ))
+}
+
+fn refuse_sync_setting<'de, D: serde::Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(serde::de::Error::custom(
+        "tuning.max_concurrent_syncs was removed, because the log measures how many syncs should overlap; delete it",
     ))
 }
 

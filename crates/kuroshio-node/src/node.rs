@@ -109,10 +109,7 @@ impl Node {
             result => result?,
         };
         set_thread_class(ThreadClass::Log);
-        let mut log_options =
-            LogWriterOptions { fsync_delay: config.testing.get_fsync_delay(), ..Default::default() };
-        log_options.max_concurrent_syncs =
-            config.tuning.max_concurrent_syncs.unwrap_or(log_options.max_concurrent_syncs);
+        let log_options = LogWriterOptions { fsync_delay: config.testing.get_fsync_delay() };
         let log_writer = Arc::new(LogWriter::start(log, log_options));
         set_thread_class(ThreadClass::Latency);
         let memory = MemoryShares::new(config.memory_mib);

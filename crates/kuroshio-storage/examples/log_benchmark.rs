@@ -1,6 +1,5 @@
 //! Measures the commit latency and the CPU time of a `LogWriter` under an open-loop load.
 
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,8 +18,6 @@ struct Arguments {
     entry_bytes: usize,
     #[arg(long, default_value_t = 8)]
     fsync_delay_ms: u64,
-    #[arg(long, default_value = "4")]
-    max_concurrent_syncs: NonZeroUsize,
     #[arg(long, default_value_t = 3.0)]
     duration_s: f64,
 }
@@ -38,12 +35,11 @@ fn get_writer_cpu_us() -> f64 {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let Arguments { rate, entry_bytes, fsync_delay_ms, max_concurrent_syncs, duration_s } =
-        Arguments::parse();
+    let Arguments { rate, entry_bytes, fsync_delay_ms, duration_s } = Arguments::parse();
     let directory = tempfile::tempdir()?;
     let (log, _) = Log::open(Arc::new(OsFileSystem::open(directory.path())?), LogOptions::default())?;
     let fsync_delay = Duration::from_millis(fsync_delay_ms);
-    let writer = LogWriter::start(log, LogWriterOptions { fsync_delay, max_concurrent_syncs });
+    let writer = LogWriter::start(log, LogWriterOptions { fsync_delay });
     let (shard, payload) = (ShardId(1), Bytes::from(vec![1; entry_bytes]));
     let latencies = Arc::new(Mutex::new(Vec::new()));
     let submission_count = (rate * duration_s) as u64;

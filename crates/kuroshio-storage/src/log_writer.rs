@@ -2,21 +2,23 @@
 //!
 //! All threads are identical. One takes the whole queue as a group, appends it, syncs it and runs the callbacks,
 //! so a group is never handed between threads. While it waits for the disk, another thread may start the
-//! next group, but no earlier than `mean sync time / max_concurrent_syncs` after the last start. The syncs
+//! next group, but no earlier than `mean sync time / overlap limit` after the last start. The syncs
 //! are thus evenly staggered, and a submission waits for that interval at most, instead of for a whole sync.
 //! Under load a thread finishes just when the next group is due, so it continues without a wake-up.
 //!
 //! A sync covers every earlier group, and each thread syncs through its own file handles, so any successful
 //! sync releases all earlier callbacks. A failed write or sync aborts the process.
 
+mod overlap;
+
 use std::collections::VecDeque;
-use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use self::overlap::{MAX_OVERLAP, SyncOverlap};
 use crate::{Log, LogReader, LogRecord, StorageError};
 
 /// The shortest interval between the starts of overlapped syncs. Syncs on a faster disk are serial, because
@@ -31,19 +33,10 @@ const MAX_DEFERRED_BYTES: usize = 64 << 10;
 pub type DurableCallback = Box<dyn FnOnce() + Send>;
 
 /// The settings of a [`LogWriter`].
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct LogWriterOptions {
     /// The time added to every sync, to emulate a slower disk.
     pub fsync_delay: Duration,
-    /// The number of syncs that may overlap. With a sync time of T, a submission is durable after at most
-    /// about `T + T / max_concurrent_syncs`, and the CPU cost grows in proportion (`journal/log.md`).
-    pub max_concurrent_syncs: NonZeroUsize,
-}
-
-impl Default for LogWriterOptions {
-    fn default() -> Self {
-        Self { fsync_delay: Duration::ZERO, max_concurrent_syncs: const { NonZeroUsize::new(2).unwrap() } }
-    }
 }
 
 /// The counters of a [`LogWriter`].
@@ -82,7 +75,7 @@ struct Queue {
     is_held: bool,
     is_stopping: bool,
     running_sync_count: usize,
-    max_concurrent_syncs: usize,
+    overlap: SyncOverlap,
     last_start_time: Instant,
     mean_sync_time: Duration,
     statistics: LogWriterStatistics,
@@ -90,7 +83,7 @@ struct Queue {
 
 impl Queue {
     fn get_sync_interval(&self) -> Duration {
-        MIN_SYNC_INTERVAL.max(self.mean_sync_time / self.max_concurrent_syncs as u32).min(self.mean_sync_time)
+        MIN_SYNC_INTERVAL.max(self.mean_sync_time / self.overlap.get_limit() as u32).min(self.mean_sync_time)
     }
 
     /// Returns the earliest start of a group, or `None` if it is held or a running sync must finish first.
@@ -103,7 +96,7 @@ impl Queue {
         }
         let interval = self.get_sync_interval();
         let can_overlap =
-            self.running_sync_count < self.max_concurrent_syncs && interval < self.mean_sync_time;
+            self.running_sync_count < self.overlap.get_limit() && interval < self.mean_sync_time;
         can_overlap.then(|| self.last_start_time + interval)
     }
 }
@@ -134,10 +127,9 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    /// Starts `max_concurrent_syncs + 1` threads. The additional one compensates for segment maintenance.
+    /// Starts a thread for each sync that may overlap, and one that compensates for segment maintenance.
     pub fn start(mut log: Log, options: LogWriterOptions) -> Self {
-        let max_concurrent_syncs = options.max_concurrent_syncs.get();
-        let thread_count = max_concurrent_syncs + 1;
+        let thread_count = MAX_OVERLAP + 1;
         abort_on_error(log.set_handle_count(thread_count));
         let reader = log.get_reader();
         let queue = Queue {
@@ -148,7 +140,7 @@ impl LogWriter {
             is_held: false,
             is_stopping: false,
             running_sync_count: 0,
-            max_concurrent_syncs,
+            overlap: SyncOverlap::default(),
             last_start_time: Instant::now(),
             mean_sync_time: options.fsync_delay,
             statistics: LogWriterStatistics::default(),
@@ -345,6 +337,7 @@ impl Shared {
     fn record_sync(&self, sync_time: Duration, size_bytes: u64) {
         let mut queue = self.queue.lock();
         queue.running_sync_count -= 1;
+        queue.overlap.record_sync(sync_time);
         // One stall must not widen the interval between syncs for long.
         let sample = sync_time.min(queue.mean_sync_time * 2 + MIN_SYNC_INTERVAL);
         queue.mean_sync_time = (queue.mean_sync_time * 7 + sample) / 8;

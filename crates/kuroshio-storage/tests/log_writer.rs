@@ -1,10 +1,9 @@
 //! The ordering, durability and failure handling of the group-committing writer.
 
-use std::num::NonZeroUsize;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kuroshio_proto::ShardId;
@@ -18,10 +17,9 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const OPTIONS: LogOptions =
     LogOptions { segment_bytes: 2048, max_spare_segment_count: 2, target_size_bytes: 1 << 20 };
 
-fn start_writer(file_system: &MemoryFileSystem, sync_count: usize, fsync_delay: Duration) -> LogWriter {
+fn start_writer(file_system: &MemoryFileSystem, fsync_delay: Duration) -> LogWriter {
     let (log, _) = Log::open(Arc::new(file_system.clone()), OPTIONS).unwrap();
-    let max_concurrent_syncs = NonZeroUsize::new(sync_count).unwrap();
-    LogWriter::start(log, LogWriterOptions { fsync_delay, max_concurrent_syncs })
+    LogWriter::start(log, LogWriterOptions { fsync_delay })
 }
 
 fn create_payload(index: u64) -> Bytes {
@@ -40,9 +38,9 @@ fn recover_shard(image: FileSystemImage) -> RecoveredShard {
 #[test]
 fn callbacks_run_in_order_after_durability_while_segments_are_recycled() {
     const ENTRY_COUNT: u64 = 2000;
-    for (sync_count, delay_ms) in [(1, 0), (4, 0), (1, 3), (4, 5)] {
+    for delay_ms in [0, 1, 3, 5] {
         let file_system = MemoryFileSystem::new(0);
-        let writer = start_writer(&file_system, sync_count, Duration::from_millis(delay_ms));
+        let writer = start_writer(&file_system, Duration::from_millis(delay_ms));
         let (reader, (sender, receiver)) = (writer.get_reader(), mpsc::channel());
         let checker = std::thread::spawn(move || {
             for expected_index in 1..=ENTRY_COUNT {
@@ -67,7 +65,7 @@ fn callbacks_run_in_order_after_durability_while_segments_are_recycled() {
 
 #[test]
 fn held_submissions_share_one_sync_whose_listener_follows_their_callbacks() {
-    let writer = start_writer(&MemoryFileSystem::new(0), 2, Duration::ZERO);
+    let writer = start_writer(&MemoryFileSystem::new(0), Duration::ZERO);
     let (sender, receiver) = mpsc::channel();
     writer.set_held(true);
     for index in 1..=3 {
@@ -87,8 +85,20 @@ fn held_submissions_share_one_sync_whose_listener_follows_their_callbacks() {
 }
 
 #[test]
+fn syncs_of_a_slow_disk_overlap() {
+    let writer = start_writer(&MemoryFileSystem::new(0), Duration::from_millis(20));
+    let start_time = Instant::now();
+    // The total duration of serial syncs cannot exceed the elapsed time.
+    for index in (1..).take_while(|_| writer.get_statistics().sync_time <= start_time.elapsed()) {
+        assert!(start_time.elapsed() < TIMEOUT, "the syncs are serial: {:?}", writer.get_statistics());
+        writer.submit_records(vec![create_entry(index)], None);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
 fn stalled_sync_withholds_callbacks_until_the_delay_is_lowered() {
-    let writer = start_writer(&MemoryFileSystem::new(0), 4, Duration::ZERO);
+    let writer = start_writer(&MemoryFileSystem::new(0), Duration::ZERO);
     writer.set_fsync_delay(Duration::from_secs(3600));
     let (sender, receiver) = mpsc::channel();
     writer.submit_records(vec![create_entry(1)], Some(Box::new(move || sender.send(()).unwrap())));
@@ -103,7 +113,7 @@ fn stalled_sync_withholds_callbacks_until_the_delay_is_lowered() {
 #[test]
 fn drop_writes_groups_of_several_frames_and_deferred_states() {
     let file_system = MemoryFileSystem::new(0);
-    let writer = start_writer(&file_system, 1, Duration::from_secs(3600));
+    let writer = start_writer(&file_system, Duration::from_secs(3600));
     let entries: Vec<(u64, Bytes)> =
         (1..=8).map(|index| (index, vec![index as u8; 600_000].into())).collect();
     for (index, payload) in entries.clone() {
@@ -125,7 +135,7 @@ fn failed_sync_aborts_the_process() {
         // SAFETY: the pointer refers to an initialized `rlimit`.
         assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_CORE, &no_core_dump) }, 0);
         let file_system = MemoryFileSystem::new(0);
-        let writer = start_writer(&file_system, 4, Duration::ZERO);
+        let writer = start_writer(&file_system, Duration::ZERO);
         file_system.inject_error(FileOperation::Sync);
         writer.submit_records(vec![create_entry(1)], Some(Box::new(|| std::process::exit(0))));
         return;

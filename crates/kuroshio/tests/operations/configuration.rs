@@ -73,6 +73,7 @@ fn invalid_config_names_the_field() {
         ("worker_thread_count = 4", "worker_thread_count = 0", "worker_thread_count = 0"),
         ("speculation = true", "event_window_us = 500", "chooses its tick length itself; delete them"),
         ("speculation = true", "max_request_interval_us = 0", "chooses its tick length itself; delete them"),
+        ("speculation = true", "max_concurrent_syncs = 1", "how many syncs should overlap; delete it"),
         ("0.0.0.0:4501", "4501", "peer_listen_address"),
         ("ingress_count = 3", "ingress_count = 0", "routing.ingress_count is 0"),
         ("max_packet_bytes = 1232", "max_packet_bytes = 9000", "max_packet_bytes is 9000"),
