@@ -19,6 +19,12 @@ pub fn compute_share_index(holder: u64) -> usize {
     (holder.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARE_COUNT.ilog2())) as usize
 }
 
+/// Returns the size by which a holder of `holder_bytes` may grow while all holders together have `total_bytes` of `max_bytes`.
+/// This is the rule of every memory share of a node.
+pub fn compute_free_bytes(max_bytes: usize, total_bytes: usize, holder_bytes: usize) -> usize {
+    max_bytes.saturating_sub(total_bytes + holder_bytes / 2)
+}
+
 /// The bytes that are reserved, and their limit.
 pub struct ByteBudget {
     /// Names the budget in refusals.
@@ -90,7 +96,7 @@ impl Reservation {
     /// Returns the largest `size_bytes` that [`Self::add_bulk_bytes`] accepts now.
     pub fn get_free_bulk_bytes(&self) -> usize {
         let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
-        self.budget.get_max_bulk_bytes().saturating_sub(self.budget.get_reserved_bytes() + holder_bytes / 2)
+        compute_free_bytes(self.budget.get_max_bulk_bytes(), self.budget.get_reserved_bytes(), holder_bytes)
     }
 
     /// Grows by `size_bytes`, or refuses with `Overloaded` and stays unchanged.
@@ -177,7 +183,7 @@ impl Reservation {
         let ByteBudget { name, max_bytes, reserved_bytes, .. } = &*self.budget;
         let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
         let add_within_limit = |total: usize| {
-            total.checked_add(size_bytes).filter(|total| total + holder_bytes / 2 <= limit_bytes)
+            (size_bytes <= compute_free_bytes(limit_bytes, total, holder_bytes)).then(|| total + size_bytes)
         };
         reserved_bytes.fetch_update(Relaxed, Relaxed, add_within_limit).map_err(|total| {
             let message = format!(

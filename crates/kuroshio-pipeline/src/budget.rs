@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use kuroshio_budget::ByteBudget;
+use kuroshio_budget::{ByteBudget, compute_free_bytes};
 use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, NodeId, Operation};
 
 use crate::ResultLimit;
@@ -118,7 +118,7 @@ impl BudgetShare {
     /// Returns whether a database may grow to `database_bytes` in flight.
     pub fn can_admit(&self, database_bytes: usize) -> bool {
         let node_bytes = self.in_flight.get_node_bytes(&self.node.in_flight_bytes);
-        database_bytes / 2 <= self.node.max_in_flight_bytes.saturating_sub(node_bytes)
+        compute_free_bytes(self.node.max_in_flight_bytes, node_bytes, database_bytes) > 0
     }
 
     /// Returns whether the node's caches are full and this pipeline holds more than an equal part.

@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::hash::Hash;
 
+use kuroshio_budget::compute_free_bytes;
+
 use crate::{DeterministicMap, OverloadDetector, TARGET_DELAY_US};
 
 /// The cost that a flow spends in one turn.
@@ -99,7 +101,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// to the others.
     pub fn check_capacity(&mut self, key: K, max_bytes: usize) -> bool {
         let flow_bytes = self.flows.get(&key).map_or(0, |flow| flow.size_bytes);
-        let has_capacity = self.size_bytes + flow_bytes / 2 < max_bytes;
+        let has_capacity = compute_free_bytes(max_bytes, self.size_bytes, flow_bytes) > 0;
         if !has_capacity {
             self.detector.record_overflow();
         }

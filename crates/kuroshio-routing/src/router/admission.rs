@@ -1,7 +1,7 @@
 //! Accepts or refuses new requests, and accounts for the memory of the pending ones.
 
 use bytes::Bytes;
-use kuroshio_budget::compute_share_index;
+use kuroshio_budget::{compute_free_bytes, compute_share_index};
 use kuroshio_proto::{NodeId, Now, ReplyAddress, ShardRequest, UnknownReason};
 
 use super::scheduling::{Permits, REFUSAL, is_scheduled};
@@ -54,7 +54,9 @@ impl<C> Router<C> {
         let share_bytes = self.share_bytes[get_share_index(&request)];
         // Later chunks and the requests of a sealed database stay pending until a step of the move arrives, so a
         // refusal of that step would last until their deadline. The driver's window bounds the memory of its steps.
-        if self.pending_bytes + share_bytes / 2 >= self.config.max_pending_bytes && !request.is_move_step() {
+        if compute_free_bytes(self.config.max_pending_bytes, self.pending_bytes, share_bytes) == 0
+            && !request.is_move_step()
+        {
             let message = format!(
                 "node {} holds {} bytes of pending requests, and the database's {share_bytes} are its whole \
                  share of max_pending_bytes {}",
