@@ -2,7 +2,7 @@
 //!
 //! A tail is a task that long-polls a database's feed and keeps a bounded window of the newest events. The
 //! window is gapless. A subscriber whose position lies outside it reads from the shard itself, so a slow
-//! subscriber costs the others nothing. The task ends when it has no subscriber or when a poll fails.
+//! subscriber costs the others nothing. The task ends when it has had no subscriber for `LINGER_DURATION` or when a poll fails.
 //! It also ends if the budget of all tails has no room for its newest page.
 //!
 //! A window is used only while the database has the revision at which the tail started. After that, its events may be
@@ -26,6 +26,8 @@ use super::{Service, Session};
 const WINDOW_BYTES: usize = 2 * 1024 * 1024;
 /// The `wait_ms` of a tail's poll, which is also the time for which a tail outlives its last subscriber.
 const POLL_WAIT_MS: u32 = 10_000;
+/// A long-polling client is no subscriber between two of its polls, so a tail continues for this long without one.
+const LINGER_DURATION: Duration = Duration::from_millis(200);
 /// The least time from a poll with a page of `BUSY_PAGE_BYTES` to the next. A busy feed then takes few polls, and a
 /// follower has learned of new events before each.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -182,6 +184,7 @@ impl Service {
 
     async fn run_tail(self: Arc<Self>, name: Arc<str>, window: watch::Sender<EventWindow>) {
         let (mut wait_ms, mut next_poll_time) = (POLL_WAIT_MS, None);
+        let mut last_subscriber_time = Instant::now();
         loop {
             if let Some(time) = next_poll_time {
                 sleep_until(time).await;
@@ -214,7 +217,11 @@ impl Service {
             }
             // Subscribers join under this lock, so none can join a tail that has decided to end.
             let mut tails = self.feed_tails.windows.lock();
-            if !can_continue || window.is_closed() {
+            let has_subscriber = !window.is_closed();
+            if has_subscriber {
+                last_subscriber_time = Instant::now();
+            }
+            if !can_continue || (!has_subscriber && last_subscriber_time.elapsed() >= LINGER_DURATION) {
                 if tails.get(&name).is_some_and(|tail| tail.same_channel(&window)) {
                     tails.remove(&name);
                 }

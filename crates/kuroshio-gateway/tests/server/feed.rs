@@ -82,6 +82,27 @@ async fn subscribers_that_have_caught_up_share_one_poll() {
 }
 
 #[tokio::test]
+async fn tail_continues_between_two_long_polls_and_then_ends() {
+    const PAUSE: Duration = Duration::from_millis(20);
+    let gateway = TestGateway::start().await;
+    let does_commit_cause_poll = async || {
+        tokio::time::sleep(PAUSE).await;
+        let poll_count = count_polls(&gateway);
+        gateway.set_key(json!(["a"]), "x").await;
+        tokio::time::sleep(PAUSE).await;
+        count_polls(&gateway) > poll_count
+    };
+    wait_until("the tail polls without a subscriber", async || {
+        let (_, page) = fetch_json(request_changes(&gateway, "after=now")).await;
+        let query = format!("after={}&wait_ms=60000", page["next_after"]);
+        tokio::join!(fetch_json(request_changes(&gateway, &query)), does_commit_cause_poll());
+        does_commit_cause_poll().await
+    })
+    .await;
+    wait_until("the tail has ended", async || !does_commit_cause_poll().await).await;
+}
+
+#[tokio::test]
 async fn busy_feed_is_polled_at_intervals() {
     let gateway = TestGateway::start().await;
     let mut stream = EventStream::open(request_changes(&gateway, "after=now")).await;
