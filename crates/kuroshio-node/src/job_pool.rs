@@ -24,8 +24,8 @@ use crate::scheduling::{ThreadClass, set_thread_class};
 /// Scans wait for the disk, so there are more threads than cores.
 const NORMAL_THREAD_COUNT: usize = 40;
 const DEMOTED_THREAD_COUNT: usize = 16;
-/// Each priority has one more thread for rounds than there are event loops, up to this number.
-const MAX_ROUND_THREAD_COUNT: usize = 8;
+/// Each priority has a thread for rounds per event loop, within these bounds.
+const ROUND_THREAD_COUNTS: (usize, usize) = (4, 8);
 /// A flow of reads is demoted once it has used `MAX_PERIOD_CPU_TIME` in this or in the previous period.
 const PERIOD: Duration = Duration::from_millis(100);
 const MAX_PERIOD_CPU_TIME: Duration = Duration::from_millis(25);
@@ -121,11 +121,13 @@ impl JobPool {
         get_sync_totals: impl Fn() -> SyncTotals + Send + 'static,
     ) -> std::io::Result<Self> {
         let tiers = [NORMAL_THREAD_COUNT, DEMOTED_THREAD_COUNT].map(|thread_count| {
-            [thread_count, MAX_ROUND_THREAD_COUNT.min(loop_count + 1)].map(|free_thread_count| Tier {
-                queue: FairQueue::default(),
-                free_thread_count,
-                collecting_thread_count: 0,
-            })
+            [thread_count, loop_count.clamp(ROUND_THREAD_COUNTS.0, ROUND_THREAD_COUNTS.1)].map(
+                |free_thread_count| Tier {
+                    queue: FairQueue::default(),
+                    free_thread_count,
+                    collecting_thread_count: 0,
+                },
+            )
         });
         let state = PoolState {
             tiers,

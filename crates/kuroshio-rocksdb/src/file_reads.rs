@@ -11,6 +11,7 @@ use std::io;
 use kuroshio_storage::LookupStep;
 use librocksdb_sys::rocksdb_env_t;
 use rocksdb::Env;
+use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 
 /// What the next file read of a thread does.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +52,8 @@ pub(crate) fn run_lookup<T>(step: LookupStep, lookup: impl FnOnce() -> T) -> Opt
         LookupStep::Resume => ReadState::WaitOnce,
     });
     HAS_OPENED_FILE.set(false);
+    // Each thread starts with RocksDB's performance counters on, and nothing reads them.
+    set_perf_stats(PerfStatsLevel::Disable);
     let result = lookup();
     (READ_STATE.replace(ReadState::Wait) != ReadState::Started).then_some(result)
 }

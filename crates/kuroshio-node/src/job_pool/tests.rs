@@ -89,8 +89,9 @@ impl StoreSnapshot for ObservedStore {
 /// Returns the events of one thread that finds a job of another database for each element of `jobs`.
 fn list_round_events(jobs: &[&[&'static str]]) -> Vec<String> {
     let (pool, runtime) =
-        (JobPool::new(0, SyncTotals::default).unwrap(), Builder::new_current_thread().build().unwrap());
+        (JobPool::new(1, SyncTotals::default).unwrap(), Builder::new_current_thread().build().unwrap());
     let _context = runtime.enter();
+    pool.state.lock().get_tier(TierId { is_demoted: false, has_rounds: true }).free_thread_count = 1;
     let ((events, receiver), blocker) = (mpsc::channel(), Arc::new(Barrier::new(2)));
     for (index, keys) in [&["blocker"][..]].iter().chain(jobs).enumerate() {
         let store = ObservedStore { events: events.clone(), blocker: blocker.clone() };
