@@ -17,7 +17,7 @@ use kuroshio_proto::RequestClass;
 const UNLIMITED_CREDIT_COUNT: u32 = 8;
 /// The interval at which the timer releases a call.
 const PROBE_INTERVAL_MS: u64 = 10;
-/// The time without a reply that names credits after which the throttle ends, and without an excess after which an overload does.
+/// The time without a reply that names credits after which the throttle ends.
 const EXPIRY_MS: u64 = 1000;
 /// The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall of any length counts once.
 const GROWTH_INTERVAL_MS: u64 = 100;
@@ -25,6 +25,8 @@ const GROWTH_INTERVAL_MS: u64 = 100;
 const ANSWERS_PER_EXCESS_CALL: i64 = 32;
 /// The growth, as a percentage of the answers, that leads to an overload soon after `overload_timeout`.
 const STEEP_GROWTH_PERCENT: i64 = 80;
+/// The part of the peak answer rate that remains after an interval.
+const PEAK_RETENTION_PERCENT: i64 = 90;
 /// The longest wait for a credit during an overload.
 const MAX_OVERLOAD_WAIT_MS: u64 = 40;
 
@@ -50,11 +52,14 @@ pub(crate) struct Throttle {
     max_excess_count: i64,
     interval_start_ms: u64,
     interval_answer_count: i64,
+    /// The most answers of a recent interval. It decays slowly, so that a short loss of capacity is no overload.
+    peak_answer_count: i64,
     /// The duration of the intervals with growth, minus that of the others. It is at most `overload_timeout_ms`.
     growth_ms: u64,
     /// Whether the previous interval had steep growth.
     was_growth_steep: bool,
-    overload_end_ms: u64,
+    /// An overload lasts until `growth_ms` is 0.
+    is_overloaded: bool,
 }
 
 impl Throttle {
@@ -112,31 +117,28 @@ impl Throttle {
         self.was_growth_steep = self.is_growth_steep();
         let answer_count = std::mem::take(&mut self.interval_answer_count);
         self.interval_start_ms = now_ms;
-        if self.waiting_calls.is_empty() {
-            (self.growth_ms, self.max_excess_count) = (0, self.excess_count);
-            return;
-        }
+        self.peak_answer_count = answer_count.max(self.peak_answer_count * PEAK_RETENTION_PERCENT / 100);
         let has_grown = self.excess_count > self.max_excess_count + answer_count / ANSWERS_PER_EXCESS_CALL;
-        self.max_excess_count = self.max_excess_count.max(self.excess_count);
-        if !has_grown && answer_count > 0 {
+        let has_backlog = !self.waiting_calls.is_empty();
+        self.max_excess_count =
+            if has_backlog { self.max_excess_count.max(self.excess_count) } else { self.excess_count };
+        if has_backlog && (has_grown || answer_count == 0) {
+            self.growth_ms = self.overload_timeout_ms.min(self.growth_ms + GROWTH_INTERVAL_MS);
+            let drain_ms = (self.waiting_calls.len() as u64 * GROWTH_INTERVAL_MS)
+                .checked_div(self.peak_answer_count as u64);
+            self.is_overloaded |=
+                self.growth_ms.min(drain_ms.unwrap_or(u64::MAX)) == self.overload_timeout_ms;
+        } else {
             self.growth_ms = self.growth_ms.saturating_sub(GROWTH_INTERVAL_MS);
-            return;
-        }
-        self.growth_ms = self.overload_timeout_ms.min(self.growth_ms + GROWTH_INTERVAL_MS);
-        let drain_ms =
-            (self.waiting_calls.len() as u64 * GROWTH_INTERVAL_MS).checked_div(answer_count as u64);
-        if self.growth_ms.min(drain_ms.unwrap_or(u64::MAX)) == self.overload_timeout_ms {
-            self.overload_end_ms = now_ms + EXPIRY_MS;
+            self.is_overloaded &= self.growth_ms > 0;
         }
     }
 
     /// Removes a call that ends as `Overloaded`.
     pub(crate) fn pop_excess_call(&mut self, now_ms: u64) -> Option<u64> {
         let oldest_call = self.waiting_calls.first_entry()?;
-        (now_ms < self.overload_end_ms && now_ms > oldest_call.get() + MAX_OVERLOAD_WAIT_MS).then(|| {
-            self.overload_end_ms = now_ms + EXPIRY_MS;
-            oldest_call.remove_entry().0
-        })
+        (self.is_overloaded && now_ms > oldest_call.get() + MAX_OVERLOAD_WAIT_MS)
+            .then(|| oldest_call.remove_entry().0)
     }
 
     /// Spends a credit on a call, and returns its tag with the index of the gateway that granted the credit.
@@ -152,8 +154,7 @@ impl Throttle {
 
     /// Removes the call that is sent next.
     pub(crate) fn pop_call(&mut self) -> Option<u64> {
-        let is_growing =
-            self.was_growth_steep || self.is_growth_steep() || self.interval_start_ms < self.overload_end_ms;
+        let is_growing = self.was_growth_steep || self.is_growth_steep() || self.is_overloaded;
         let call = if is_growing { self.waiting_calls.pop_last() } else { self.waiting_calls.pop_first() };
         call.map(|(tag, _)| tag)
     }
@@ -242,6 +243,15 @@ mod tests {
     }
 
     #[test]
+    fn short_loss_of_most_capacity_causes_no_refusal() {
+        let mut model = Model::new();
+        model.run_load(700, CAPACITY_PER_MS, CAPACITY_PER_MS - 1);
+        model.run_load(300, CAPACITY_PER_MS, 1);
+        model.run_load(1000, 0, CAPACITY_PER_MS);
+        assert_eq!(model.sent_waits_ms.len(), model.start_times_ms.len());
+    }
+
+    #[test]
     fn burst_stall_and_fixed_concurrency_cause_no_refusal() {
         let mut model = Model::new();
         model.run_load(500, 200, CAPACITY_PER_MS);
@@ -266,10 +276,14 @@ mod tests {
     fn burst_after_the_end_of_an_overload_causes_no_refusal() {
         let mut model = Model::new();
         model.run_load(2000, 3 * CAPACITY_PER_MS, CAPACITY_PER_MS);
-        model.run_load(1100, 1, 1);
+        // Occasional waits below the capacity do not prolong the overload.
+        for _ in 0..4 {
+            model.run_load(60, 8, 0);
+            model.run_load(390, 8, 8);
+        }
         model.refused_waits_ms.clear();
         model.run_load(1, 2000 * CAPACITY_PER_MS, 0);
-        model.run_load(2000, 0, CAPACITY_PER_MS);
+        model.run_load(2200, 0, CAPACITY_PER_MS);
         assert_eq!((model.refused_waits_ms.len(), model.throttle.pop_call()), (0, None));
     }
 }

@@ -22,10 +22,10 @@ const GROWTH_INTERVAL_MS = 100;
 const ANSWERS_PER_EXCESS_CALL = 32;
 /** The growth per answer that leads to an overload soon after `overloadTimeoutMs`. */
 const STEEP_GROWTH_RATIO = 0.8;
+/** The part of the peak answer rate that remains after an interval. */
+const PEAK_RETENTION_RATIO = 0.9;
 /** The longest wait for a credit during an overload. */
 const MAX_OVERLOAD_WAIT_MS = 40;
-/** The time without an excess after which an overload has ended. */
-const OVERLOAD_EXPIRY_MS = 1000;
 
 export class Throttle {
   /** Oldest first, from `#headIndex` on. Calls that have finished are skipped. */
@@ -38,11 +38,14 @@ export class Throttle {
   #maxExcessCount = 0;
   #intervalStartMs = performance.now();
   #intervalAnswerCount = 0;
+  /** The most answers of a recent interval. It decays slowly, so that a short loss of capacity is no overload. */
+  #peakAnswerCount = 0;
   /** The duration of the intervals with growth, minus that of the others. It is at most `overloadTimeoutMs`. */
   #growthMs = 0;
   /** Whether the previous interval had steep growth. */
   #wasGrowthSteep = false;
-  #overloadEndMs = 0;
+  /** An overload lasts until `#growthMs` is 0. */
+  #isOverloaded = false;
   #probeCount = 0;
   readonly #probeTimer = setInterval(() => this.#handleTimer(), PROBE_INTERVAL_MS);
   /** Shared, because the stack trace of an error costs more than a call. */
@@ -96,19 +99,18 @@ export class Throttle {
     this.#wasGrowthSteep = this.#isGrowthSteep();
     const answerCount = this.#intervalAnswerCount;
     [this.#intervalStartMs, this.#intervalAnswerCount] = [nowMs, 0];
-    if (!this.#findOldestCall()) {
-      [this.#growthMs, this.#maxExcessCount] = [0, this.#excessCount];
-      return;
-    }
+    this.#peakAnswerCount = Math.max(answerCount, Math.floor(this.#peakAnswerCount * PEAK_RETENTION_RATIO));
     const hasGrown = this.#excessCount > this.#maxExcessCount + answerCount / ANSWERS_PER_EXCESS_CALL;
-    this.#maxExcessCount = Math.max(this.#maxExcessCount, this.#excessCount);
-    if (!hasGrown && answerCount > 0) {
+    const hasBacklog = this.#findOldestCall() !== undefined;
+    this.#maxExcessCount = hasBacklog ? Math.max(this.#maxExcessCount, this.#excessCount) : this.#excessCount;
+    if (hasBacklog && (hasGrown || answerCount === 0)) {
+      this.#growthMs = Math.min(this.#growthMs + GROWTH_INTERVAL_MS, this.overloadTimeoutMs);
+      const drainMs = ((this.#calls.length - this.#headIndex) * GROWTH_INTERVAL_MS) / this.#peakAnswerCount;
+      this.#isOverloaded ||= Math.min(this.#growthMs, drainMs) === this.overloadTimeoutMs;
+    } else {
       this.#growthMs = Math.max(this.#growthMs - GROWTH_INTERVAL_MS, 0);
-      return;
+      this.#isOverloaded &&= this.#growthMs > 0;
     }
-    this.#growthMs = Math.min(this.#growthMs + GROWTH_INTERVAL_MS, this.overloadTimeoutMs);
-    const drainMs = ((this.#calls.length - this.#headIndex) * GROWTH_INTERVAL_MS) / answerCount;
-    if (Math.min(this.#growthMs, drainMs) === this.overloadTimeoutMs) this.#overloadEndMs = nowMs + OVERLOAD_EXPIRY_MS;
   }
 
   #handleTimer(): void {
@@ -119,9 +121,8 @@ export class Throttle {
 
   /** Fails the excess of an overload, and sends the calls for which there are credits. */
   #serveCalls(nowMs = performance.now()): void {
-    for (let call; nowMs < this.#overloadEndMs && (call = this.#findOldestCall()); call.failWithRefusal()) {
+    for (let call; this.#isOverloaded && (call = this.#findOldestCall()); call.failWithRefusal()) {
       if (nowMs <= call.throttleStartMs! + MAX_OVERLOAD_WAIT_MS) break;
-      this.#overloadEndMs = nowMs + OVERLOAD_EXPIRY_MS;
     }
     while (this.#creditCounts.size > 0 && this.#findOldestCall()) {
       // The credits of one gateway are spent before those of the next, which keeps batches large.
@@ -142,7 +143,7 @@ export class Throttle {
 
   /** `#findOldestCall` must have returned a call. */
   #takeCall(): Call {
-    const isGrowing = this.#wasGrowthSteep || this.#isGrowthSteep() || this.#intervalStartMs < this.#overloadEndMs;
+    const isGrowing = this.#wasGrowthSteep || this.#isGrowthSteep() || this.#isOverloaded;
     if (!isGrowing) return this.#calls[this.#headIndex++]!;
     while (this.#calls.at(-1)!.state !== "throttled") this.#calls.pop();
     return this.#calls.pop()!;
