@@ -25,9 +25,9 @@ const MAX_OPEN_FILES: i32 = 512;
 /// Larger memtables make each insertion slower, and each flush longer.
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
 const LEVEL_ZERO_FILE_COUNT: i32 = 10;
-/// A compaction thread gets a third of the CPU share of a foreground thread. RocksDB's own setting, 19, gets
-/// 1.5%, which starves compaction on a saturated machine until writes stall.
-const COMPACTION_NICE_INCREMENT: i32 = 5;
+/// A flush or compaction thread gets a third of the CPU share of a foreground thread. RocksDB's own setting, 19,
+/// gets 1.5%, which starves compaction on a saturated machine until writes stall.
+const BACKGROUND_NICE_INCREMENT: i32 = 5;
 
 /// The resources of a [`RocksStore`](crate::RocksStore).
 #[derive(Debug, Clone)]
@@ -36,7 +36,7 @@ pub struct RocksOptions {
     /// allocated as it is used.
     pub memory_bytes: usize,
     /// The number of low-priority compaction threads, which all stores of a process share. One more thread,
-    /// at normal priority, flushes memtables.
+    /// at the same priority, flushes memtables.
     pub background_thread_count: usize,
 }
 
@@ -72,15 +72,18 @@ impl RocksOptions {
         Ok(())
     }
 
-    /// Starts the compaction threads from a thread with a raised nice value, which on Linux they inherit.
-    pub(crate) fn start_compaction_threads(&self) -> Result<(), StorageError> {
+    /// Starts the flush and compaction threads from a thread with a raised nice value, which on Linux they inherit.
+    pub(crate) fn start_background_threads(&self) -> Result<(), StorageError> {
         let thread_count = self.background_thread_count as i32;
         let starter = std::thread::spawn(move || {
             if cfg!(target_os = "linux") {
                 // SAFETY: `nice` takes no pointer. If it fails, the threads run at normal priority.
-                unsafe { libc::nice(COMPACTION_NICE_INCREMENT) };
+                unsafe { libc::nice(BACKGROUND_NICE_INCREMENT) };
             }
-            Env::new().map(|mut environment| environment.set_low_priority_background_threads(thread_count))
+            Env::new().map(|mut environment| {
+                environment.set_high_priority_background_threads(1);
+                environment.set_low_priority_background_threads(thread_count)
+            })
         });
         starter.join().expect("starting the compaction threads does not panic").map_err(convert_error)
     }

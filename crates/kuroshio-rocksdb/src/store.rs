@@ -60,7 +60,7 @@ impl RocksStore {
             StorageError::Io(format!("cannot create {}: {error}", path.as_ref().display()))
         })?;
         check_directory(path.as_ref())?;
-        options.start_compaction_threads()?;
+        options.start_background_threads()?;
         let cache = Cache::new_hyper_clock_cache(options.memory_bytes, 0);
         let (mut database_options, families) =
             (options.build_database_options(path.as_ref(), &cache)?, options.build_families(&cache)?);
