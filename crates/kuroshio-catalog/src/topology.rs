@@ -151,9 +151,9 @@ pub struct Topology {
     pub placement_versions: BTreeMap<RegionId, u64>,
 }
 
-/// In a smaller region, forwarded requests share packets, and spreading each database over all gateways keeps their
-/// load even.
-const MIN_AFFINITY_NODE_COUNT: usize = 4;
+/// In a smaller region, a hot database's leader would become the gateway of most of its local calls. Calls from other
+/// regions have their gateway there, so they only save a hop.
+const MIN_LOCAL_AFFINITY_NODE_COUNT: usize = 4;
 
 /// Returns the shard that holds a region's own system databases. Its leader runs the region's controller.
 pub const fn get_control_shard(region: RegionId) -> ShardId {
@@ -311,7 +311,8 @@ impl Topology {
         let local_nodes = self.list_ingress_nodes(node.get_region());
         for &region in self.regions.keys() {
             let home_nodes = self.list_ingress_nodes(region);
-            if home_nodes.len() >= MIN_AFFINITY_NODE_COUNT {
+            let min_node_count = if region == node.get_region() { MIN_LOCAL_AFFINITY_NODE_COUNT } else { 2 };
+            if home_nodes.len() >= min_node_count {
                 let shards = self.iter_region_shards(region);
                 let shards = shards.filter(|shard| shard.purpose == ShardPurpose::Shared);
                 let leaders = shards.filter_map(|shard| Some((shard.id, *shard.members.first()?)));

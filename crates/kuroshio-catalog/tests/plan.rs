@@ -106,9 +106,16 @@ fn preferred_gateway_is_the_leader_or_sends_directly_to_it() {
 }
 
 #[test]
-fn small_regions_have_no_preferred_gateway() {
+fn shards_of_a_small_region_have_a_preferred_gateway_only_in_other_regions() {
     let topology = Topology::from_spec(&plan_test_cluster(3, 3, 3));
-    assert_eq!(topology.build_gateway_affinity(NodeId::new(RegionId(0), 0)).get_local_gateway(), None);
+    let node = NodeId::new(RegionId(0), 0);
+    let affinity = topology.build_gateway_affinity(node);
+    for &shard in topology.shards.keys().filter(|&&shard| shard != ShardId::CATALOG) {
+        let gateway = affinity.choose_gateway(Route { shard, database: DatabaseId(100) });
+        assert_eq!(gateway.is_some(), shard.get_region() != node.get_region(), "{shard:?}");
+    }
+    let topology = Topology::from_spec(&plan_test_cluster(1, 3, 3));
+    assert_eq!(topology.build_gateway_affinity(node).get_local_gateway(), None);
 }
 
 #[test]
