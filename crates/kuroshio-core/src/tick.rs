@@ -58,9 +58,9 @@ impl TickPolicy {
             let busy_percent = self.busy_us * 100 / elapsed_us;
             let rate = (self.request_count * 1_000_000 / elapsed_us).min(FULL_LENGTH_REQUESTS_PER_S);
             let normal_percent = NORMAL_SYNC_PERCENT * rate.pow(2) / FULL_LENGTH_REQUESTS_PER_S.pow(2);
-            // Busy time is elapsed time, so it includes the waits for a core and for the hypervisor. From a share of 42%
-            // to one of 60%, the length doubles.
-            let pressure_percent = (busy_percent.pow(2) / 100).clamp(NORMAL_SYNC_PERCENT, MAX_SYNC_PERCENT);
+            // Busy time is elapsed time, so it includes the waits for a core and for the hypervisor. From a share of 60%
+            // to one of 85%, the length doubles.
+            let pressure_percent = (busy_percent.pow(2) / 200).clamp(NORMAL_SYNC_PERCENT, MAX_SYNC_PERCENT);
             let length_us = get_sync_us() * normal_percent * pressure_percent / (100 * NORMAL_SYNC_PERCENT);
             let length_us = if busy_percent < MIN_BUSY_PERCENT {
                 0
@@ -102,8 +102,8 @@ mod tests {
             (600, 30),
             (1_500, 30),
             (2_000, 30),
-            (50_000, 40),
-            (50_000, 50),
+            (50_000, 60),
+            (50_000, 71),
             (2_000, 90),
             (600, 90),
             (2_000, 5),
