@@ -63,6 +63,18 @@ syncs, not submissions, so it is a fixed 10 to 13% of a core per busy node.
 
 The emulated delay overlaps perfectly. A real device that serializes flushes would gain nothing; none was measured.
 
+## Choosing the overlap
+
+The best fixed limit differed by machine. With [ticks](tick.md), a third sync saved 0.7 ms at the median on Pinned-18, for 2.5% of a core.
+On 27 nodes with one disk it raised p99 from 40 and 48 ms to 53 and 60, in two sweeps with a tick of 0.5 ms. So the setting was removed, and
+the writer compares the bound `T + T / n` at neighboring limits, where `T` is the median of 15 syncs.
+
+- A third sync stays while it lengthens `T` by under 12.5%, and a second by under 33%.
+- The writer starts at 1, so that it knows the serial time. A disk that slows down for another reason sends it to 1 for one measurement.
+- A slower limit is tried again for 15 of every 1,920 syncs, which is below the share that would set a p99.
+
+A device that serializes flushes exists only as a model in the unit test.
+
 ## Design choices
 
 - **Threads.** The thread that writes a group also syncs it and runs its callbacks. A writer thread with a pool of sync
