@@ -33,7 +33,7 @@ fn measure_commit_p99_us(has_ticks: bool, operations_per_s: u64) -> u64 {
 
 #[test]
 fn ticks_delay_no_commit_of_a_quiet_node_and_little_with_spare_cpu_time() {
-    for (operations_per_s, expected_delays_us) in [(50, 0..1), (4_000, 1..6_000)] {
+    for (operations_per_s, expected_delays_us) in [(50, 0..1), (8_000, 1..5_000)] {
         let [base_us, tick_us] =
             [false, true].map(|has_ticks| measure_commit_p99_us(has_ticks, operations_per_s));
         assert!(
