@@ -25,6 +25,9 @@ const MAX_OPEN_FILES: i32 = 512;
 /// Larger memtables make each insertion slower, and each flush longer.
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
 const LEVEL_ZERO_FILE_COUNT: i32 = 10;
+/// A file with this many tombstones among twice as many consecutive keys is compacted at once. The gap index lets scans skip
+/// a queue's tombstones, so this only bounds the first scan that passes them.
+const DENSE_TOMBSTONE_COUNT: usize = 1 << 17;
 /// A flush or compaction thread gets a third of the CPU share of a foreground thread. RocksDB's own setting, 19,
 /// gets 1.5%, which starves compaction on a saturated machine until writes stall.
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
@@ -89,11 +92,12 @@ impl RocksOptions {
     }
 
     pub(crate) fn build_database_options(&self, path: &Path, cache: &Cache) -> Result<Options, StorageError> {
+        let uses_direct_io = supports_direct_io(path);
         // These settings have no setter. Writers insert in parallel only within one write group, so the
         // size limit of a group must admit the batches of all shards.
         let settings = format!(
             "max_background_flushes=1;max_background_compactions={};allow_fallocate=false;\
-             max_write_batch_group_size_bytes={}",
+             max_write_batch_group_size_bytes={};use_direct_io_for_compaction_reads={uses_direct_io}",
             self.background_thread_count,
             256 << 20
         );
@@ -112,8 +116,10 @@ impl RocksOptions {
         options.set_enable_write_thread_adaptive_yield(false);
         // Otherwise the reader that releases the last reference to a file deletes it.
         options.set_avoid_unnecessary_blocking_io(true);
-        // Through the page cache, every written byte would first need a zeroed page and later a writeback.
-        options.set_use_direct_io_for_flush_and_compaction(supports_direct_io(path));
+        // Through the page cache, every byte of a compaction would need a new page, and a written one a writeback.
+        options.set_use_direct_io_for_flush_and_compaction(uses_direct_io);
+        // Each input file of a compaction has a buffer of this size.
+        options.set_compaction_readahead_size(512 << 10);
         // Gradual writeback keeps a flush or a compaction from delaying the log's syncs.
         options.set_bytes_per_sync(1 << 20);
         options.set_max_open_files(MAX_OPEN_FILES);
@@ -158,8 +164,11 @@ impl RocksOptions {
         }
         match table {
             Table::Replica | Table::Metadata | Table::Data => {
-                // A queue leaves runs of tombstones that every scan of its head must skip.
-                options.add_compact_on_deletion_collector_factory(16_384, 8192, 0.0);
+                options.add_compact_on_deletion_collector_factory(
+                    2 * DENSE_TOMBSTONE_COUNT,
+                    DENSE_TOMBSTONE_COUNT,
+                    0.0,
+                );
                 // Each compaction of level 0 rewrites the whole base level, because flushes span all keys.
                 options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_FILE_COUNT);
             }
