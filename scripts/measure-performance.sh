@@ -19,6 +19,7 @@ Scenarios on 9 regions, with an 8 ms disk and 1% loss unless the name says other
   large-values                 large-values.toml
 Scenarios on 1 region, with the servers on 3/8 of the CPUs (at least one) and the load on the others:
   purchase                     purchase.toml at 300,000/s, with no added disk delay
+  sustained-purchase           the same at 400,000/s for 5 minutes; its verification takes about as long again
   hot-counter                  hot-counter.toml at 500,000/s, with an 8 ms disk
 
 A BENCH_FLAG replaces the scenario's --rate, --warmup-s or --duration-s, or sets --seed or --threads.
@@ -62,14 +63,15 @@ configure_scenario() {
     kill | pause) fault=$1 workload_edit+=';s/^remote_fraction = 0.89$/remote_fraction = 0.0/' ;;
     mix) bench_options[--rate]=250000 ;;
     large-values) workload=$1 workload_edit="" bench_options[--rate]=300 ;;
-    purchase | hot-counter)
-        workload=$1 workload_edit='s/^remote_fraction = .*/remote_fraction = 0.0/' region_count=1
+    purchase | sustained-purchase | hot-counter)
+        workload=${1#sustained-} workload_edit='s/^remote_fraction = .*/remote_fraction = 0.0/' region_count=1
         local cpu_count server_cpu_count
         cpu_count="$(nproc --all)" server_cpu_count=$(((3 * cpu_count + 7) / 8))
         server_prefix=(taskset -c "0-$((server_cpu_count - 1))")
         load_prefix=(taskset -c "$server_cpu_count-$((cpu_count - 1))")
         bench_options+=([--rate]=500000 [--duration-s]=10)
         [[ $1 == hot-counter ]] || { fsync_delay_ms=0 && bench_options[--rate]=300000; }
+        [[ $1 != sustained-purchase ]] || bench_options+=([--rate]=400000 [--warmup-s]=10 [--duration-s]=300)
         ;;
     *) exit_with_error "unknown scenario '$1'; see --help" ;;
     esac

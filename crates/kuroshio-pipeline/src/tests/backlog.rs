@@ -127,3 +127,21 @@ fn apply_becomes_urgent_long_before_unapplied_bundles_are_refused() {
         "{urgent_count}, {refused_count}"
     );
 }
+
+#[test]
+fn first_miss_of_an_unpinned_batch_fetches_all_its_keys_in_one_round() {
+    let mut host =
+        start_host(PipelineConfig { slice_row_count: 4, ..Default::default() }, DatabaseSettings::default());
+    fill_database(&mut host, build_add);
+    host.run_until_idle();
+    let start = host.pipeline.get_metrics();
+    host.send_mutations(DATABASE, vec![build_add()]);
+    (0..100_u32).for_each(|index| _ = host.send_mutations(DATABASE, vec![build_set(key![index], 1)]));
+    host.run_until_idle();
+    let end = host.pipeline.get_metrics();
+    // A pinned batch would stay whole, and a fetch per miss would divide it a hundred times.
+    assert_eq!(
+        (end.durable_bundle_count - start.durable_bundle_count, end.batch_count - start.batch_count),
+        (101, 2)
+    );
+}
