@@ -75,5 +75,9 @@ and completed 272,000/s.
 requests go cold in its queue. Its profile is flat, but for 0.3 µs of moves and 0.3 µs of wake-ups. The event loops are the largest
 part of the total, at 14 µs, of which the kernel has 3.5 and the allocator 2.
 
+With all changes, set-up A held 140,000/s for 5 minutes at 30.6 µs, p50 10 ms and p99 61 ms, with 40 s of steal time and a generator whose own
+p99 delay was 16 ms. The p99 had no trend, and 42 million answers were verified. The loop took 2.8 µs at that rate, 0.5 of them in the kernel.
+The leader peaked at 1.6 GiB, and the three nodes used 13 GiB of disk.
+
 One region of `arcade.toml` with a tenth of the databases, at 40,000/s in set-up A, took 107 and 112 µs after the third change to the loop,
 against 118 and 123 before. That build also has a faster follower feed.

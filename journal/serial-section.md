@@ -77,4 +77,4 @@ loaded. A batch touches thousands of pages, so we suspect the TLB; the VM has no
 bundles at a time, before pinning and again before evaluation. In the pipeline's benchmark, three runs side by side at a load average of
 77, the lookup fell from 7.6–10.8% of the samples to 3.5–4.8%, and the loop from 3.1, 3.7 and 4.0 µs to 3.0, 3.0 and 3.2. It was not measured on real nodes.
 
-[The next steps](hot-database.md) removed the copies, and took the loop to about 2.3 µs.
+[The next steps](hot-database.md) removed the copies, and took the loop to between 2.2 and 2.8 µs.
