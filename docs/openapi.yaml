@@ -163,7 +163,7 @@ paths:
               schema:
                 $ref: "#/components/schemas/Definition"
                 unevaluatedProperties: false
-                required: [moving_to, move_count, revision, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes]
+                required: [moving_to, move_count, revision, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms]
                 properties:
                   moving_to: {type: [string, "null"], description: The home region that an unfinished move leads to.}
                   move_count: {type: integer, description: "The moves that have begun under this name, also automatic ones."}
@@ -174,6 +174,8 @@ paths:
                   size_bytes: {type: [integer, "null"]}
                   request_bytes: {type: [integer, "null"]}
                   max_request_bytes: {type: integer, format: int64}
+                  feed_bytes: {type: [integer, "null"]}
+                  effective_feed_retention_ms: {type: [integer, "null"], description: "`feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteDatabase

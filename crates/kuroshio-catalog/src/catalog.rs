@@ -425,7 +425,9 @@ impl Catalog {
             replicas: replicas.into_iter().map(|node| topology.get_node_name(node)).collect(),
             sequence: database.as_ref().map(|status| status.sequence),
             size_bytes: database.as_ref().map(|status| status.size_bytes),
-            request_bytes: database.map(|status| status.request_bytes),
+            request_bytes: database.as_ref().map(|status| status.request_bytes),
+            feed_bytes: database.as_ref().map(|status| status.feed_bytes),
+            effective_feed_retention_ms: database.map(|status| status.effective_feed_retention_ms),
         })
     }
 

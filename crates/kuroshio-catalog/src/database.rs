@@ -341,6 +341,10 @@ pub struct DatabaseDescription {
     pub size_bytes: Option<u64>,
     /// The size of the retained outcomes of UUIDv7s, if a leader answered.
     pub request_bytes: Option<u64>,
+    /// The size that counts toward `max_feed_bytes`, if a leader answered.
+    pub feed_bytes: Option<u64>,
+    /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
+    pub effective_feed_retention_ms: Option<u64>,
 }
 
 #[cfg(test)]

@@ -61,6 +61,10 @@ pub struct DatabaseDescription {
     pub request_bytes: Option<u64>,
     /// The `request_bytes` at which bundles are refused. It follows from `max_size_bytes`.
     pub max_request_bytes: u64,
+    /// The size that counts toward `max_feed_bytes`, if a leader answered.
+    pub feed_bytes: Option<u64>,
+    /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
+    pub effective_feed_retention_ms: Option<u64>,
     /// The home region that an unfinished move leads to.
     pub moving_to: Option<String>,
     /// The moves that have begun under this name, also automatic ones. Each that completes takes one sequence number.
@@ -183,6 +187,8 @@ impl Client {
             size_bytes,
             request_bytes,
             max_request_bytes,
+            feed_bytes,
+            effective_feed_retention_ms,
             moving_to,
             move_count,
             revision,
@@ -196,6 +202,8 @@ impl Client {
             size_bytes,
             request_bytes,
             max_request_bytes,
+            feed_bytes,
+            effective_feed_retention_ms,
             moving_to,
             move_count,
             revision,

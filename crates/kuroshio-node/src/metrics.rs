@@ -150,6 +150,8 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_counter "pipeline_expired_keys" "Keys removed after their deadline" = pipeline.expired_key_count;
         add_gauge "pipeline_speculated_bundles" "Bundles evaluated and not yet durable" = pipeline.speculated_bundle_count;
         add_gauge "pipeline_loaded_databases" "Databases in memory" = pipeline.loaded_database_count;
+        add_gauge "pipeline_shortened_feeds" "Databases whose feed max_feed_bytes keeps shorter than its retention" = pipeline.shortened_feed_count;
+        add_gauge "pipeline_shortest_feed_seconds" "The lowest effective retention among them, or 0" = pipeline.shortest_feed_retention_ms.unwrap_or(0) as f64 / 1e3;
         add_gauge "pipeline_waiters" "Requests without a reply" = pipeline.waiter_count;
         add_gauge "pipeline_in_flight_bytes" "Memory of admitted, unapplied requests" = pipeline.in_flight_bytes;
         add_gauge "pipeline_cache_bytes" "Memory of cached rows and request ids" = pipeline.cache_bytes;

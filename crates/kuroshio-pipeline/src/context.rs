@@ -7,6 +7,7 @@ use kuroshio_proto::{DatabaseId, MoveAssignment, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
+use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
 use crate::gate::Gate;
 use crate::job::{PipelineJob, Task};
@@ -36,6 +37,7 @@ pub(crate) struct Context {
     /// Likewise, the overlays of deleted and moved databases.
     pub released_overlays: Vec<Overlay>,
     pub schedule: Schedule,
+    pub early_trims: EarlyTrims,
     pub poll_timers: BTreeSet<(PollKey, DatabaseId)>,
     pub ready_jobs: VecDeque<PipelineJob>,
     /// The jobs that are ready or running.

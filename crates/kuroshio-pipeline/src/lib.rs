@@ -23,6 +23,7 @@ mod database;
 mod evaluator;
 mod export;
 mod feed;
+mod feed_retention;
 mod fetch;
 mod follower_feed;
 mod format;

@@ -14,6 +14,7 @@ use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::{Direction, ReadError, RecordSummary};
 
 use crate::DatabaseLoad;
+use crate::feed_retention::EarlyTrim;
 use crate::format::descriptor::{Contents, Descriptor, select_earliest};
 use crate::format::entry::append_write;
 use crate::format::layout::{Section, StoreKey, StoreView, split_suffix};
@@ -91,6 +92,7 @@ impl TrimPlan {
         let planned = &self.contents;
         contents.feed_bytes -= self.trimmed_feed_bytes;
         contents.feed_trimmed_sequence = planned.feed_trimmed_sequence;
+        contents.feed_early_trim_time_ms = planned.feed_early_trim_time_ms;
         contents.request_floor_ms = planned.request_floor_ms;
         contents.timed_records.remove_bytes(self.trimmed_request_bytes);
         contents.timed_records.purge_suffix = planned.timed_records.purge_suffix;
@@ -204,6 +206,8 @@ impl MaintenanceScan {
             record_count += 1;
             plan.trimmed_feed_bytes += value_bytes as u64;
             plan.contents.feed_trimmed_sequence = split_suffix(suffix)?.0;
+            let is_early = self.time_ms.saturating_sub(time_ms) < settings.feed_retention_ms;
+            plan.contents.feed_early_trim_time_ms = is_early.then_some(time_ms);
             Ok(Continue(()))
         })?;
         if record_count > 0 {
@@ -281,6 +285,7 @@ impl MaintenanceScan {
 pub(crate) struct ScheduleScan {
     pub due_times: Vec<(DatabaseId, u64)>,
     pub loads: Vec<DatabaseLoad>,
+    pub early_trims: Vec<(DatabaseId, EarlyTrim)>,
     pub next_database: Option<DatabaseId>,
 }
 
@@ -296,6 +301,7 @@ impl ScheduleScan {
             descriptor_count += 1;
             let descriptor = Descriptor::decode_record(record)?;
             self.loads.push(descriptor.get_load(database, 0));
+            self.early_trims.extend(EarlyTrim::from_descriptor(&descriptor).map(|trim| (database, trim)));
             // Loading a moving database assigns its move to the new leader.
             let time_ms =
                 if descriptor.header.is_moving() { Some(0) } else { descriptor.get_maintenance_time_ms() };

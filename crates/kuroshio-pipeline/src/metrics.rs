@@ -43,6 +43,10 @@ pub struct PipelineMetrics {
     pub cache_bytes: u64,
     /// Gauge: databases in memory.
     pub loaded_database_count: u64,
+    /// Gauge: databases whose feed `max_feed_bytes` keeps shorter than `feed_retention_ms`.
+    pub shortened_feed_count: u64,
+    /// Gauge: the lowest effective retention among them.
+    pub shortest_feed_retention_ms: Option<u64>,
 }
 
 impl PipelineMetrics {

@@ -76,6 +76,7 @@ impl Pipeline {
             released_values: Vec::new(),
             released_overlays: Vec::new(),
             schedule: Schedule::default(),
+            early_trims: Default::default(),
             poll_timers: BTreeSet::new(),
             ready_jobs: VecDeque::new(),
             unfinished_job_count: 0,
@@ -194,6 +195,7 @@ impl Pipeline {
             Task::ScanSchedule(scan) => {
                 self.next_schedule_page = scan.next_database;
                 self.is_schedule_complete = scan.next_database.is_none();
+                self.context.early_trims.add_scanned_trims(scan.early_trims);
                 for load in scan.loads {
                     // An existing entry may be newer than the scan's snapshot.
                     self.loads.entry(load.database).or_insert(load);
@@ -280,7 +282,11 @@ impl Pipeline {
 
     /// Returns the counters and gauges of this epoch.
     pub fn get_metrics(&self) -> PipelineMetrics {
+        let retentions_ms =
+            self.context.early_trims.iter_shortened_retentions_ms(self.context.quorum_time_ms);
         PipelineMetrics {
+            shortened_feed_count: retentions_ms.clone().count() as u64,
+            shortest_feed_retention_ms: retentions_ms.min(),
             waiter_count: self.context.gate.get_waiter_count() as u64,
             in_flight_bytes: self.context.budget.in_flight.own_bytes as u64,
             cache_bytes: self.context.budget.cache.own_bytes as u64,

@@ -159,6 +159,10 @@ pub struct DatabaseStatus {
     pub size_bytes: u64,
     /// The size that counts toward [`DatabaseSettings::get_max_request_bytes`].
     pub request_bytes: u64,
+    /// The size that counts toward `max_feed_bytes`.
+    pub feed_bytes: u64,
+    /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves.
+    pub effective_feed_retention_ms: u64,
     /// The revision of the latest `Configure` or `Delete`.
     pub revision: u64,
     /// The number of moves begun.

@@ -35,7 +35,7 @@ export interface DatabaseRecord extends DatabaseSettings {
   homeRegion: string;
 }
 
-/** `leader`, `sequence`, `sizeBytes` and `requestBytes` are `null` while no leader answers. */
+/** `leader`, `sequence`, the three sizes and `effectiveFeedRetentionMs` are `null` while no leader answers. */
 export interface DatabaseDescription extends DatabaseRecord {
   /** The target region of a move in progress. */
   movingTo: string | null;
@@ -51,6 +51,10 @@ export interface DatabaseDescription extends DatabaseRecord {
   requestBytes: Integer | null;
   /** The `requestBytes` at which bundles are refused. It follows from `maxSizeBytes`. */
   maxRequestBytes: Integer;
+  /** The size that counts toward `maxFeedBytes`. */
+  feedBytes: Integer | null;
+  /** `feedRetentionMs`, or the shorter time that `maxFeedBytes` leaves. */
+  effectiveFeedRetentionMs: Integer | null;
 }
 
 export interface TokenDefinition {
@@ -96,6 +100,8 @@ interface WireDatabaseDescription extends WireDatabaseRecord {
   size_bytes: WireInteger | null;
   request_bytes: WireInteger | null;
   max_request_bytes: WireInteger;
+  feed_bytes: WireInteger | null;
+  effective_feed_retention_ms: WireInteger | null;
 }
 
 export type WireToken = Omit<TokenRecord, "issuedAtMs"> & { issued_at_ms: number };
@@ -172,6 +178,9 @@ export function decodeDescription(reply: WireDatabaseDescription): DatabaseDescr
     sizeBytes: reply.size_bytes === null ? null : decodeInteger(reply.size_bytes),
     requestBytes: reply.request_bytes === null ? null : decodeInteger(reply.request_bytes),
     maxRequestBytes: decodeInteger(reply.max_request_bytes),
+    feedBytes: reply.feed_bytes === null ? null : decodeInteger(reply.feed_bytes),
+    effectiveFeedRetentionMs:
+      reply.effective_feed_retention_ms === null ? null : decodeInteger(reply.effective_feed_retention_ms),
   };
 }
 

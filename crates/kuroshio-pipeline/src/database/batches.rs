@@ -501,7 +501,9 @@ impl Database {
                     self.fail_request(index, &reply, context);
                 }
                 GatedOutput::Status(query) => {
-                    let reply = encode_result(&Ok(Response::Database(self.committed.get_status())));
+                    let reply = encode_result(&Ok(Response::Database(
+                        self.committed.get_status(context.quorum_time_ms),
+                    )));
                     self.answer_query(query, reply, context);
                 }
                 GatedOutput::RepeatedRead(query) => self.queue_query(query),
@@ -548,6 +550,7 @@ impl Database {
         }
         self.release_overlay_versions(context);
         self.schedule_maintenance(context);
+        context.early_trims.update_database(self.id, &self.applied);
         self.account_cache(context);
     }
 }

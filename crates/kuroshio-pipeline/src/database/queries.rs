@@ -122,7 +122,7 @@ impl Database {
                 return self.find_outcome(query, id, context);
             }
             QueryKind::Describe if is_active => {
-                encode_result(&Ok(Response::Database(self.committed.get_status())))
+                encode_result(&Ok(Response::Database(self.committed.get_status(context.quorum_time_ms))))
             }
             _ => encode_database_not_found(),
         };

@@ -10,10 +10,11 @@ use super::Reader;
 use super::layout::{Section, StoreView};
 use super::stamped_key::PresetSequences;
 use crate::DatabaseLoad;
+use crate::feed_retention::EarlyTrim;
 
 /// The first byte of a descriptor, which covers all records of its database.
-const DESCRIPTOR_VERSION: u8 = 2;
-/// The version whose descriptors end before `Contents::timed_records`.
+const DESCRIPTOR_VERSION: u8 = 3;
+/// The version whose descriptors end before `Contents::timed_records`. Those of version 2 end after it.
 const UNMETERED_VERSION: u8 = 1;
 
 /// The life cycle of a database on a shard.
@@ -113,6 +114,8 @@ pub(crate) struct Contents {
     pub excess_growth_bytes: u64,
     pub timed_records: TimedRecords,
     pub preset_sequences: PresetSequences,
+    /// The commit time of the event `feed_trimmed_sequence`, if `max_feed_bytes` trimmed it before its retention ended.
+    pub feed_early_trim_time_ms: Option<u64>,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -179,15 +182,20 @@ impl Descriptor {
         let mut reader = Reader(record);
         match reader.read_value::<u8>()? {
             DESCRIPTOR_VERSION => reader.read_value(),
-            UNMETERED_VERSION => {
-                let completed =
-                    [reader.0, &codec::encode(&(TimedRecords::default(), PresetSequences::UNKNOWN))].concat();
+            version @ UNMETERED_VERSION..DESCRIPTOR_VERSION => {
+                let mut completed = reader.0.to_vec();
+                if version == UNMETERED_VERSION {
+                    codec::encode_into(&TimedRecords::default(), &mut completed);
+                }
+                codec::encode_into(&(PresetSequences::UNKNOWN, None::<u64>), &mut completed);
                 let mut descriptor: Self = Reader(&completed).read_value()?;
-                descriptor.contents.timed_records.uncounted_sequence = descriptor.header.sequence;
+                if version == UNMETERED_VERSION {
+                    descriptor.contents.timed_records.uncounted_sequence = descriptor.header.sequence;
+                }
                 Ok(descriptor)
             }
             version => Err(StorageError::UnsupportedFormat(format!(
-                "descriptor format version is {version}, expected {UNMETERED_VERSION} or {DESCRIPTOR_VERSION}"
+                "descriptor format version is {version}, expected {UNMETERED_VERSION}..={DESCRIPTOR_VERSION}"
             ))),
         }
     }
@@ -220,11 +228,16 @@ impl Descriptor {
         }
     }
 
-    pub fn get_status(&self) -> DatabaseStatus {
+    pub fn get_status(&self, now_ms: u64) -> DatabaseStatus {
+        let shortened_retention_ms =
+            EarlyTrim::from_descriptor(self).and_then(|trim| trim.get_shortened_retention_ms(now_ms));
         DatabaseStatus {
             sequence: self.header.sequence,
             size_bytes: self.contents.size_bytes,
             request_bytes: self.contents.timed_records.size_bytes,
+            feed_bytes: self.contents.feed_bytes,
+            effective_feed_retention_ms: shortened_retention_ms
+                .unwrap_or(self.header.settings.feed_retention_ms),
             revision: self.header.revision,
             move_count: self.header.move_generation,
         }

@@ -410,6 +410,37 @@ fn feed_is_trimmed_to_its_size_limit() {
 }
 
 #[test]
+fn status_and_metrics_give_the_retention_that_the_size_limit_leaves() {
+    let settings =
+        DatabaseSettings { max_feed_bytes: 10_000, feed_retention_ms: 60_000, ..Default::default() };
+    let mut host = start_host(Default::default(), settings);
+    // Eight events fit after a trim, and nine before the next.
+    for (commit_count, idle_s, expected_ms) in
+        [(9, 0, None), (1, 0, Some(9000)), (0, 20, Some(29_000)), (0, 31, None)]
+    {
+        for _ in 0..commit_count {
+            host.execute_mutations(vec![build_set(key!["value"], 1020, None)]).unwrap();
+            host.run_until_idle();
+            host.advance_time(1000);
+        }
+        host.advance_time(idle_s * 1000);
+        let Ok(Response::Database(status)) = host.execute_operation(Operation::Describe) else {
+            panic!("no status")
+        };
+        let feed_bytes: usize = list_feed_records(&host).iter().map(|(_, record)| record.len()).sum();
+        assert_eq!(
+            (status.feed_bytes, status.effective_feed_retention_ms),
+            (feed_bytes as u64, expected_ms.unwrap_or(60_000))
+        );
+        let metrics = host.pipeline.get_metrics();
+        assert_eq!(
+            (metrics.shortened_feed_count, metrics.shortest_feed_retention_ms),
+            (expected_ms.is_some().into(), expected_ms)
+        );
+    }
+}
+
+#[test]
 fn duplicate_is_not_answered_before_the_leadership_is_confirmed() {
     let mut host = start_default_host();
     let addition = build_commit("quest-17".parse().unwrap(), vec![build_add()]);
@@ -439,6 +470,8 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
             sequence: 3,
             size_bytes: 0,
             request_bytes: 0,
+            feed_bytes: 0,
+            effective_feed_retention_ms: 3_600_000,
             revision: 2,
             move_count: 0
         }))
@@ -449,6 +482,8 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
             sequence: 3,
             size_bytes: 0,
             request_bytes: 0,
+            feed_bytes: 0,
+            effective_feed_retention_ms: 3_600_000,
             revision: 3,
             move_count: 0
         }))

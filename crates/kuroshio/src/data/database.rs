@@ -131,6 +131,8 @@ fn convert_description(description: DatabaseDescription) -> Record {
         ("size_bytes", json!(description.size_bytes)),
         ("request_bytes", json!(description.request_bytes)),
         ("max_request_bytes", json!(description.max_request_bytes)),
+        ("feed_bytes", json!(description.feed_bytes)),
+        ("effective_feed_retention_ms", json!(description.effective_feed_retention_ms)),
     ]);
     record
 }

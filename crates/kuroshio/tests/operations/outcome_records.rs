@@ -111,3 +111,28 @@ async fn deletion_frees_the_disk_of_outcomes_and_no_id_executes_again() {
     );
     assert_eq!(call_database(&cluster, "GET", "", None).await["request_bytes"], 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn description_and_metrics_show_a_feed_that_its_size_limit_shortens() {
+    let cluster = start_cluster().await;
+    let settings = json!({"home_region": "us-east", "max_feed_bytes": 3 * VALUE_BYTES});
+    call_database(&cluster, "PUT", "", Some(settings)).await;
+    let description = call_database(&cluster, "GET", "", None).await;
+    assert_eq!([&description["feed_bytes"], &description["effective_feed_retention_ms"]], [0, 3_600_000]);
+
+    let client = cluster.connect_client("us-east").await;
+    for _ in 0..3 {
+        let bundle = BundleBuilder::new().set_value(key!["a"], vec![7; VALUE_BYTES as usize]);
+        expect_commit(client.get_database("game").commit(bundle).await);
+    }
+    let description = wait_until("the leader's metrics show the shortened feed", async || {
+        let description = client.describe_database("game").await.unwrap();
+        let leader = description.leader.clone().filter(|_| description.feed_bytes < Some(3 * VALUE_BYTES))?;
+        let is_shown = cluster.read_metric(&leader, "kuroshio_pipeline_shortened_feeds").await == 1.0
+            && cluster.read_metric(&leader, "kuroshio_pipeline_shortest_feed_seconds").await > 0.0;
+        is_shown.then_some(description)
+    })
+    .await;
+    assert!(description.feed_bytes > Some(2 * VALUE_BYTES), "{description:?}");
+    assert!(description.effective_feed_retention_ms.unwrap() < 600_000, "{description:?}");
+}
