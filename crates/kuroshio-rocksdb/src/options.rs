@@ -174,7 +174,12 @@ impl RocksOptions {
             }
             Table::Requests | Table::History => {
                 options.set_compaction_style(DBCompactionStyle::Universal);
-                options.set_level_zero_file_num_compaction_trigger(12);
+                // Every read of the history's index seeks in each sorted run, and the index is small.
+                options.set_level_zero_file_num_compaction_trigger(if table == Table::History {
+                    6
+                } else {
+                    12
+                });
             }
         }
         let settings = [

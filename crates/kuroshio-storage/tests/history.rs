@@ -368,3 +368,11 @@ fn newer_segment_format_is_not_corruption() {
     assert_eq!(reopen_and_read(&mut disk), Err(StorageError::UnsupportedFormat(message)));
     assert_eq!(disk.files.list_files().unwrap(), names);
 }
+
+#[test]
+fn trims_are_indexed_across_more_extents_than_one_scan_passes() {
+    let mut disk = Disk::new(1, 8 << 10);
+    let store = disk.open_store().unwrap();
+    (0..220).for_each(|second| append_and_trim(&store, second, &[200, 3, 1000, 150]));
+    assert_eq!(list_history(&*store.take_snapshot()).len(), 200 + 3 + 220 + 150);
+}

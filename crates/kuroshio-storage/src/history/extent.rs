@@ -19,6 +19,8 @@ use crate::{Direction, ReadError, ReadMode, StorageError, StoreSnapshot, Table, 
 /// The prefix of every key that the history keeps in the base store. No shard has this id.
 pub(super) const RESERVED_PREFIX: [u8; 4] = u32::MAX.to_be_bytes();
 const MAX_RECORD_COUNT: usize = 256;
+/// Passing this many extents costs about as much as a seek, which reads a block of every sorted run.
+const SEEK_EXTENT_COUNT: usize = 128;
 
 /// Returns the bound of the index that corresponds to the bound `key`.
 pub(super) fn build_index_bound(key: HistoryKey) -> Vec<u8> {
@@ -114,4 +116,31 @@ pub(super) fn scan_extents(
         *result.as_ref().unwrap_or(&ControlFlow::Break(()))
     })?;
     result
+}
+
+/// Visits, once each, the extents that overlap `ranges`, and some of their neighbors. `ranges` ascend and are disjoint.
+pub(super) fn scan_extents_of_ranges(
+    base: &dyn StoreSnapshot,
+    mut ranges: &[Range<HistoryKey>],
+    mut visitor: impl FnMut(Extent<'_>) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    while let (Some(first), Some(last)) = (ranges.first(), ranges.last()) {
+        let mut passed_count = 0;
+        let flow = scan_extents(base, &(first.start..last.end), ReadMode::Bulk, |extent| {
+            let key = extent.first_record.key;
+            while ranges.first().is_some_and(|range| range.end <= key.get_window_start()) {
+                (ranges, passed_count) = (&ranges[1..], 0);
+            }
+            match ranges.first() {
+                Some(range) if range.start < key.get_window_end() => visitor(extent)?,
+                Some(_) if passed_count < SEEK_EXTENT_COUNT => passed_count += 1,
+                _ => return Ok(ControlFlow::Break(())),
+            }
+            Ok(ControlFlow::Continue(()))
+        });
+        if flow.map_err(ReadError::into_storage_error)?.is_continue() {
+            break;
+        }
+    }
+    Ok(())
 }

@@ -1,15 +1,14 @@
 //! Changes to the index. One lock orders them, and each is one write batch of the base store.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::SegmentedStore;
-use super::extent::{Location, build_index_bound, scan_extents};
+use super::extent::{Location, build_index_bound, scan_extents_of_ranges};
 use super::manifest::{IndexHeader, ManifestRecord, SegmentUsage};
 use super::operations::{Deletion, DeletionMap, Record, ShardOperations};
 use super::segment::{SegmentDirectory, SegmentSize, report_corruption};
-use crate::{ReadError, ReadMode, StorageError, Table, WriteBatch};
+use crate::{StorageError, Table, WriteBatch};
 
 /// The copy of the manifest in memory.
 #[derive(Default)]
@@ -40,15 +39,22 @@ impl IndexUpdate<'_> {
     }
 
     /// Adds `records` of one shard, whose keys ascend.
-    pub fn insert_records(&mut self, location: Location, records: &[Record]) -> Result<(), StorageError> {
+    fn insert_records(&mut self, location: Location, records: &[Record]) -> Result<(), StorageError> {
         location.put_extents(records, &mut self.batch);
         self.account_records(location.segment, records, 1)
     }
 
-    /// Removes the extent that consists of `records`.
-    pub fn remove_extent(&mut self, location: Location, records: &[Record]) -> Result<(), StorageError> {
-        self.batch.delete_key(Table::History, &location.build_index_key(records));
-        self.account_records(location.segment, records, -1)
+    /// Replaces the extent of `old_records` with some of them, whose values are in `segment`.
+    pub fn replace_extent(
+        &mut self,
+        (location, old_records): (Location, &[Record]),
+        (segment, new_records): (u64, &[Record]),
+    ) -> Result<(), StorageError> {
+        if new_records.last().map(|last| last.key) != old_records.last().map(|last| last.key) {
+            self.batch.delete_key(Table::History, &location.build_index_key(old_records));
+        }
+        self.account_records(location.segment, old_records, -1)?;
+        self.insert_records(Location { segment, ..location }, new_records)
     }
 
     fn account_records(&mut self, segment: u64, records: &[Record], sign: i64) -> Result<(), StorageError> {
@@ -70,7 +76,7 @@ impl IndexUpdate<'_> {
             let deletion_map = DeletionMap::new(&deletions);
             match deletions.iter().find(|deletion| deletion.covers_shard(shard)) {
                 Some(deletion) => self.remove_shard(shard, deletion),
-                None => self.remove_records(&deletion_map).map_err(ReadError::into_storage_error)?,
+                None => self.remove_records(&deletion_map)?,
             }
             records.dedup_by(|later, earlier| {
                 let is_overwrite = later.key == earlier.key;
@@ -101,21 +107,16 @@ impl IndexUpdate<'_> {
         }
     }
 
-    fn remove_records(&mut self, deletions: &DeletionMap) -> Result<(), ReadError> {
-        let base = self.store.base.take_snapshot();
-        for span in deletions.list_spans() {
-            let _ = scan_extents(&*base, &span, ReadMode::Bulk, |extent| {
-                let records = extent.decode_records()?;
-                let retained: Vec<_> =
-                    records.iter().filter(|record| !deletions.is_deleted(record)).copied().collect();
-                if retained.len() < records.len() {
-                    self.remove_extent(extent.location, &records)?;
-                    self.insert_records(extent.location, &retained)?;
-                }
-                Ok(ControlFlow::Continue(()))
-            })?;
-        }
-        Ok(())
+    fn remove_records(&mut self, deletions: &DeletionMap) -> Result<(), StorageError> {
+        scan_extents_of_ranges(&*self.store.base.take_snapshot(), &deletions.list_spans(), |extent| {
+            let records = extent.decode_records()?;
+            let retained: Vec<_> =
+                records.iter().filter(|record| !deletions.is_deleted(record)).copied().collect();
+            if retained.len() < records.len() {
+                self.replace_extent((extent.location, &records), (extent.location.segment, &retained))?;
+            }
+            Ok(())
+        })
     }
 }
 

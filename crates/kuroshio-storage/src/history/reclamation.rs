@@ -5,11 +5,10 @@
 //! are the live ones copied to a new segment.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::SegmentedStore;
-use super::extent::{Extent, Location, scan_extents};
+use super::extent::{Extent, Location, scan_extents_of_ranges};
 use super::manifest::{IndexHeader, ManifestRecord, SegmentUsage, decode_record};
 use super::operations::{Record, ShardOperations};
 use super::segment::{SegmentDirectory, ValueReader, format_file_name};
@@ -194,7 +193,7 @@ impl SegmentedStore {
     }
 
     /// Returns the extents that refer to `segments`, in key order.
-    fn list_live_extents(&self, segments: &[u64]) -> Result<Vec<(Location, Vec<Record>)>, ReadError> {
+    fn list_live_extents(&self, segments: &[u64]) -> Result<Vec<(Location, Vec<Record>)>, StorageError> {
         let (base, mut extents) = (self.base.take_snapshot(), Vec::new());
         let share_window =
             |first: &Record, second: &Record| first.key.get_window_start() == second.key.get_window_start();
@@ -202,15 +201,15 @@ impl SegmentedStore {
             for mut operations in SegmentDirectory::read_file(&*self.tail.file_system, segment)?.shards {
                 // The extents of a rewritten segment can overlap.
                 operations.records.sort_unstable_by_key(|record| record.key);
-                for window in operations.records.chunk_by(share_window) {
-                    let range = window[0].key..window[window.len() - 1].key.get_successor();
-                    let _ = scan_extents(&*base, &range, ReadMode::Bulk, |extent| {
-                        if extent.location.segment == segment {
-                            extents.push((extent.location, extent.decode_records()?));
-                        }
-                        Ok(ControlFlow::Continue(()))
-                    })?;
-                }
+                let ranges: Vec<_> = (operations.records.chunk_by(share_window))
+                    .map(|window| window[0].key..window[window.len() - 1].key.get_successor())
+                    .collect();
+                scan_extents_of_ranges(&*base, &ranges, |extent| {
+                    if extent.location.segment == segment {
+                        extents.push((extent.location, extent.decode_records()?));
+                    }
+                    Ok(())
+                })?;
             }
         }
         extents.sort_by_key(|(_, records)| records[0].key);
@@ -219,7 +218,7 @@ impl SegmentedStore {
 
     /// Copies the live records of `sources` without holding the index, and then relocates those that are still live.
     fn rewrite_segments(&self, sources: &[u64]) -> Result<(), StorageError> {
-        let extents = self.list_live_extents(sources).map_err(ReadError::into_storage_error)?;
+        let extents = self.list_live_extents(sources)?;
         let mut writer = self.tail.create_segment()?;
         let mut shards = BTreeMap::new();
         let mut relocations = Vec::with_capacity(extents.len());
@@ -251,12 +250,12 @@ impl SegmentedStore {
                     let value = base.get_value(Table::History, key, ReadMode::Blocking);
                     let Some(value) = value.map_err(ReadError::into_storage_error)? else { continue };
                     let extent = Extent::decode_entry(key, &value)?;
-                    let mut records = extent.decode_records()?;
-                    update.remove_extent(extent.location, &records)?;
+                    let old_records = extent.decode_records()?;
+                    let mut records = old_records.clone();
                     records
                         .iter_mut()
                         .for_each(|record| record.offset = record.offset.wrapping_add(*offset_change));
-                    update.insert_records(Location { segment, ..extent.location }, &records)?;
+                    update.replace_extent((extent.location, &old_records), (segment, &records))?;
                 }
                 Ok(())
             })?;
