@@ -5,7 +5,6 @@
 //! batches, each one whole.
 
 mod error;
-mod fifo;
 mod file_format;
 mod file_reads;
 mod flush_listener;
@@ -15,7 +14,6 @@ mod snapshot;
 mod statistics;
 mod store;
 
-pub use fifo::FIFO_HISTORY_TTL_S;
 pub use options::RocksOptions;
 pub use statistics::RocksStatistics;
 pub use store::RocksStore;

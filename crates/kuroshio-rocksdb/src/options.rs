@@ -182,9 +182,6 @@ impl RocksOptions {
                 });
             }
         }
-        if let (Table::History, Some(ttl_s)) = (table, *crate::FIFO_HISTORY_TTL_S) {
-            options = crate::fifo::select_fifo_compaction(&mut options, ttl_s).map_err(convert_error)?;
-        }
         let settings = [
             // Each read after a range deletion sorts all range deletions of the memtable again.
             "memtable_max_range_deletions=4096",
