@@ -81,7 +81,7 @@ outcome. At 100,000/s it cost 300 µs and 2.9 packets. So these VMs would prefer
 - **The slowest VMs set the p99.** Three or four of 81 lost 0.5 to 1 vCPU to their hosts. Other runs with one loop and CUBIC had 105 to
   148 ms at 100,000/s; in one that we examined, the slow commits were in those VMs' regions. No tick length helps with that.
 
-## The final code against the release
+## The first policy against the release
 
 Three alternating runs of `26ebd78` and `05ee2021`, without link-time optimization. Cells are p50/p99 in ms above the RTT.
 
@@ -91,9 +91,84 @@ Three alternating runs of `26ebd78` and `05ee2021`, without link-time optimizati
 | 27 nodes, with the seconds of steal | 27.7/72 (36), 30.4/88 (54), 37.7/114 (91) | 29.3/53 (29), 31.1/58 (45), 25.2/38 (0) |
 
 **On a quiet host the tick costs latency:** 6 ms at p99 on Pinned-18, for 39% less CPU. The release once had 18.3/28 on 27 quiet nodes, with
-link-time optimization. A busy target of 12% lengthens the tick of a loop that has CPU to spare, so that is the first thing to revisit.
+link-time optimization. A busy target of 12% lengthens the tick of a loop that has CPU to spare.
+
+## The second policy
+
+The sweeps below changed constants every 3 s, and counted the last 2. Nodes recorded histograms of each step. Cells are p50/p99 in ms.
+
+### Where the time goes
+
+With the first policy. Each row includes the rows below it.
+
+| Step | Pinned-18 | 27 nodes | VM-81, 25,000/s | 100,000/s | 250,000/s |
+|---|---|---|---|---|---|
+| Remote commit, minus the RTT | 21.1/28 | 26.0/39 | 22.7/40 | 31.9/58 | 43.4/162 |
+| Local commit, at the client | | | 20/33 | 27/50 | 34/135 |
+| Local commit, at the gateway | 13.8/19 | 19.5/30 | 15.9/26 | 19.5/35 | 23.6/78 |
+| At the leader, with any slow reads and polls | 13.8/24 | 15.9/24 | 15.9/28 | 19.5/32 | 21.5/70 |
+| From a log submission until it is durable | 10.8/14 | 11.8/19 | 11.8/22 | 11.8/17 | 11.8/22 |
+| One sync | 8.7/11 | 8.7/15 | 8.7/16 | 8.7/14 | 8.7/17 |
+
+The histograms have steps of about 10%. **Replication is the smaller part of a tick's cost.** On Pinned-18, going from 1 to 3.2 ms added 4 ms,
+of which under 1 was inside the region. The rest is the three waits for a packet from a client or from another region. So we did not build a
+wake-up for Raft messages, which would add about 900 wake-ups per second by our estimate.
+
+### Round 1: the length
+
+Pinned-18 is the median of three sweeps, with under 1 core of steal. VM-81 is one sweep. Below 3 ms, the end of every sync ended the tick.
+
+| Tick, ms | Syncs | Other change | Pinned-18 | Its µs, packets | VM-81, 25,000/s | 100,000/s | Its µs |
+|---|---|---|---|---|---|---|---|
+| First policy | 2 | | 21.1/28 | 276, 2.55 | 22.7/40 | 31.9/58 | 353 |
+| 0.5 | 2 | | 15.8/21 | 405, 3.85 | 21.9/37 | 27.9/86 | 392 |
+| 1.5; on VMs 1.2 | 2 | | 18.1/25 | 324, 3.13 | 23.6/40 | 28.2/53 | 375 |
+| The same | 3 | | 17.3/23 | 342, 3.24 | 24.4/43 | 28.4/54 | 386 |
+| **The same** | **3** | **SDK pause of 1 ms** | **16.8/22** | **354, 3.42** | | | |
+| The same | 3; on VMs 2 | No SDK pause | 15.7/21 | 367, 4.01 | 22.8/38 | 27.8/57 | 380 |
+| The same | 3; on VMs 2 | An entry per 2.5 ms; on VMs 3.5 | 18.1/24 | 324, 2.98 | 24.8/40 | 29.1/52 | 367 |
+| 2.3 | 2 | | 19.6/27 | 294, 2.72 | 27.3/48 | 30.4/55 | 353 |
+| 3.2 | 3 | | 20.4/28 | 283, 2.46 | 29.3/50 | 31.5/54 | 352 |
+| 4.7 | 2 | | 24.2/35 | 240, 2.08 | 32.8/55 | 36.4/60 | 313 |
+
+- **All variants lie near one line:** on Pinned-18, 1 ms of the median costs about 20 µs. No constant gives both the release's latency and half
+  its CPU. We chose latency, because those cores are more than half idle. Doubling `NORMAL_SYNC_PERCENT` gives the row of 3.2 ms.
+- **Pacing the entries** is on the same line, so it is not worth a mechanism.
+- **Timer lateness is no signal of pressure.** Its median was 0.1 ms on every machine and at every load, because the loop preempts other threads
+  when it wakes. It waits for a core *during* its work: for 13, 18 and 25% of the time at the three rates of VM-81. Elapsed busy time includes that.
+- **A formula replaced the controller,** whose target of 12% held nearly every loaded loop at the limit. The evidence for a longer tick under
+  pressure is weak: 27 nodes with 7 cores of steal had a p99 of 69 ms with the first policy, and 83 to 211 with shorter ticks.
+
+### Round 2: a hop in regions of 3
+
+On 27 nodes, gateway to leader and back took 3.6 ms. In two sweeps with a tick of 0.5 ms, affinity without the SDK's pause changed 25.5/50
+to 22.6/48, and 21.3/40 to 20.0/40. With the pause of 1 ms it gained only 0.4 and 1.3 ms. So small regions now have preferred gateways for
+remote callers, and a client with 3 gateways does not pause. The sweeps also had local affinity, which stays off because of hot databases.
+
+### Round 3: the hot leaders of VM-81
+
+At 100,000/s, three leaders had 65 to 74% of the slowest 2% of requests, and at 250,000/s over 90%. Their loops ran for only half of the time, and waited for a
+core for a third, because the VM's network tunnel takes 0.8 cores at a higher priority. Their profile is flat. These are single runs or sweeps:
+
+| Variant | p99 at 100,000/s | At 250,000/s |
+|---|---|---|
+| Default | 53; 52 | 99; 115 |
+| No transparent huge pages | 54 | 110 |
+| A time slice of 3 ms for the loop | 52 | 111 |
+| The loop at nice -10 | 53 | 138 |
+| Apply, flush and compaction at nice +5 | 50 | 98 |
+| Apply in the idle class, against 53 and 153 in the first sweep | 69 | Timeout |
+| Cold reads on the loop, in that sweep | 57 | 236 |
+
+None is a clear gain. A periodic flush took a fifth of the loop's CPU time for 2 s, so the flush thread now has the priority of compaction. That
+change was not measured by itself.
+
+These runs preceded the credits that follow the queue delay. The [final runs](../docs/performance.md#small-machines) have them, and at 250,000/s their
+remote p99 is 2.6 to 4 times the local one, against 1.3 times here. Two of the three also had a VM that lost half of its time. We suspect that
+a remote flow's window drains the client's backlog too slowly, and did not isolate it.
 
 ## What remains
 
-The profile is flat. The log's threads take about 12% of a node's CPU, with 4 wake-ups per sync. A transaction sends 2.2 KB, which alone
+A hot leader is also a gateway, a follower and the leader of other databases until the controller moves them, after 60 s.
+The profile is flat. The log's threads take about 14% of a node's CPU, with 4 wake-ups per sync. A transaction sends 2.2 KB, which alone
 fills 1.6 packets. Follower feed polls still decode every unapplied entry; all foreground jobs together were 4% of the CPU on Pinned-18.
