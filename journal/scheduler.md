@@ -1,6 +1,7 @@
 # One scheduler in place of separate overload mechanisms
 
 [docs/overload.md](../docs/overload.md) describes the result. [overload-control.md](overload-control.md) has the earlier attempts.
+[delay-based-credits.md](delay-based-credits.md) later replaced the credits, the window and the SDK's rule of this entry.
 
 ## Problem
 

@@ -267,7 +267,8 @@ fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
             delay_ms < max_delay_ms && goodput_percent >= 95 && refusal_percent <= 5,
             "delay_ms {delay_ms}, goodput_percent {goodput_percent}, refusal_percent {refusal_percent} with latency_ms {latency_ms}"
         );
-        assert!(model.find_max_delay_ms(&onset_ms) < 500);
+        let delay_ms = model.find_max_delay_ms(&onset_ms);
+        assert!(delay_ms < 500, "delay_ms {delay_ms} at the onset, with latency_ms {latency_ms}");
         model.run_load(500, CAPACITY_PER_MS / 2);
         let recovered_ms = model.run_load(2000, CAPACITY_PER_MS * 9 / 10);
         assert_eq!(model.count_refusals(&recovered_ms), 0);

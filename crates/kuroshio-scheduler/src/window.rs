@@ -21,8 +21,8 @@ const MAX_ROUND_US: u64 = 100_000;
 /// The limit starts after this many rounds in which the delay exceeded its maximum by `MIN_RISE_US`.
 const RISE_COUNT: u32 = 3;
 const MIN_RISE_US: f64 = 5_000.0;
-/// The longest time between two such rounds, as a multiple of the start delay. A queue grows steadily, and a path in steps.
-const MAX_RISE_INTERVAL_RATIO: f64 = 3.0;
+/// The part of the added start delay that the target gains.
+const TARGET_SCALING_FRACTION: f64 = 0.06;
 /// The weight of a lower latency in the baseline, and the time in which a higher one is adopted without a limit.
 const FALLING_WEIGHT: f64 = 0.25;
 const RISING_TIME_US: f64 = 10_000_000.0;
@@ -55,6 +55,10 @@ pub struct WindowPolicy {
     pub start_delay_us: f64,
     /// The delay under the limit.
     pub target_delay_us: f64,
+    /// The multiple of the baseline to which the start delay is raised. A window on a long path recovers slowly from a needless limit.
+    pub baseline_weight: f64,
+    /// The longest time between two rises of the delay. A queue grows steadily, and a path in steps.
+    pub max_rise_interval_us: u64,
 }
 
 /// The presence of one request in a window.
@@ -216,19 +220,21 @@ impl RequestWindow {
     }
 
     fn finish_round(&mut self, now_us: u64, round: &Round) {
-        let WindowPolicy { start_delay_us, target_delay_us } = self.policy;
         let min_latency_us = round.min_latency_us as f64;
         let baseline_us = self.baseline_us.get_or_insert(min_latency_us);
         *baseline_us += FALLING_WEIGHT * (min_latency_us - *baseline_us).min(0.0);
         let delay_us = (min_latency_us - *baseline_us).max(0.0);
+        let added_delay_us =
+            (self.policy.baseline_weight * *baseline_us - self.policy.start_delay_us).max(0.0);
+        let start_delay_us = self.policy.start_delay_us + added_delay_us;
+        let target_delay_us = self.policy.target_delay_us + TARGET_SCALING_FRACTION * added_delay_us;
         let round_us = now_us - round.start_us;
         self.mean_delay_us =
             if round_us < IDLE_TIMEOUT_US { round.total_delay_us / u64::from(round.answer_count) } else { 0 };
         if self.limit.is_none() {
             *baseline_us += delay_us * round_us.min(MAX_ROUND_US) as f64 / RISING_TIME_US;
             if delay_us > self.peak_delay_us + MIN_RISE_US {
-                let is_steady =
-                    ((now_us - self.last_rise_us) as f64) < MAX_RISE_INTERVAL_RATIO * start_delay_us;
+                let is_steady = now_us < self.last_rise_us + self.policy.max_rise_interval_us;
                 self.rise_count = if is_steady { self.rise_count + 1 } else { 1 };
                 (self.peak_delay_us, self.last_rise_us) = (delay_us, now_us);
                 if delay_us > start_delay_us && self.rise_count >= RISE_COUNT {

@@ -181,7 +181,12 @@ fn full_flow_leaves_memory_to_others_and_counts_as_growing() {
 
 #[test]
 fn refused_flow_is_admitted_as_fast_as_it_is_answered() {
-    let mut window = RequestWindow::new(WindowPolicy { start_delay_us: 50_000.0, target_delay_us: 30_000.0 });
+    let mut window = RequestWindow::new(WindowPolicy {
+        start_delay_us: 50_000.0,
+        target_delay_us: 30_000.0,
+        baseline_weight: 0.0,
+        max_rise_interval_us: 150_000,
+    });
     let fill_window = |window: &mut RequestWindow, now_us| {
         Vec::from_iter(
             (0..1000).map_while(|_| window.has_capacity(now_us).then(|| window.add_request(now_us))),

@@ -16,10 +16,20 @@ use super::admission::get_share_index;
 use super::{Origin, Pending, Router, Target, encode_unknown};
 use crate::{DeterministicMap, decode_result, is_ok_result};
 
-/// A lower target costs goodput, because batches shrink with the queue.
-const FLOW_POLICY: WindowPolicy = WindowPolicy { start_delay_us: 50_000.0, target_delay_us: 30_000.0 };
+/// An earlier start limits busy leaders that are not overloaded, and a lower target shrinks their batches.
+const FLOW_POLICY: WindowPolicy = WindowPolicy {
+    start_delay_us: 50_000.0,
+    target_delay_us: 30_000.0,
+    baseline_weight: 3.0,
+    max_rise_interval_us: 150_000,
+};
 /// A slow node sustains its load in large batches behind a long queue, and an earlier start would lengthen the tail.
-const REGION_POLICY: WindowPolicy = WindowPolicy { start_delay_us: 400_000.0, target_delay_us: 60_000.0 };
+const REGION_POLICY: WindowPolicy = WindowPolicy {
+    start_delay_us: 400_000.0,
+    target_delay_us: 60_000.0,
+    baseline_weight: 0.0,
+    max_rise_interval_us: 1_200_000,
+};
 /// A flow gets a stage at a refusal, or when its database has about this many pending requests and this share of all. The delay
 /// of a lighter flow is probably the queue of another.
 const HEAVY_REQUEST_COUNT: usize = 32;
