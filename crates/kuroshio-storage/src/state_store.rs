@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_proto::ShardId;
 
 use crate::{LiveScan, ScanEnd};
 
@@ -253,6 +254,11 @@ pub trait StoreSnapshot: Send + Sync {
 pub trait StateStore: Send + Sync {
     /// Returns a view that includes every completed write. It never blocks on the disk.
     fn take_snapshot(&self) -> Arc<dyn StoreSnapshot>;
+
+    /// Like [`Self::take_snapshot`], for a long-lived view that reads only `shard`. It retains no memory of the others.
+    fn take_shard_snapshot(&self, _shard: ShardId) -> Arc<dyn StoreSnapshot> {
+        self.take_snapshot()
+    }
 
     /// Applies `batch` atomically. It may block.
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError>;

@@ -278,7 +278,8 @@ fn deleted_records_leave_the_disk_once_no_snapshot_needs_them() {
                 .any(|bytes| bytes == [8; 100])
         })
     };
-    let (snapshot, mut batch) = (store.take_snapshot(), WriteBatch::default());
+    let (snapshot, mut batch) =
+        (store.take_shard_snapshot(kuroshio_proto::ShardId(1)), WriteBatch::default());
     batch.delete_range(Table::History, &build_key(1, 7, 2, &[]), &build_key(1, 7, 3, &[]));
     store.write_batch(&batch).unwrap();
     for now_ms in [20_000, 30_000, 30_000 + disk.options.max_garbage_age_ms] {

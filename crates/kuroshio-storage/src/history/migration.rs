@@ -20,10 +20,7 @@ impl SegmentedStore {
             return Ok(());
         }
         for table in [Table::History, Table::Requests] {
-            let mut next_key = self.migrate_step(table, &[])?;
-            if next_key.is_some() {
-                tracing::info!(?table, "moving the history of an earlier version into segments");
-            }
+            let mut next_key = Some(Vec::new());
             while let Some(start) = next_key {
                 next_key = self.migrate_step(table, &start)?;
             }
@@ -62,6 +59,9 @@ impl SegmentedStore {
             .scan_range(table, start, &RESERVED_PREFIX, Direction::Forward, ReadMode::Bulk, &mut visit_record)
             .map_err(ReadError::into_storage_error)?;
 
+        if start.is_empty() && !history_batch.is_empty() {
+            tracing::info!(?table, "moving the history of an earlier version into segments");
+        }
         let (runs, mut base_batch) = self.split_batch(&history_batch)?;
         for span in spans {
             let [first, last] = span.map(|key| key.to_padded_bytes()[..key.size_bytes.into()].to_vec());

@@ -27,6 +27,7 @@ mod tail;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_proto::ShardId;
 use parking_lot::Mutex;
 
 use self::index::Index;
@@ -114,6 +115,13 @@ impl SegmentedStore {
         state.unsealed_bytes >= self.options.get_segment_bytes() || state.has_indexable_segment()
     }
 
+    fn build_snapshot(&self) -> SegmentedSnapshot {
+        // The lock keeps a run from being indexed and removed between the two.
+        let state = self.tail.state.lock();
+        let (base, version) = (self.base.take_snapshot(), state.version.clone());
+        SegmentedSnapshot { base, version, file_system: self.tail.file_system.clone() }
+    }
+
     fn persist_tail(&self) -> Result<(), StorageError> {
         self.tail.seal_runs()?;
         self.index_segments()
@@ -142,14 +150,10 @@ impl SegmentedStore {
             let index = runs.iter().position(|run| run.operations.shard == shard).unwrap_or(runs.len());
             if index == runs.len() {
                 let previous_number = self.tail.state.lock().get_written_number(shard);
-                let records = Vec::with_capacity(std::mem::take(&mut record_count));
-                let (last_number, deletions) = (previous_number, Vec::new());
-                runs.push(Run {
-                    operations: ShardOperations { shard, previous_number, last_number, deletions, records },
-                    values: Vec::with_capacity(std::mem::take(&mut value_bytes)),
-                });
+                runs.push(Run::new(shard, previous_number, record_count, value_bytes));
+                (record_count, value_bytes) = (0, 0);
             }
-            let Run { operations, values } = &mut runs[index];
+            let Run { operations, values, .. } = &mut runs[index];
             operations.last_number += 1;
             let number = operations.last_number;
             if let WriteOperation::Put(key, value) = operation {
@@ -161,7 +165,7 @@ impl SegmentedStore {
                 operations.deletions.push(Deletion { range, number });
             }
         }
-        runs.iter_mut().for_each(|run| run.operations.records.sort_by_key(|record| record.key));
+        runs.iter_mut().for_each(Run::sort_operations);
         Ok((runs, base_batch))
     }
 
@@ -221,11 +225,14 @@ fn parse_operation(
 
 impl StateStore for SegmentedStore {
     fn take_snapshot(&self) -> Arc<dyn StoreSnapshot> {
-        // The lock keeps a run from being indexed and removed between the two.
-        let state = self.tail.state.lock();
-        let (base, version) = (self.base.take_snapshot(), state.version.clone());
-        drop(state);
-        Arc::new(SegmentedSnapshot { base, version, file_system: self.tail.file_system.clone() })
+        Arc::new(self.build_snapshot())
+    }
+
+    fn take_shard_snapshot(&self, ShardId(shard): ShardId) -> Arc<dyn StoreSnapshot> {
+        let mut snapshot = self.build_snapshot();
+        let runs = &mut Arc::make_mut(&mut snapshot.version).runs;
+        *runs = runs.remove_with_key(&shard).into_iter().collect();
+        Arc::new(snapshot)
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {

@@ -87,7 +87,7 @@ pub(super) struct ShardOperations {
 pub(super) struct DeletionMap(BTreeMap<HistoryKey, u64>);
 
 impl DeletionMap {
-    /// `deletions` are in the order of their numbers.
+    /// Overlapping `deletions` are in the order of their numbers.
     pub fn new<'a>(deletions: impl IntoIterator<Item = &'a Deletion>) -> Self {
         let mut map = Self(BTreeMap::new());
         for Deletion { range, number } in deletions {
@@ -106,12 +106,18 @@ impl DeletionMap {
         self.get_number(record.key) > record.number
     }
 
+    /// Iterates over disjoint deletions with the same effect, in key order.
+    pub fn iter_deletions(&self) -> impl Iterator<Item = Deletion> {
+        (self.0.iter().zip(self.0.keys().skip(1)))
+            .map(|((&start, &number), &end)| Deletion { range: start..end, number })
+            .filter(|deletion| deletion.number > 0)
+    }
+
     /// Returns ranges that cover the deleted keys, no two of which share a stream.
     pub fn list_spans(&self) -> Vec<Range<HistoryKey>> {
         let mut spans: Vec<Range<HistoryKey>> = Vec::new();
-        for ((&start, &number), &end) in self.0.iter().zip(self.0.keys().skip(1)) {
+        for Deletion { range: Range { start, end }, .. } in self.iter_deletions() {
             match spans.last_mut() {
-                _ if number == 0 => {}
                 Some(span) if span.end.get_stream() == start.get_stream() => span.end = end,
                 _ => spans.push(start..end),
             }

@@ -166,17 +166,11 @@ impl SegmentedSnapshot {
             let key = ManifestRecord::WrittenNumber.build_key(shard.into());
             let written_number: u64 = decode_record(self.base.get_value(Table::Replica, &key, mode)?)?;
             for run in runs.iter().take_while(|run| run.operations.last_number <= written_number) {
-                deletions.extend(
-                    (run.operations.deletions.iter()).filter(|deletion| {
-                        deletion.range.start < range.end && range.start < deletion.range.end
-                    }),
-                );
-                let records = &run.operations.records[..];
-                let records = &records[records.partition_point(|record| record.key < range.start)..];
+                let (records, run_deletions) = run.find_operations(&range);
+                deletions.extend(run_deletions);
                 if let Some(first) = records.first().filter(|record| record.key < range.end) {
                     queue.push((Reverse(first.key), (true, first.number), cursors.len()));
-                    let record_count = records.partition_point(|record| record.key < range.end);
-                    cursors.push(Cursor::Run(run, &records[..record_count]));
+                    cursors.push(Cursor::Run(run, records));
                 }
             }
         }

@@ -3,6 +3,7 @@
 //! Nothing here calls the base store, so the base store can seal the tail from within a flush.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -10,7 +11,8 @@ use imbl::{OrdMap, Vector};
 use kuroshio_proto::prefetch_memory;
 use parking_lot::{Condvar, Mutex};
 
-use super::operations::{Deletion, Record, ShardOperations};
+use super::key::HistoryKey;
+use super::operations::{Deletion, DeletionMap, Record, ShardOperations};
 use super::segment::{SegmentDirectory, SegmentWriter};
 use crate::{FileSystem, StorageError};
 
@@ -18,13 +20,35 @@ use crate::{FileSystem, StorageError};
 const PREFETCH_DISTANCE: usize = 8;
 
 /// The operations of one write batch on one shard.
-#[derive(Default)]
 pub(super) struct Run {
     pub operations: ShardOperations,
     pub values: Vec<u8>,
+    /// The effect of the deletions, in key order.
+    disjoint_deletions: Vec<Deletion>,
 }
 
 impl Run {
+    pub fn new(shard: u32, previous_number: u64, record_count: usize, value_bytes: usize) -> Self {
+        let (last_number, deletions, records) =
+            (previous_number, Vec::new(), Vec::with_capacity(record_count));
+        let operations = ShardOperations { shard, previous_number, last_number, deletions, records };
+        Self { operations, values: Vec::with_capacity(value_bytes), disjoint_deletions: Vec::new() }
+    }
+
+    /// Prepares the complete run for [`Self::find_operations`].
+    pub fn sort_operations(&mut self) {
+        self.operations.records.sort_by_key(|record| record.key);
+        self.disjoint_deletions = DeletionMap::new(&self.operations.deletions).iter_deletions().collect();
+    }
+
+    /// Returns the records from the start of `range` on, and the deletions that overlap it.
+    pub fn find_operations(&self, range: &Range<HistoryKey>) -> (&[Record], impl Iterator<Item = &Deletion>) {
+        let (records, deletions) = (&self.operations.records, &self.disjoint_deletions);
+        let deletions = &deletions[deletions.partition_point(|deletion| deletion.range.end <= range.start)..];
+        let records = &records[records.partition_point(|record| record.key < range.start)..];
+        (records, deletions.iter().take_while(|deletion| deletion.range.start < range.end))
+    }
+
     pub fn get_value(&self, record: &Record) -> &[u8] {
         &self.values[record.offset as usize..][..record.value_bytes as usize]
     }
@@ -33,7 +57,10 @@ impl Run {
     fn get_memory_bytes(&self) -> usize {
         let ShardOperations { records, deletions, .. } = &self.operations;
         let operation_bytes = records.len() * size_of::<Record>() + deletions.len() * size_of::<Deletion>();
-        size_of::<Self>() + self.values.capacity() + 2 * operation_bytes
+        size_of::<Self>()
+            + self.values.capacity()
+            + size_of_val(&self.disjoint_deletions[..])
+            + 2 * operation_bytes
     }
 }
 
