@@ -29,6 +29,8 @@ pub enum RarePath {
     LogCompacted,
     LogReadForFollower,
     LogPinned,
+    /// The live records of a history segment were copied to a new one.
+    SegmentRewritten,
     AppendReordered,
     SnapshotSent,
     SnapshotInstalled,

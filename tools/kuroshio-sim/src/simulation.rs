@@ -296,7 +296,8 @@ impl Simulation {
             }
         }
         for (shard, node, applied_index) in idle_replicas {
-            let state = self.nodes[&node].disk.store.take_snapshot();
+            let state =
+                self.nodes[&node].process.as_ref().expect("the node has a replica").store.take_snapshot();
             self.environment.auditor.get_shard(shard).check_state(node, applied_index, &*state);
         }
         Ok(())

@@ -4,8 +4,9 @@
 //! It holds no private key. Its `exchanges.json` records requests with the replies that they must still get.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use kuroshio_node::files::{read_json_file, write_json_file};
 use kuroshio_proto::limits::MAX_TTL_MS;
@@ -149,7 +150,8 @@ async fn write_fixture() {
     assert_success(&tar.current_dir(node_directory).output().unwrap());
 }
 
-async fn verify_fixture(archive_path: &Path) {
+/// Kills the node once after each of `kill_messages` in its log, before the start that serves the requests.
+async fn verify_fixture(archive_path: &Path, kill_messages: &[&str]) {
     let (directory, (base_port, _reservation)) = (tempfile::tempdir().unwrap(), reserve_base_port());
     assert_success(
         &Command::new("tar").arg("-xzf").arg(archive_path).current_dir(&directory).output().unwrap(),
@@ -169,6 +171,18 @@ async fn verify_fixture(archive_path: &Path) {
     }
     let mut command = tokio::process::Command::new(PROGRAM);
     command.args(["node", "--config"]).arg(config_path).env("KUROSHIO_LOG", "warn").kill_on_drop(true);
+    for message in kill_messages {
+        let mut command = Command::new(PROGRAM);
+        command
+            .args(["node", "--config"])
+            .arg(directory.path().join("node.toml"))
+            .env("KUROSHIO_LOG", "info");
+        let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(node.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let line = lines.find(|line| line.contains(message) || line.contains("serving clients"));
+        node.kill().and_then(|()| node.wait()).unwrap();
+        assert!(line.is_some_and(|line| line.contains(message)), "the log lacks {message:?}");
+    }
     let (mut node, url) = (command.spawn().unwrap(), format!("http://127.0.0.1:{base_port}"));
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     wait_until("the node is ready", async || {
@@ -198,7 +212,15 @@ async fn every_fixture_opens_with_its_data() {
         entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node-")).collect();
     assert!(!fixtures.is_empty());
     for fixture in fixtures {
-        verify_fixture(&fixture.path()).await;
+        verify_fixture(&fixture.path(), &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn kills_during_the_migration_of_the_history_lose_nothing() {
+    let archive_path = resolve_repository_path(FIXTURE_DIRECTORY).join("node-0.1.0.tar.gz");
+    for message in ["table=History", "table=Requests"] {
+        verify_fixture(&archive_path, &[message, "serving clients"]).await;
     }
 }
 

@@ -30,7 +30,7 @@ pub(super) fn compute_checksum(shard: ShardId, state: &dyn StoreSnapshot) -> u64
         };
         state
             .scan_range(table, &start, &end, Direction::Forward, ReadMode::Blocking, &mut add_item)
-            .expect("the audit reads no store with an injected read error");
+            .unwrap_or_else(|error| panic!("equal state: {error}"));
     }
     checksum
 }

@@ -22,6 +22,10 @@ pub enum IoFault {
     NoSpace,
     /// The power fails after this many modifications of the log's files, possibly during a start.
     PowerLossAfter(u64),
+    /// The same for the history's files.
+    HistoryPowerLossAfter(u64),
+    /// The next operation of this kind on the history's files fails.
+    History(FileOperation),
 }
 
 impl Simulation {
@@ -180,6 +184,11 @@ impl Simulation {
             IoFault::Log(operation) => node.disk.file_system.inject_error(operation),
             IoFault::StoreWrite => node.disk.store.inject_error(StoreOperation::Write, error()),
             IoFault::StoreFlush => node.disk.store.inject_error(StoreOperation::Flush, error()),
+            IoFault::History(operation) => node.disk.history.inject_error(operation),
+            IoFault::HistoryPowerLossAfter(operation_count) => {
+                node.loses_power_on_error = true;
+                node.disk.history.fail_after_operations(operation_count);
+            }
             IoFault::NoSpace => node.disk.file_system.set_capacity_bytes(Some(0)),
             IoFault::PowerLossAfter(operation_count) => {
                 node.loses_power_on_error = true;
@@ -188,11 +197,12 @@ impl Simulation {
         }
     }
 
-    /// Cancels the faults of the log's file system on `node` that have not occurred.
+    /// Cancels the faults of the file systems of `node` that have not occurred.
     pub fn clear_io_faults(&mut self, node: NodeId) {
         let (node, _) = self.get_node(node);
         node.loses_power_on_error = false;
         node.disk.file_system.clear_injected_errors();
+        node.disk.history.clear_injected_errors();
         node.disk.file_system.set_capacity_bytes(None);
     }
 

@@ -239,7 +239,10 @@ impl Simulation {
             }
             FaultKind::PowerLossDuringWrite => {
                 let operation_count = self.get_random().random_range(0..24);
-                self.inject_io_fault(node, IoFault::PowerLossAfter(operation_count));
+                let faults =
+                    [IoFault::PowerLossAfter, IoFault::PowerLossAfter, IoFault::HistoryPowerLossAfter];
+                let fault = self.get_random().choose_value(&faults)(operation_count);
+                self.inject_io_fault(node, fault);
             }
             FaultKind::ClusterPowerLoss => {
                 for node in self.list_nodes() {
@@ -323,7 +326,13 @@ impl Simulation {
                 self.inject_io_fault(node, IoFault::Log(operation));
             }
             FaultKind::StoreError => {
-                let fault = self.get_random().choose_value(&[IoFault::StoreWrite, IoFault::StoreFlush]);
+                let history_fault =
+                    IoFault::History(self.get_random().choose_value(&[Sync, Write, Directory]));
+                let fault = self.get_random().choose_value(&[
+                    IoFault::StoreWrite,
+                    IoFault::StoreFlush,
+                    history_fault,
+                ]);
                 self.inject_io_fault(node, fault);
             }
             FaultKind::DiskAtReserve => {

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_catalog::{ControlStorage, MemoryControlStorage};
+use kuroshio_pipeline::decode_history_time_ms;
 use kuroshio_proto::DiskId;
 use kuroshio_storage::{
-    FileSystemImage, MemoryFileSystem, MemoryStore, MemoryStoreImage, MemoryStoreOptions, ScanLimits,
+    FileSystemImage, HistoryOptions, MemoryFileSystem, MemoryStore, MemoryStoreImage, MemoryStoreOptions,
+    ScanLimits, SegmentedStore, StorageError,
 };
 use rand::Rng;
 
@@ -18,6 +20,7 @@ pub struct DiskImage {
     pub(crate) id: DiskId,
     log: FileSystemImage,
     store: MemoryStoreImage,
+    history: FileSystemImage,
     catalog_frames: Vec<Bytes>,
 }
 
@@ -36,6 +39,8 @@ pub(crate) struct Disk {
     pub id: DiskId,
     pub file_system: MemoryFileSystem,
     pub store: Arc<MemoryStore>,
+    /// The directory of the store's segments.
+    pub history: MemoryFileSystem,
     pub catalog_storage: MemoryControlStorage,
     /// Whether the next start discards the content.
     pub is_marked_corrupt: bool,
@@ -47,6 +52,7 @@ impl Disk {
             id,
             file_system: MemoryFileSystem::new(random.random()),
             store: Arc::default(),
+            history: MemoryFileSystem::new(random.random()),
             catalog_storage: MemoryControlStorage::default(),
             is_marked_corrupt: false,
         }
@@ -57,6 +63,7 @@ impl Disk {
             id: self.id,
             log: self.file_system.take_image(),
             store: self.store.take_image(),
+            history: self.history.take_image(),
             catalog_frames: self.catalog_storage.load_frames().expect("memory storage cannot fail"),
         }
     }
@@ -72,6 +79,7 @@ impl Disk {
         }
         if scope != RollbackScope::Log {
             self.store = Arc::new(MemoryStore::from_image(image.store, MemoryStoreOptions::default()));
+            self.history = MemoryFileSystem::from_image(image.history, random.random());
         }
     }
 
@@ -85,5 +93,16 @@ impl Disk {
             options.scan_limits = ScanLimits { run_row_count: 0, slice_row_count: 1 };
         }
         self.store = Arc::new(MemoryStore::from_image(self.store.take_image(), options));
+    }
+
+    /// Recovers the history, with limits at which a short run seals, rewrites and merges segments.
+    pub fn open_segments(&self, random: &mut Random) -> Result<Arc<SegmentedStore>, StorageError> {
+        let options = HistoryOptions {
+            min_garbage_bytes: 1 << random.random_range(10..20),
+            max_garbage_age_ms: random.random_range(0..10_000),
+            max_small_segment_count: 16,
+            ..HistoryOptions::new(decode_history_time_ms, 1 << random.random_range(13..22))
+        };
+        SegmentedStore::open(self.store.clone(), Arc::new(self.history.clone()), options).map(Arc::new)
     }
 }

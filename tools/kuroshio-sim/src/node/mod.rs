@@ -149,6 +149,7 @@ impl Node {
         self.drop_process(environment);
         self.refused_peers = None;
         self.disk.file_system.simulate_power_loss();
+        self.disk.history.simulate_power_loss();
     }
 
     /// Gives the stopped node an empty data directory.

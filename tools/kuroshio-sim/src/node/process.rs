@@ -18,7 +18,7 @@ use kuroshio_placement::{NodeSample, ShardSample};
 use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Role, Timing};
 use kuroshio_routing::ClusterClient;
-use kuroshio_storage::{MemoryStore, StorageError};
+use kuroshio_storage::{SegmentedStore, StorageError};
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -121,7 +121,7 @@ pub(crate) struct Process {
     move_driver: Arc<MoveDriver>,
     clock: Arc<Mutex<Clock>>,
     disk: DiskId,
-    store: Arc<MemoryStore>,
+    pub store: Arc<SegmentedStore>,
     placement_host: Arc<SimulatedPlacementHost>,
     core: NodeCore,
     cpu: Cpu,
@@ -136,9 +136,10 @@ impl Process {
         clock: Arc<Mutex<Clock>>,
         environment: &mut Environment,
     ) -> Result<Self, StorageError> {
+        let store = disk.open_segments(&mut environment.random)?;
         let config = &environment.config;
         let (log, recovered_shards) =
-            Replica::open_log(Arc::new(disk.file_system.clone()), config.log.clone(), &*disk.store)?;
+            Replica::open_log(Arc::new(disk.file_system.clone()), config.log.clone(), &*store)?;
         let client: Arc<dyn ClusterClient> = environment.handle.connect_node(id.node, clock.clone());
         let catalog_storage = Arc::new(disk.catalog_storage.clone());
         let spec = environment.joined_specs.get(&id.node).unwrap_or(&environment.spec);
@@ -148,12 +149,8 @@ impl Process {
         let core_config =
             build_core_config(config, CoreConfig::new(id.node, disk.id, environment.random.random()));
         let meter = WorkMeter::default();
-        let core = NodeCore::new(
-            core_config,
-            meter.wrap_store(disk.store.clone()),
-            log.get_reader(),
-            budget.clone(),
-        );
+        let core =
+            NodeCore::new(core_config, meter.wrap_store(store.clone()), log.get_reader(), budget.clone());
         let mut process = Self {
             id,
             replicas: BTreeMap::new(),
@@ -166,7 +163,7 @@ impl Process {
             catalog_request_count: 0,
             clock,
             disk: disk.id,
-            store: disk.store.clone(),
+            store,
             placement_host: Arc::new(SimulatedPlacementHost {
                 process: id,
                 handle: environment.handle.clone(),
@@ -345,6 +342,11 @@ impl Process {
                     environment.coverage.record_path(RarePath::LogPinned);
                 }
                 core.release_disk_space(self.budget.is_disk_full(), outputs);
+                self.store.maintain_tail()?;
+                self.store.reclaim_segments(now.monotonic_us / 1000)?;
+                if self.store.get_statistics().rewritten_bytes > 0 {
+                    environment.coverage.record_path(RarePath::SegmentRewritten);
+                }
                 environment.schedule_input(MAINTENANCE_INTERVAL_US, self.id, ProcessInput::RunMaintenance);
             }
             ProcessInput::SampleNode(sender) => self.sample_node(sender, outputs, environment),

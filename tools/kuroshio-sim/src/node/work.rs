@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kuroshio_core::NodeOutput;
 use kuroshio_storage::{
     Direction, LiveScan, ReadError, ReadMode, ScanEnd, ScanVisitor, StateStore, StorageError, StoreSnapshot,
-    Table, WriteBatch,
+    SummaryVisitor, Table, TimeDecoder, WriteBatch,
 };
 
 /// A unit of work.
@@ -103,6 +103,10 @@ impl StateStore for Metered<dyn StateStore> {
         Arc::new(Metered { inner: self.inner.take_snapshot(), meter: self.meter.clone() })
     }
 
+    fn take_shard_snapshot(&self, shard: kuroshio_proto::ShardId) -> Arc<dyn StoreSnapshot> {
+        Arc::new(Metered { inner: self.inner.take_shard_snapshot(shard), meter: self.meter.clone() })
+    }
+
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
         self.meter.record_work(Work::Row, batch.iter_operations().count());
         self.meter.record_work(Work::Byte, batch.get_size_bytes());
@@ -136,6 +140,20 @@ impl StoreSnapshot for Metered<dyn StoreSnapshot> {
         self.inner.scan_range(table, start, end, direction, mode, &mut |key, value| {
             self.meter.record_item(Work::Row, value.len());
             visitor(key, value)
+        })
+    }
+
+    fn scan_summaries(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        mode: ReadMode,
+        decode_time_ms: TimeDecoder,
+        visitor: &mut SummaryVisitor<'_>,
+    ) -> Result<(), ReadError> {
+        self.inner.scan_summaries(start, end, mode, decode_time_ms, &mut |key, summary| {
+            self.meter.record_work(Work::Row, 1);
+            visitor(key, summary)
         })
     }
 

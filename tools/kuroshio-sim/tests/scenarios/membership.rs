@@ -86,11 +86,14 @@ fn old_disk_does_not_lead_a_past_membership_of_which_it_was_the_sole_voter() {
         scenario.change_members(&[A]);
         // The store is flushed with A as the sole voter.
         scenario.simulation.run_for(61 * SECOND);
+        let sole_voter_image = scenario.simulation.take_disk_image(A);
         scenario.change_members(&[A, C, SPARE]);
         scenario.commit_increments(5);
 
         // B has left, and knows only the membership that removed it.
         scenario.simulation.partition_nodes(&[A, B], LinkFault::Drop);
+        // A crash alone may keep later writes of the store.
+        scenario.simulation.roll_back_disk(A, sole_voter_image, RollbackScope::Store);
         scenario.simulation.roll_back_disk(A, old_image, scope);
         scenario.simulation.start_node(A);
         expect_unknown(scenario.call_operation(A, &build_gold_read(Consistency::Strong)));
