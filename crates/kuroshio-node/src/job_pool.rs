@@ -35,7 +35,7 @@ const LOOKUP_COST_US: u32 = 20;
 /// The lookups of one round, which take about 1 ms to start.
 const MAX_ROUND_LOOKUP_COUNT: u32 = 64;
 /// The disk reads that a round may start even if other rounds fill the window.
-const MIN_ROUND_READ_COUNT: usize = 2;
+const MIN_ROUND_READ_COUNT: usize = 8;
 
 struct PoolJob {
     flow: Flow,

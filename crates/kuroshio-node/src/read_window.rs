@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
-const MIN_READ_COUNT: usize = 8;
+/// Below this, rounds are too small to save CPU time.
+const MIN_READ_COUNT: usize = 32;
 const MAX_READ_COUNT: usize = 256;
-/// Syncs are slow if they exceed the baseline by this time and by a `TOLERANCE_DIVISOR`-th of it.
-const TOLERANCE: Duration = Duration::from_micros(500);
+/// Syncs are slow if they exceed the baseline by this time and by a `TOLERANCE_DIVISOR`-th of it. A busy CPU alone adds about 1 ms.
+const TOLERANCE: Duration = Duration::from_micros(1500);
 const TOLERANCE_DIVISOR: u32 = 8;
 
 /// The number and the total duration of the log's syncs so far.
@@ -94,11 +95,11 @@ mod tests {
     #[test]
     fn limit_stays_where_reads_begin_to_delay_syncs() {
         let (min_count, max_count) = measure_limits(&mut ReadWindow::default(), |read_count| {
-            1000 + 100 * read_count.saturating_sub(40)
+            1000 + 100 * read_count.saturating_sub(100)
         });
         assert!(
-            min_count >= 20 && max_count <= 60,
-            "the limit is {min_count}..={max_count}, expected about 40"
+            min_count >= 50 && max_count <= 150,
+            "the limit is {min_count}..={max_count}, expected about 100"
         );
     }
 
