@@ -114,3 +114,22 @@ fn directory_cannot_be_opened_twice() {
     let error = OsFileSystem::open(directory.path()).unwrap_err();
     assert!(error.to_string().contains("locked by another process"), "unexpected error {error}");
 }
+
+#[test]
+fn default_log_reuses_every_segment_of_a_truncation_at_its_target_size() {
+    let (file_system, defaults) = (MemoryFileSystem::new(0), LogOptions::default());
+    let target_size_bytes = defaults.target_size_bytes / defaults.segment_bytes * OPTIONS.segment_bytes;
+    let options = LogOptions { segment_bytes: OPTIONS.segment_bytes, target_size_bytes, ..defaults };
+    let (mut log, mut index) = (Log::open(Arc::new(file_system.clone()), options).unwrap().0, 0);
+    // The log continues to grow during the flush that permits the truncation.
+    while log.get_size_bytes() < target_size_bytes * 9 / 8 {
+        index += 1;
+        log.append_records(&[create_entry(BUSY_SHARD, index)]).unwrap();
+        log.sync_records().unwrap();
+    }
+    let file_count = file_system.list_files().unwrap().len();
+    log.append_records(&[LogRecord::Compact { shard: BUSY_SHARD, index }]).unwrap();
+    log.sync_records().unwrap();
+    assert!(log.get_size_bytes() < 2 * OPTIONS.segment_bytes);
+    assert_eq!(file_system.list_files().unwrap().len(), file_count);
+}

@@ -47,7 +47,8 @@ const MAX_IDLE_BUFFER_BYTES: usize = 4 << 20;
 pub struct LogOptions {
     /// The size at which a segment is full. A segment grows beyond it until the next one is prepared.
     pub segment_bytes: u64,
-    /// The number of obsolete segments that are kept for reuse.
+    /// The number of obsolete segments that are kept for reuse. A truncation frees a little more than
+    /// `target_size_bytes`, and each segment that it removes must be filled with zeros again.
     pub max_spare_segment_count: u64,
     /// The size above which [`Log::get_pinning_shards`] reports the shards with the oldest entries.
     pub target_size_bytes: u64,
@@ -55,7 +56,7 @@ pub struct LogOptions {
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self { segment_bytes: 8 << 20, max_spare_segment_count: 16, target_size_bytes: 256 << 20 }
+        Self { segment_bytes: 8 << 20, max_spare_segment_count: 40, target_size_bytes: 256 << 20 }
     }
 }
 
