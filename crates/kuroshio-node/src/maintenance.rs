@@ -58,8 +58,7 @@ impl Node {
         loop {
             tokio::time::sleep(RECLAMATION_INTERVAL).await;
             let store = self.store.rocksdb.clone();
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || store.reclaim_deleted_ranges()).await
-            {
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || store.reclaim_garbage()).await {
                 self.stop_on_storage_error(&error);
             }
         }

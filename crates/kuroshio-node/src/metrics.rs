@@ -223,6 +223,8 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "store_memory_bytes" "Memory of the block cache and memtables" = store.memory_bytes;
         add_gauge "store_pending_compaction_bytes" "Bytes that compaction has yet to rewrite" = store.pending_compaction_bytes;
         add_gauge "store_is_write_stalled" "Whether writes wait for compaction" = u8::from(store.is_write_stalled);
+        add_counter "store_passed_tombstones" "Deleted rows that scans have passed" = store.passed_tombstone_count;
+        add_counter "store_reclamations" "Compactions that deleted data has caused" = store.reclamation_count;
         add_counter "store_write_seconds" "The total duration of writes" = store.write_time.as_secs_f64();
     });
     let table_labels = Table::ALL.map(|table| vec![("table", format!("{table:?}").to_lowercase())]);

@@ -52,7 +52,7 @@ pub(crate) fn run_lookup<T>(step: LookupStep, lookup: impl FnOnce() -> T) -> Opt
         LookupStep::Resume => ReadState::WaitOnce,
     });
     HAS_OPENED_FILE.set(false);
-    // Each thread starts with RocksDB's performance counters on, and nothing reads them.
+    // Each thread starts with RocksDB's performance counters on, and only scans read them.
     set_perf_stats(PerfStatsLevel::Disable);
     let result = lookup();
     (READ_STATE.replace(ReadState::Wait) != ReadState::Started).then_some(result)

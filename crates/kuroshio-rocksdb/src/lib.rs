@@ -8,6 +8,7 @@ mod error;
 mod file_format;
 mod file_reads;
 mod flush_listener;
+mod garbage;
 mod options;
 mod reclamation;
 mod snapshot;

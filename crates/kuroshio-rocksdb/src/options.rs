@@ -24,10 +24,7 @@ const PAGE_BLOCK_BYTES: usize = 4096 - 8;
 const MAX_OPEN_FILES: i32 = 512;
 /// Larger memtables make each insertion slower, and each flush longer.
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
-const LEVEL_ZERO_FILE_COUNT: i32 = 10;
-/// A file with this many tombstones among twice as many consecutive keys is compacted at once. The gap index lets scans skip
-/// a queue's tombstones, so this only bounds the first scan that passes them.
-const DENSE_TOMBSTONE_COUNT: usize = 1 << 17;
+const LEVEL_ZERO_FILE_COUNT: i32 = 16;
 /// A flush or compaction thread gets a third of the CPU share of a foreground thread. RocksDB's own setting, 19,
 /// gets 1.5%, which starves compaction on a saturated machine until writes stall.
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
@@ -164,11 +161,6 @@ impl RocksOptions {
         }
         match table {
             Table::Replica | Table::Metadata | Table::Data => {
-                options.add_compact_on_deletion_collector_factory(
-                    2 * DENSE_TOMBSTONE_COUNT,
-                    DENSE_TOMBSTONE_COUNT,
-                    0.0,
-                );
                 // Each compaction of level 0 rewrites the whole base level, because flushes span all keys.
                 options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_FILE_COUNT);
             }

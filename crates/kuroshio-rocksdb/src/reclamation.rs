@@ -1,42 +1,99 @@
-//! Returns the space of deleted ranges to the file system.
+//! Compacts the ranges whose obsolete data wastes more than their compaction costs (`journal/compaction.md`).
 //!
-//! RocksDB compacts only as new writes arrive, so a deleted database or replica would stay on an idle disk for
-//! ever. Once the deleted ranges of a table make up a tenth of it, their span is compacted. That rewrites at most
-//! ten bytes for each one that it frees.
+//! RocksDB compacts only as new writes arrive. Until then deleted data stays on the disk, and scans pass its tombstones.
+
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use kuroshio_storage::{StorageError, Table};
-use rocksdb::{BottommostLevelCompaction, CompactOptions, Range};
+use parking_lot::Mutex;
+use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range};
 
 use crate::RocksStore;
+use crate::error::convert_error;
+use crate::garbage::{GarbageList, GarbageRange, get_file_bounds, select_compaction};
+use crate::options::get_family_name;
 use crate::store::get_family;
 
-const MIN_RECLAIMED_BYTES: u64 = 1 << 20;
-const MAX_REWRITE_RATIO: u64 = 10;
+/// The bytes that are rewritten, at most, to free one byte of a deleted range.
+const DELETED_RANGE_REWRITE_RATIO: u64 = 10;
+/// The same for a deleted row, which is taken to have the mean size. New writes usually compact those anyway.
+const DELETED_ROW_REWRITE_RATIO: u64 = 3;
+/// The least benefit of removing a tombstone from a file. It bounds the first scan of a queue after a failover or restart.
+const STORED_TOMBSTONE_BYTES: u64 = 512;
+/// A compaction rewrites this many bytes in the time in which a scan passes a tombstone and the row that it hides.
+const PASSED_TOMBSTONE_BYTES: u64 = 32;
+/// Only the scan that completes a multiple of this many tombstones records its range.
+const SAMPLE_TOMBSTONE_COUNT: u64 = 16_384;
+/// The mean number of rounds for which a scan counts. RocksDB's own compactions remove its tombstones unnoticed.
+const SCAN_ROUND_COUNT: u64 = 16;
+/// RocksDB rewrites the files of its last level by itself, once no snapshot needs their tombstones.
+const LAST_LEVEL: i32 = 6;
 
-/// The obsolete data in the files of one table.
 #[derive(Default)]
-pub(crate) struct TableGarbage {
-    /// The smallest range that covers it.
-    span: Option<(Vec<u8>, Vec<u8>)>,
-    deleted_bytes: u64,
-    /// Whether the previous call of `reclaim_deleted_ranges` found it large enough.
+struct TableGarbage {
+    deleted_ranges: GarbageList,
+    scanned_ranges: GarbageList,
+    /// Whether the previous round found a compaction, and deferred it.
     is_due: bool,
 }
 
 impl TableGarbage {
-    fn extend_span(&mut self, start: &[u8], end: &[u8]) {
-        let (old_start, old_end) = self.span.as_ref().map_or((start, end), |(start, end)| (start, end));
-        self.span = Some((start.min(old_start).into(), end.max(old_end).into()));
-    }
-
-    /// Ends an interval after which the table has `file_bytes`, and returns the span if it should be compacted now.
-    fn take_due_span(&mut self, file_bytes: u64) -> Option<(Vec<u8>, Vec<u8>)> {
-        let is_due = self.deleted_bytes >= MIN_RECLAIMED_BYTES.max(file_bytes / MAX_REWRITE_RATIO);
-        if !std::mem::replace(&mut self.is_due, is_due) {
+    /// Ends a round, and returns the span to compact now. `files` are those of the table, ordered by level.
+    fn take_due_span(&mut self, table: Table, files: &[&LiveFile]) -> Option<GarbageRange> {
+        let mut ranges = [&self.deleted_ranges.0[..], &self.scanned_ranges.0[..]].concat();
+        if table == Table::Data {
+            ranges.extend(iter_stored_tombstones(files));
+        }
+        self.scanned_ranges.0.retain_mut(|range| {
+            range.benefit_bytes -= range.benefit_bytes.div_ceil(SCAN_ROUND_COUNT);
+            range.benefit_bytes > 0
+        });
+        let was_due = std::mem::take(&mut self.is_due);
+        let span = select_compaction(files, ranges)?;
+        if !was_due {
+            self.is_due = true;
             return None;
         }
-        (self.deleted_bytes, self.is_due) = (0, false);
-        self.span.take()
+        self.deleted_ranges.remove_covered_ranges(&span);
+        Some(span)
+    }
+}
+
+fn iter_stored_tombstones(files: &[&LiveFile]) -> impl Iterator<Item = GarbageRange> {
+    let size_bytes: u64 = files.iter().map(|file| file.size as u64).sum();
+    let row_count: u64 = files.iter().map(|file| file.num_entries.saturating_sub(file.num_deletions)).sum();
+    let mean_row_bytes = size_bytes.checked_div(row_count).unwrap_or(0);
+    let tombstone_bytes = STORED_TOMBSTONE_BYTES.max(DELETED_ROW_REWRITE_RATIO * mean_row_bytes);
+    files.iter().filter(|file| file.num_deletions > 0 && file.level < LAST_LEVEL).map(move |file| {
+        let (start, end) = get_file_bounds(file);
+        GarbageRange {
+            start: start.into(),
+            end: end.into(),
+            benefit_bytes: file.num_deletions * tombstone_bytes,
+        }
+    })
+}
+
+/// What the writes and scans of a store have reported.
+#[derive(Default)]
+pub(crate) struct Reclamation {
+    tables: Mutex<[TableGarbage; Table::ALL.len()]>,
+    pub passed_tombstone_count: AtomicU64,
+    pub compaction_count: AtomicU64,
+}
+
+impl Reclamation {
+    /// Records that a scan of `Table::Data` passed `tombstone_count` tombstones from `start` through `end`. It never blocks.
+    pub fn record_scan(&self, start: &[u8], end: &[u8], tombstone_count: u64) {
+        let previous_count = self.passed_tombstone_count.fetch_add(tombstone_count, Ordering::Relaxed);
+        let sample_count =
+            (previous_count % SAMPLE_TOMBSTONE_COUNT + tombstone_count) / SAMPLE_TOMBSTONE_COUNT;
+        if sample_count > 0
+            && let Some(mut tables) = self.tables.try_lock()
+        {
+            let benefit_bytes = sample_count * SAMPLE_TOMBSTONE_COUNT * PASSED_TOMBSTONE_BYTES;
+            tables[Table::Data as usize].scanned_ranges.add_range(start, end, benefit_bytes);
+        }
     }
 }
 
@@ -52,30 +109,34 @@ impl RocksStore {
     }
 
     pub(crate) fn record_deleted_range(&self, table: Table, start: &[u8], end: &[u8]) {
-        let deleted_bytes = self.estimate_table_bytes(table, start, end);
-        if deleted_bytes > 0 {
-            let garbage = &mut self.garbage.lock()[table as usize];
-            garbage.extend_span(start, end);
-            garbage.deleted_bytes += deleted_bytes;
+        let benefit_bytes = self.estimate_table_bytes(table, start, end) * DELETED_RANGE_REWRITE_RATIO;
+        if benefit_bytes > 0 {
+            self.reclamation.tables.lock()[table as usize].deleted_ranges.add_range(
+                start,
+                end,
+                benefit_bytes,
+            );
         }
     }
 
-    /// Compacts the deleted ranges that were already worth it at the previous call. Call it every few
-    /// seconds: the delay lets the snapshots end that still see them. It blocks.
-    pub fn reclaim_deleted_ranges(&self) -> Result<(), StorageError> {
-        let file_bytes = self.get_statistics()?.table_file_bytes;
+    /// Performs one round, which compacts at most one span per table, and only if one was already due at the previous
+    /// round. Call it every few seconds: the delay lets the snapshots end that still see the deleted data. It blocks.
+    pub fn reclaim_garbage(&self) -> Result<(), StorageError> {
+        let mut all_files = self.database.live_files().map_err(convert_error)?;
+        all_files.sort_by_key(|file| file.level);
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         for table in Table::ALL {
-            let span = self.garbage.lock()[table as usize].take_due_span(file_bytes[table as usize]);
-            if let Some((start, end)) = span {
-                self.database.compact_range_cf_opt(
-                    get_family(&self.database, table),
-                    Some(start),
-                    Some(end),
-                    &options,
-                );
+            let files: Vec<_> =
+                all_files.iter().filter(|file| file.column_family_name == get_family_name(table)).collect();
+            let span = self.reclamation.tables.lock()[table as usize].take_due_span(table, &files);
+            if let Some(span) = span {
+                let family = get_family(&self.database, table);
+                self.database.compact_range_cf_opt(family, Some(&span.start), Some(&span.end), &options);
+                // Scans passed the tombstones until the compaction ended.
+                self.reclamation.tables.lock()[table as usize].scanned_ranges.remove_covered_ranges(&span);
+                self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
             }
         }
         Ok(())

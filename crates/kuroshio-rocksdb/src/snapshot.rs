@@ -7,22 +7,35 @@ use kuroshio_storage::{
     Direction, GapIndex, LiveScan, LiveScanner, LookupStep, ReadError, ReadMode, ScanEnd, ScanLimits,
     ScanVisitor, StoreSnapshot, Table,
 };
+use rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
 use rocksdb::{DB, ReadOptions, ReadTier, Snapshot};
 use self_cell::self_cell;
 
 use crate::error::convert_read_error;
 use crate::file_reads::run_lookup;
+use crate::reclamation::Reclamation;
 use crate::store::get_family;
 
 /// The number of tombstones and obsolete versions that one step of a `CachedOnly` scan may skip. It bounds
 /// the time for which the scan occupies an event loop.
 const MAX_CACHED_SKIP_COUNT: u64 = 4096;
 
+/// Returns the number of tombstones that the iterators of this thread pass during `move_iterator`.
+fn count_passed_tombstones(move_iterator: impl FnOnce()) -> u64 {
+    let context = PerfContext::default();
+    let previous_count = context.metric(PerfMetric::InternalDeleteSkippedCount);
+    set_perf_stats(PerfStatsLevel::EnableCount);
+    move_iterator();
+    set_perf_stats(PerfStatsLevel::Disable);
+    context.metric(PerfMetric::InternalDeleteSkippedCount) - previous_count
+}
+
 struct SnapshotState<'a> {
     /// The options of point reads, by `ReadMode`. They refer to `snapshot`, so they are dropped first.
     point_options: [OnceLock<ReadOptions>; 3],
     snapshot: Snapshot<'a>,
     gaps: Arc<GapIndex>,
+    reclamation: Arc<Reclamation>,
 }
 
 impl SnapshotState<'_> {
@@ -48,11 +61,16 @@ self_cell!(
 );
 
 impl RocksSnapshot {
-    pub(crate) fn from_database(database: Arc<DB>, gaps: Arc<GapIndex>) -> Self {
+    pub(crate) fn from_database(
+        database: Arc<DB>,
+        gaps: Arc<GapIndex>,
+        reclamation: Arc<Reclamation>,
+    ) -> Self {
         Self::new(database, |database| SnapshotState {
             point_options: Default::default(),
             snapshot: database.snapshot(),
             gaps,
+            reclamation,
         })
     }
 
@@ -72,20 +90,31 @@ impl RocksSnapshot {
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
         let mut iterator = database.raw_iterator_cf_opt(get_family(database, table), options);
-        match direction {
-            Direction::Forward => iterator.seek(start),
-            Direction::Reverse => iterator.seek_to_last(),
-        }
-        while let Some((key, value)) = iterator.item() {
-            if visitor(key, value).is_break() {
-                return Ok(());
-            }
+        let tombstone_count = count_passed_tombstones(|| {
             match direction {
-                Direction::Forward => iterator.next(),
-                Direction::Reverse => iterator.prev(),
+                Direction::Forward => iterator.seek(start),
+                Direction::Reverse => iterator.seek_to_last(),
             }
+            while let Some((key, value)) = iterator.item() {
+                if visitor(key, value).is_break() {
+                    break;
+                }
+                match direction {
+                    Direction::Forward => iterator.next(),
+                    Direction::Reverse => iterator.prev(),
+                }
+            }
+        });
+        let result = iterator.status().map_err(convert_read_error);
+        if table == Table::Data && tombstone_count > 0 {
+            let (first_key, bound) =
+                if direction == Direction::Forward { (start, end) } else { (end, start) };
+            // A failed iterator does not report its position.
+            let last_key = iterator.key().unwrap_or(if result.is_ok() { bound } else { first_key });
+            let reclamation = &self.borrow_dependent().reclamation;
+            reclamation.record_scan(first_key.min(last_key), first_key.max(last_key), tombstone_count);
         }
-        iterator.status().map_err(convert_read_error)
+        result
     }
 }
 

@@ -1,5 +1,6 @@
 //! The sizes, memory use and stalls of the store, for metrics.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kuroshio_storage::{StorageError, Table};
@@ -28,6 +29,10 @@ pub struct RocksStatistics {
     pub write_time: Duration,
     /// The calls of `flush_writes` that performed a flush.
     pub flush_count: u64,
+    /// The tombstones that scans of rows have passed.
+    pub passed_tombstone_count: u64,
+    /// The compactions that [`RocksStore::reclaim_garbage`] has completed.
+    pub reclamation_count: u64,
 }
 
 /// RocksDB's default bound on the input of one leveled compaction.
@@ -64,6 +69,8 @@ impl RocksStore {
                 write_count: progress.write_count,
                 write_time: progress.write_time,
                 flush_count: progress.flush_count,
+                passed_tombstone_count: self.reclamation.passed_tombstone_count.load(Ordering::Relaxed),
+                reclamation_count: self.reclamation.compaction_count.load(Ordering::Relaxed),
                 ..RocksStatistics::default()
             }
         };

@@ -17,7 +17,7 @@ use crate::error::convert_error;
 use crate::file_format::check_directory;
 use crate::flush_listener::FlushListener;
 use crate::options::get_family_name;
-use crate::reclamation::TableGarbage;
+use crate::reclamation::Reclamation;
 use crate::snapshot::RocksSnapshot;
 
 /// The key, in the default column family, of the version of the layout of all tables.
@@ -45,7 +45,7 @@ pub struct RocksStore {
     /// Its versions are RocksDB's sequence numbers.
     gaps: Arc<GapIndex>,
     pub(crate) progress: Mutex<Progress>,
-    pub(crate) garbage: Mutex<[TableGarbage; Table::ALL.len()]>,
+    pub(crate) reclamation: Arc<Reclamation>,
     /// The `write_count` at the start of the last flush. The lock is held during a flush, so that all
     /// callers that arrive meanwhile share the next one.
     flushed_write_count: Mutex<u64>,
@@ -71,7 +71,7 @@ impl RocksStore {
             database: Arc::new(database),
             gaps: Arc::default(),
             progress: Mutex::default(),
-            garbage: Mutex::default(),
+            reclamation: Arc::default(),
             flushed_write_count: Mutex::new(0),
             flush_listener,
         };
@@ -114,8 +114,13 @@ impl BaseStore for RocksStore {
 
 impl StateStore for RocksStore {
     fn take_snapshot(&self) -> Arc<dyn StoreSnapshot> {
-        let create_snapshot =
-            || Arc::new(RocksSnapshot::from_database(self.database.clone(), self.gaps.clone()));
+        let create_snapshot = || {
+            Arc::new(RocksSnapshot::from_database(
+                self.database.clone(),
+                self.gaps.clone(),
+                self.reclamation.clone(),
+            ))
+        };
         self.progress.lock().snapshot.get_or_insert_with(create_snapshot).clone()
     }
 
