@@ -165,7 +165,8 @@ change was not measured by itself.
 
 These runs preceded the credits that follow the queue delay. The [final runs](../docs/performance.md#small-machines) have them, and at 250,000/s their
 remote p99 is 2.6 to 4 times the local one, against 1.3 times here. Two of the three also had a VM that lost half of its time. We suspect that
-a remote flow's window drains the client's backlog too slowly, and did not isolate it.
+a remote flow's window drains the client's backlog too slowly, and did not isolate it. That window now starts later, which
+VM-81 has not measured.
 
 ## What remains
 
