@@ -132,7 +132,13 @@ pub(super) fn scan_extents_of_ranges(
                 (ranges, passed_count) = (&ranges[1..], 0);
             }
             match ranges.first() {
-                Some(range) if range.start < key.get_window_end() => visitor(extent)?,
+                // The window of a small database holds its whole feed, of which a trim covers only the start.
+                Some(range) if range.start < key.get_window_end() => {
+                    let next_range = ranges.iter().find(|range| key < range.end);
+                    if next_range.is_some_and(|range| range.start < key.get_window_end()) {
+                        visitor(extent)?;
+                    }
+                }
                 Some(_) if passed_count < SEEK_EXTENT_COUNT => passed_count += 1,
                 _ => return Ok(ControlFlow::Break(())),
             }

@@ -85,7 +85,7 @@ impl IndexUpdate<'_> {
                 }
                 is_overwrite
             });
-            records.retain(|record| !deletion_map.is_deleted(record));
+            deletion_map.remove_deleted_records(&mut records);
             self.insert_records(Location { origin: segment, segment }, &records)?;
             ManifestRecord::IndexedNumber.put_record(shard.into(), &last_number, &mut self.batch);
         }
@@ -110,8 +110,8 @@ impl IndexUpdate<'_> {
     fn remove_records(&mut self, deletions: &DeletionMap) -> Result<(), StorageError> {
         scan_extents_of_ranges(&*self.store.base.take_snapshot(), &deletions.list_spans(), |extent| {
             let records = extent.decode_records()?;
-            let retained: Vec<_> =
-                records.iter().filter(|record| !deletions.is_deleted(record)).copied().collect();
+            let mut retained = records.clone();
+            deletions.remove_deleted_records(&mut retained);
             if retained.len() < records.len() {
                 self.replace_extent((extent.location, &records), (extent.location.segment, &retained))?;
             }

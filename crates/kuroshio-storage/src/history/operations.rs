@@ -113,6 +113,18 @@ impl DeletionMap {
             .filter(|deletion| deletion.number > 0)
     }
 
+    /// Removes the deleted ones from `records`, whose keys ascend. It searches only where they cross a bound of the map.
+    pub fn remove_deleted_records(&self, records: &mut Vec<Record>) {
+        let (mut number, mut next_bound) = (0, Some(HistoryKey::default()));
+        records.retain(|record| {
+            if next_bound.is_some_and(|bound| bound <= record.key) {
+                number = self.get_number(record.key);
+                next_bound = self.0.range(record.key.get_successor()..).next().map(|(bound, _)| *bound);
+            }
+            number <= record.number
+        });
+    }
+
     /// Returns ranges that cover the deleted keys, no two of which share a stream.
     pub fn list_spans(&self) -> Vec<Range<HistoryKey>> {
         let mut spans: Vec<Range<HistoryKey>> = Vec::new();
