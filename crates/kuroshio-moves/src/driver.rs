@@ -13,6 +13,7 @@ use kuroshio_proto::{
     MoveAssignment, MoveStatus, MoveStep, RequestError, Residence, Route, ShardId, Unknown, UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
+use kuroshio_scheduler::BulkRate;
 use parking_lot::Mutex;
 
 use crate::transfer::Transfer;
@@ -24,7 +25,7 @@ const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The limits of the moves whose source a node leads.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MoveConfig {
-    /// The total rate at which they copy their snapshots.
+    /// The most that their snapshots together take of the node's bulk rate.
     pub max_snapshot_bytes_per_s: u64,
     /// The number of them that transfer data at the same time.
     pub max_transfer_count: usize,
@@ -39,7 +40,7 @@ pub struct MoveConfig {
 impl Default for MoveConfig {
     fn default() -> Self {
         Self {
-            max_snapshot_bytes_per_s: 24 << 20,
+            max_snapshot_bytes_per_s: u64::MAX,
             max_transfer_count: 8,
             chunk_bytes: 512 << 10,
             stall_timeout: Duration::from_secs(60),
@@ -53,7 +54,8 @@ pub struct MoveDriver {
     pub(crate) client: CatalogClient,
     pub(crate) config: MoveConfig,
     catalog: Option<Arc<Catalog>>,
-    /// The time up to which the snapshot rate is used.
+    bulk_rate: Arc<BulkRate>,
+    /// The time up to which `max_snapshot_bytes_per_s` is used.
     reserved_until_us: AtomicU64,
     transfer_count: AtomicUsize,
     pub(crate) metrics: Mutex<MoveMetrics>,
@@ -83,12 +85,18 @@ impl Drop for TransferSlot<'_> {
 
 impl MoveDriver {
     /// Creates the driver of a node. It publishes the result of each move in `catalog`, if there is one.
-    pub fn new(cluster: Arc<dyn ClusterClient>, catalog: Option<Arc<Catalog>>, config: MoveConfig) -> Self {
+    pub fn new(
+        cluster: Arc<dyn ClusterClient>,
+        catalog: Option<Arc<Catalog>>,
+        bulk_rate: Arc<BulkRate>,
+        config: MoveConfig,
+    ) -> Self {
         let (reserved_until_us, transfer_count, metrics) = Default::default();
         Self {
             client: CatalogClient::new(cluster),
             config,
             catalog,
+            bulk_rate,
             reserved_until_us,
             transfer_count,
             metrics,
@@ -175,7 +183,8 @@ impl MoveDriver {
         let now_us = self.read_time_us();
         let duration_us = size_bytes as u64 * 1_000_000 / self.config.max_snapshot_bytes_per_s.max(1);
         self.reserved_until_us.fetch_max(now_us, Ordering::Relaxed);
-        Duration::from_micros(self.reserved_until_us.fetch_add(duration_us, Ordering::Relaxed) - now_us)
+        let delay_us = self.reserved_until_us.fetch_add(duration_us, Ordering::Relaxed) - now_us;
+        Duration::from_micros(delay_us.max(self.bulk_rate.reserve_bytes(now_us, size_bytes as u64)))
     }
 
     fn should_abort(&self, status: &MoveStatus, progress_us: u64) -> bool {

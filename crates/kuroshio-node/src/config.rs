@@ -123,7 +123,7 @@ pub struct TuningConfig {
     /// Gives a removed setting an error that explains it.
     #[serde(deserialize_with = "refuse_sync_setting", skip_serializing)]
     pub max_concurrent_syncs: (),
-    /// The total rate at which this node copies the snapshots of moving databases.
+    /// An upper limit of the total rate at which this node copies the snapshots of moving databases.
     pub move_mib_per_s: Option<std::num::NonZeroU16>,
 }
 

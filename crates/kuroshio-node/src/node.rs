@@ -160,7 +160,9 @@ impl Node {
         if let Some(rate) = node.config.tuning.move_mib_per_s {
             move_config.max_snapshot_bytes_per_s = u64::from(rate.get()) << 20;
         }
-        node.move_driver.get_or_init(|| MoveDriver::new(node.clone(), catalog, move_config));
+        node.move_driver.get_or_init(|| {
+            MoveDriver::new(node.clone(), catalog, node.budget.get_bulk_rate().clone(), move_config)
+        });
         Ok((node, recovered_shards))
     }
 
@@ -215,7 +217,8 @@ fn build_core_config(id: NodeId, disk: DiskId, config: &NodeConfig, memory: &Mem
         replica_memory_bytes: Some(memory.replica_bytes),
         adjust_replica_config: Box::new(move |config| {
             config.pipeline.speculation = tuning.speculation.unwrap_or(config.pipeline.speculation);
-            config.snapshot_bytes_per_s = u64::from(snapshot_mib_per_s) << 20;
+            config.max_snapshot_bytes_per_s =
+                snapshot_mib_per_s.map_or(config.max_snapshot_bytes_per_s, |rate| u64::from(rate) << 20);
             config.pipeline.max_database_job_count = tuning
                 .max_database_job_count
                 .map_or(config.pipeline.max_database_job_count, NonZeroUsize::get);

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use kuroshio_budget::{ByteBudget, compute_free_bytes};
 use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, NodeId, Operation};
+use kuroshio_scheduler::BulkRate;
 
 use crate::ResultLimit;
 
@@ -19,7 +20,7 @@ const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 320;
 const OPERATION_OVERHEAD_BYTES: usize = 128;
 
-/// The memory that the pipelines of one node share.
+/// The memory and the bulk rate that the shards of one node share.
 #[derive(Debug)]
 pub struct NodeBudget {
     max_in_flight_bytes: usize,
@@ -29,6 +30,7 @@ pub struct NodeBudget {
     pipeline_count: AtomicUsize,
     is_disk_full: AtomicBool,
     results: Arc<ByteBudget>,
+    bulk_rate: Arc<BulkRate>,
 }
 
 impl NodeBudget {
@@ -46,6 +48,7 @@ impl NodeBudget {
             cache_bytes: AtomicUsize::new(0),
             pipeline_count: AtomicUsize::new(0),
             is_disk_full: AtomicBool::new(false),
+            bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
         })
     }
@@ -53,6 +56,11 @@ impl NodeBudget {
     /// Returns the budget of the read results that the node is collecting or has not sent yet.
     pub fn get_result_budget(&self) -> &Arc<ByteBudget> {
         &self.results
+    }
+
+    /// Returns the rate of the node's snapshots and moves.
+    pub fn get_bulk_rate(&self) -> &Arc<BulkRate> {
+        &self.bulk_rate
     }
 
     /// Returns the limit for the result of a read by `requester`.

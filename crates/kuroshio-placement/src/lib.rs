@@ -41,8 +41,8 @@ pub struct PlacementConfig {
     pub hot_requests_per_s: u32,
     /// The size at which a database is large.
     pub large_database_mib: u32,
-    /// The rate at which a leader sends snapshots.
-    pub snapshot_mib_per_s: u32,
+    /// An upper limit of the rate at which one replica catches up. Without one, only the commit latency limits it.
+    pub snapshot_mib_per_s: Option<u32>,
 }
 
 impl Default for PlacementConfig {
@@ -54,7 +54,7 @@ impl Default for PlacementConfig {
             balance_delay_ms: 60_000,
             hot_requests_per_s: 20_000,
             large_database_mib: 4_096,
-            snapshot_mib_per_s: 16,
+            snapshot_mib_per_s: None,
         }
     }
 }
@@ -66,7 +66,7 @@ impl PlacementConfig {
             ("interval_ms", self.interval_ms, 100),
             ("hot_requests_per_s", self.hot_requests_per_s, 1),
             ("large_database_mib", self.large_database_mib, 1),
-            ("snapshot_mib_per_s", self.snapshot_mib_per_s, 1),
+            ("snapshot_mib_per_s", self.snapshot_mib_per_s.unwrap_or(1), 1),
         ] {
             if value < minimum {
                 return Err(InvalidRequest::new(format!("{field} is {value}, expected at least {minimum}")));

@@ -8,6 +8,8 @@ use kuroshio_proto::{DiskId, NodeId, ShardId};
 /// The intervals and timeouts of the replication protocol. They affect availability, never safety.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timing {
+    /// The longest configured round trip between two replicas.
+    pub round_trip_us: u64,
     /// The interval between the leader's heartbeats.
     pub heartbeat_interval_us: u64,
     /// The time that a shard with nothing to do adds to that interval. It adds 1.5 times as much to the election timeout.
@@ -38,6 +40,7 @@ impl Timing {
     pub fn for_round_trip(max_round_trip: Duration) -> Self {
         let round_trip_us = max_round_trip.as_micros() as u64;
         Self {
+            round_trip_us,
             heartbeat_interval_us: 75_000 + round_trip_us / 4,
             quiescent_interval_us: 2_000_000,
             election_timeout_us: 300_000 + 2 * round_trip_us,
@@ -95,8 +98,8 @@ pub struct ReplicaConfig {
     pub max_inflight_bytes: u64,
     /// The size of one message of a snapshot, or of old entries.
     pub snapshot_chunk_bytes: usize,
-    /// The rate of snapshots and old entries to all followers together, in addition to twice the growth of the log.
-    pub snapshot_bytes_per_s: u64,
+    /// The most that snapshots and old entries take of the node's bulk rate. Twice the growth of the log is added.
+    pub max_snapshot_bytes_per_s: u64,
 }
 
 impl ReplicaConfig {
@@ -121,7 +124,7 @@ impl ReplicaConfig {
             max_request_queue_bytes: 64 << 20,
             max_inflight_bytes: 16 << 20,
             snapshot_chunk_bytes: 256 << 10,
-            snapshot_bytes_per_s: 64 << 20,
+            max_snapshot_bytes_per_s: u64::MAX,
         }
     }
 }

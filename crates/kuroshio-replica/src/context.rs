@@ -7,7 +7,6 @@ use kuroshio_proto::{NodeId, Now};
 use kuroshio_storage::LogRecord;
 use raft::{Progress, Raft, StateRole};
 
-use crate::bulk_sender::BulkSender;
 use crate::clock::Clock;
 use crate::entry_log::{Entry, EntryLog, EntryPosition};
 use crate::failure_detector::FailureDetector;
@@ -15,7 +14,9 @@ use crate::membership::{Membership, MembershipHistory, ReplicaId};
 use crate::message::Body;
 use crate::outage::Outages;
 use crate::outbox::Outbox;
+use crate::snapshot_source::OutgoingSnapshots;
 use crate::store::Store;
+use crate::throttle::Throttle;
 use crate::write_queue::WriteQueue;
 use crate::{ReplicaConfig, ReplicaMetrics};
 
@@ -36,7 +37,8 @@ pub(crate) struct Context {
     pub store: Store,
     pub detector: FailureDetector,
     pub outages: Outages,
-    pub bulk_sender: BulkSender,
+    pub outgoing_snapshots: OutgoingSnapshots,
+    pub throttle: Throttle,
 }
 
 impl Context {

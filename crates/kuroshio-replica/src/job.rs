@@ -10,8 +10,9 @@ use kuroshio_storage::{Prefetch, StorageError};
 
 use crate::entry_log::EntryPosition;
 use crate::membership::ReplicaId;
+use crate::message::Chunk;
 use crate::records::AppliedState;
-use crate::snapshot::{Cursor, TransferId};
+use crate::snapshot::TransferId;
 
 /// The purpose of a [`Job`], by which a host may choose a thread or a priority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -84,7 +85,7 @@ pub(crate) enum Completion {
     Flushed { install_count: u64, durable_index: u64 },
     ReadsServed(Vec<(ReplyAddress, Option<ShardReply>)>),
     LogRead { term: u64, peer: ReplicaId, entries: Vec<(u64, Bytes)> },
-    ChunkRead { peer: ReplicaId, transfer: TransferId, items: Bytes, cursor: Option<Cursor> },
+    ChunkRead { peer: ReplicaId, transfer: TransferId, number: u64, chunk: Chunk },
     ChunksWritten { installed: Option<AppliedState> },
     DataDeleted,
     Discarded,

@@ -41,9 +41,13 @@ pub(crate) struct Leader {
     peers: BTreeMap<ReplicaId, Peer>,
     log_reader: LogReader,
     pipeline: Option<Pipeline>,
-    /// The log indexes of the pipeline's entries.
-    uncommitted_indexes: VecDeque<u64>,
+    /// The log indexes of the pipeline's entries, at first with the time of their proposal.
+    uncommitted_indexes: VecDeque<(u64, u64)>,
     unapplied_indexes: VecDeque<u64>,
+    /// The longest time from a proposal to its commit since the last heartbeat, without the round trip.
+    max_commit_latency_us: u64,
+    /// The result of `is_quorum_lagging` at the last heartbeat.
+    was_quorum_lagging: bool,
     /// The start times of the pipeline's running jobs, by their number.
     running_jobs: BTreeMap<u64, u64>,
     job_count: u64,
@@ -74,6 +78,8 @@ impl Leader {
             pipeline: None,
             uncommitted_indexes: VecDeque::new(),
             unapplied_indexes: VecDeque::new(),
+            max_commit_latency_us: 0,
+            was_quorum_lagging: false,
             running_jobs: BTreeMap::new(),
             job_count: 0,
             round: 0,
@@ -139,7 +145,13 @@ impl Leader {
     pub fn report_committed_entries(&mut self, context: &Context) {
         let Some(pipeline) = &mut self.pipeline else { return };
         let commit_index = context.raft.raft_log.committed;
-        while let Some(index) = self.uncommitted_indexes.pop_front_if(|index| *index <= commit_index) {
+        while let Some((index, proposed_us)) =
+            self.uncommitted_indexes.pop_front_if(|(index, _)| *index <= commit_index)
+        {
+            let latency_us =
+                (context.clock.time_us - proposed_us).saturating_sub(context.config.timing.round_trip_us);
+            self.max_commit_latency_us = self.max_commit_latency_us.max(latency_us);
+            context.report_latency(latency_us);
             let entry_term = context.raft.store().get_position(index).map(|position| position.term);
             assert_eq!(entry_term, Some(self.term), "the committed entry {index} must be of this epoch");
             self.unapplied_indexes.push_back(index);
@@ -283,10 +295,8 @@ impl Leader {
             .outbox
             .outputs
             .extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
-        let first_index = context.raft.store().get_last().index + 1;
-        self.uncommitted_indexes.extend(first_index..first_index + entries.len() as u64);
         for data in entries {
-            context.propose_entry(Entry(data));
+            self.uncommitted_indexes.push_back((context.propose_entry(Entry(data)), time_us));
         }
         Ok(())
     }

@@ -17,11 +17,10 @@
 //! | `replica::{apply, flush, truncation, startup}` | Keeps the state store and the log consistent with each other |
 //! | `failure_detector` | Adapts the timeouts to observed delays |
 //! | `outage`, `replica::handover` | Removes dead members early, so that a recovery does not wait for them |
-//! | `bulk_sender`, `replica::snapshot_receiver` | Brings a follower that lags up to date |
+//! | `snapshot_source`, `snapshot_download`, `replica::snapshot_receiver`, `throttle` | Brings a follower that lags up to date |
 //!
 //! Messages may be lost, duplicated, reordered or malformed. Safety does not depend on any clock.
 
-mod bulk_sender;
 mod clock;
 mod config;
 mod context;
@@ -39,6 +38,8 @@ mod records;
 mod replica;
 mod role;
 mod snapshot;
+mod snapshot_download;
+mod snapshot_source;
 mod store;
 mod throttle;
 mod write_queue;

@@ -1,14 +1,16 @@
 //! The messages between the replicas of a shard. Decoding checks every condition that does not depend on the
 //! receiver's state, so that network bytes reach neither a protobuf parser nor an assertion of `raft`.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use kuroshio_proto::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
 use crate::entry_log::{Entry, EntryPosition};
-use crate::membership::{Membership, ReplicaId};
+use crate::membership::{Address, Membership, ReplicaId};
 use crate::records::AppliedState;
-use crate::snapshot::{TransferId, iter_chunk_items};
+use crate::snapshot::{Cursor, TransferId, iter_chunk_items};
 
 const WIRE_VERSION: u8 = 1;
 
@@ -57,7 +59,12 @@ pub(crate) enum Body {
     },
     /// Tells the target of a leadership transfer to campaign without a pre-vote.
     TimeoutNow,
-    Snapshot(SnapshotMessage),
+    /// Tells a follower to be a source of the transfer to `recipient`.
+    SnapshotAssignment {
+        transfer: TransferId,
+        recipient: Address,
+    },
+    Snapshot(TransferId, SnapshotMessage),
     SnapshotReply(TransferId, SnapshotReply),
     Recover(Recover),
     RecoverReply(RecoverReply),
@@ -97,6 +104,10 @@ pub(crate) struct Heartbeat {
     pub is_quiescent: bool,
     /// Whether the recipient, which is stopping, will need no answer from a dead member when it recovers.
     pub permits_stop: bool,
+    /// Whether the next commit needs a follower that lacks committed entries.
+    pub is_quorum_lagging: bool,
+    /// The highest commit latency since the previous heartbeat if every commit waits for the recipient, and otherwise 0.
+    pub commit_latency_us: u32,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -128,42 +139,48 @@ pub(crate) enum InstallState {
     Interrupted,
 }
 
+/// A message from a source of a snapshot to its recipient.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct SnapshotMessage {
-    pub transfer: TransferId,
-    pub applied: AppliedState,
-    /// The number of chunks that the sender cannot repeat, because the recipient has reported them written.
-    pub acknowledged_count: u64,
-    pub content: SnapshotContent,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum SnapshotContent {
+pub(crate) enum SnapshotMessage {
+    Offer(SnapshotOffer),
     Chunk(Chunk),
-    /// Asks which of the first `chunk_count` chunks are missing. `number` increases with every query.
-    Query {
-        number: u64,
-        chunk_count: u64,
-    },
 }
 
+/// States periodically that the sender has a view at the transfer's index.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SnapshotOffer {
+    /// Present if the sender began the transfer.
+    pub applied: Option<AppliedState>,
+    /// The number up to which no request will get a further chunk.
+    pub sent_number: u64,
+    /// Whether the sender has no other request.
+    pub is_idle: bool,
+    /// The size of the sender's log after the snapshot.
+    pub log_bytes: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ChunkRequest {
+    /// Increases with every request to the same source.
+    pub number: u64,
+    pub range: Range<Cursor>,
+    /// Whether the remainder of the range should be divided in two.
+    pub should_split: bool,
+}
+
+/// The first items of a requested range.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Chunk {
-    pub number: u64,
-    pub is_last: bool,
+    pub range: Range<Cursor>,
     pub items: Bytes,
+    /// The starts of the consecutive ranges that hold its other items, if there are any.
+    pub remainder_starts: Vec<Cursor>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum SnapshotReply {
-    Written {
-        written_count: u64,
-    },
-    Missing {
-        written_count: u64,
-        query_number: u64,
-        chunk_numbers: Vec<u64>,
-    },
+    /// All unanswered requests to this source, so that a later message replaces a lost one.
+    Requests(Vec<ChunkRequest>),
     /// The sender has installed the snapshot, or has no use for it.
     Finished,
 }
@@ -252,16 +269,17 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         Body::AppendRejected { index, hint } => hint.index <= *index,
         Body::VoteRequest { last, .. } => term > 0 && is_position_valid(*last),
         Body::VoteReply { .. } | Body::Heartbeat(_) | Body::TimeoutNow => term > 0,
-        Body::Snapshot(SnapshotMessage { applied, content, .. }) => {
+        Body::SnapshotAssignment { transfer, .. } => term > 0 && transfer.term == term,
+        Body::Snapshot(transfer, SnapshotMessage::Offer(SnapshotOffer { applied, sent_number, .. })) => {
             term > 0
-                && is_position_valid(applied.position)
-                && applied.membership.is_valid()
-                && match content {
-                    SnapshotContent::Chunk(chunk) => {
-                        iter_chunk_items(&chunk.items).all(|item| item.is_some())
-                    }
-                    SnapshotContent::Query { .. } => true,
-                }
+                && *sent_number < MAX_NUMBER
+                && applied.iter().all(|AppliedState { position, membership }| {
+                    is_position_valid(*position) && position.index == transfer.index && membership.is_valid()
+                })
+        }
+        Body::Snapshot(_, SnapshotMessage::Chunk(Chunk { range, items, remainder_starts })) => {
+            [&range.start].into_iter().chain(remainder_starts).chain([&range.end]).is_sorted_by(|a, b| a < b)
+                && iter_chunk_items(items).all(|item| item.is_some())
         }
         Body::RecoverReply(RecoverReply { last, committed, pending, .. }) => {
             is_position_valid(*last) && committed.iter().chain(pending).all(Membership::is_valid)

@@ -102,7 +102,7 @@ impl Outbox {
 
     pub fn send_message_as(&mut self, sender: ReplicaId, to: Address, term: u64, body: &Body) {
         let priority = match body {
-            Body::Snapshot(_) => MessagePriority::Bulk,
+            Body::Snapshot(..) => MessagePriority::Bulk,
             Body::Append(_) => MessagePriority::Replication,
             _ => MessagePriority::Control,
         };

@@ -99,7 +99,13 @@ impl Replica {
         let is_addressed = header.recipient == self.context.raft.id && sender.id != self.context.raft.id;
         // These messages are neither heartbeats nor answers to one, so they say nothing about its delay.
         if is_addressed
-            && !matches!(body, Body::VoteRequest { .. } | Body::Snapshot(_) | Body::SnapshotReply(..))
+            && !matches!(
+                body,
+                Body::VoteRequest { .. }
+                    | Body::SnapshotAssignment { .. }
+                    | Body::Snapshot(..)
+                    | Body::SnapshotReply(..)
+            )
         {
             self.context.detector.record_message(from, &self.context.clock);
         }
@@ -128,16 +134,21 @@ impl Replica {
             Body::VoteReply { is_pre_vote, is_granted, minimum } => {
                 self.handle_vote_reply(sender, header.term, is_pre_vote, is_granted, minimum);
             }
-            Body::Snapshot(message) => self.handle_snapshot_message(sender, header.term, message),
+            Body::Snapshot(transfer, message) => {
+                self.handle_snapshot_message(sender, header.term, transfer, message)
+            }
             Body::SnapshotReply(transfer, reply) => {
                 if self.context.handle_snapshot_reply(sender, transfer, reply) {
                     self.with_leader(|leader, _| leader.handle_snapshot_finished(sender.id));
                 }
             }
-            Body::Append(_) | Body::Heartbeat(_) | Body::TimeoutNow
+            Body::Append(_) | Body::Heartbeat(_) | Body::TimeoutNow | Body::SnapshotAssignment { .. }
                 if !self.accept_leader(sender, header.term) => {}
             Body::Append(append) => self.handle_append(sender, append),
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(sender, heartbeat),
+            Body::SnapshotAssignment { transfer, recipient } => {
+                self.context.begin_outgoing_snapshot(transfer, recipient, false);
+            }
             Body::TimeoutNow => self.handle_timeout_now(),
             Body::ReplicaUnavailable => {
                 self.with_leader(|leader, _| leader.handle_replica_unavailable(sender, header.term));
@@ -161,7 +172,7 @@ impl Replica {
         if is_local {
             self.suspect_leader(node);
             self.with_leader(|leader, _| leader.suspect_follower(node));
-            self.suspect_snapshot_sender(node);
+            self.suspect_snapshot_source(node);
         }
         if self.context.membership.has_node(node) {
             let failure = if is_local { ConnectionFailure::Reset } else { ConnectionFailure::Stall };
@@ -174,7 +185,9 @@ impl Replica {
     /// Processes the durability of the `AppendLog` with `write_id`, and of all earlier ones.
     pub fn handle_log_durable(&mut self, now: Now, write_id: u64) {
         self.context.update_time(now);
-        self.context.record_storage_duration(self.context.writes.get_oldest_submission_us());
+        let submitted_us = self.context.writes.get_oldest_submission_us();
+        self.context.record_storage_duration(submitted_us);
+        self.context.report_latency(submitted_us.map_or(0, |start_us| self.context.clock.time_us - start_us));
         if let Some(EntryPosition { term, index }) = self.context.writes.complete_writes(write_id) {
             // A proposed membership must be in effect before the leader's own copy counts toward it.
             self.activate_membership(index);
@@ -204,8 +217,8 @@ impl Replica {
             Completion::LogRead { term, peer, entries } => {
                 self.with_leader(|leader, context| leader.handle_log_read(context, term, peer, entries));
             }
-            Completion::ChunkRead { peer, transfer, items, cursor } => {
-                self.context.handle_chunk_read(peer, transfer, items, cursor);
+            Completion::ChunkRead { peer, transfer, number, chunk } => {
+                self.context.handle_chunk_read(peer, transfer, number, chunk);
             }
             Completion::ChunksWritten { installed } => self.handle_chunks_written(installed),
             Completion::DataDeleted => self.handle_data_deleted(),
@@ -220,6 +233,7 @@ impl Replica {
         self.context.update_time(now);
         self.advance_lifecycle();
         if !self.role.is_removing() {
+            self.context.advance_throttle();
             self.advance_recovery();
             self.release_held_messages();
             self.advance_follower();
@@ -252,7 +266,7 @@ impl Replica {
         }
         // Timers that are not listed tolerate the delay until the clock's next periodic wake-up.
         let (campaign_us, apply_us) = (Some(self.election.campaign_us), self.get_apply_deadline_us());
-        let resume_us = self.context.bulk_sender.throttle.resume_us;
+        let resume_us = self.context.throttle.resume_us;
         let deadlines = match &self.role {
             RoleState::Removing(_) => [None; 4],
             RoleState::Leader(leader) => {

@@ -1,37 +1,51 @@
-//! The format of a snapshot: the shard's keys, read from one view of the store in numbered chunks.
+//! The format of a snapshot: the shard's keys at one committed index, in chunks that each cover a range of keys.
 //!
-//! Only a leader begins a transfer. The view holds committed state, which no later term changes, so the sender
-//! continues in any role, and the next leader only waits for the result.
+//! The replicated tables are equal on all replicas at the same index, so any replica with a view at that index can
+//! supply any range. Only a leader begins a transfer. No later term changes committed state, so the sources continue in
+//! any role, and the next leader only waits for the result.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
-use bytes::Bytes;
 use kuroshio_proto::{ShardId, codec};
-use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot, Table};
+use kuroshio_storage::{Direction, ReadMode, ScanVisitor, StorageError, StoreSnapshot, Table};
 use serde::{Deserialize, Serialize};
 
+use crate::message::{Chunk, ChunkRequest};
 use crate::records::{self, REPLICATED_TABLES};
 
-/// The number of chunks that may be sent and not yet written.
-pub(crate) const WINDOW_CHUNK_COUNT: u64 = 16;
+/// The number of chunks that may be requested and not yet passed to a job that writes them.
+pub(crate) const WINDOW_CHUNK_COUNT: usize = 16;
 /// The time without a message from the other side after which a transfer is abandoned.
 pub(crate) const ABANDON_TIMEOUT_US: u64 = 10_000_000;
 
 /// Identifies a transfer. A later transfer to the same replica has a higher id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct TransferId {
-    /// The term in which the sender began it as the leader.
+    /// The term of the leader that began it.
     pub term: u64,
     pub number: u64,
-    /// The sender's `Replica` value. A sole voter that crashes can lead the same term twice.
+    /// That leader's `Replica` value. A sole voter that crashes can lead the same term twice.
     pub instance: u64,
+    /// The applied index of every view from which it reads.
+    pub index: u64,
 }
 
-/// The next item to read: an index into `REPLICATED_TABLES`, and a key without the shard's prefix.
-#[derive(Default)]
+/// A bound of a range of items: an index into `REPLICATED_TABLES`, and a key without the shard's prefix.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Cursor {
     table_index: usize,
     key: Vec<u8>,
+}
+
+impl Cursor {
+    fn from_table(table_index: usize) -> Self {
+        Self { table_index, key: Vec::new() }
+    }
+
+    /// Returns the range of all items of a shard.
+    pub fn build_full_range() -> Range<Self> {
+        Self::from_table(0)..Self::from_table(REPLICATED_TABLES.len())
+    }
 }
 
 /// Iterates over the tables, keys and values of a chunk. `None` marks a malformed item, and is the last.
@@ -49,37 +63,105 @@ pub(crate) fn iter_chunk_items(mut items: &[u8]) -> impl Iterator<Item = Option<
     })
 }
 
-/// Returns about `max_bytes` of items from `cursor` on, and the cursor of the next chunk if there is one.
-pub(crate) fn read_chunk(
-    view: &dyn StoreSnapshot,
-    shard: ShardId,
-    mut cursor: Cursor,
-    max_bytes: usize,
-) -> Result<(Bytes, Option<Cursor>), StorageError> {
-    let (prefix, end) = (records::get_key_prefix(shard), records::get_key_limit(shard));
-    let mut items = Vec::new();
-    for (table_index, &table) in REPLICATED_TABLES.iter().enumerate().skip(cursor.table_index) {
-        let start = [&prefix[..], &std::mem::take(&mut cursor.key)].concat();
-        let mut next_cursor = None;
-        let mut visit_item = |key: &[u8], value: &[u8]| {
-            let key = &key[prefix.len()..];
-            if items.len() >= max_bytes.max(1) {
-                next_cursor = Some(Cursor { table_index, key: key.to_vec() });
-                return ControlFlow::Break(());
+/// Reads the chunks of one shard from one view.
+pub(crate) struct ChunkReader<'a> {
+    pub view: &'a dyn StoreSnapshot,
+    pub shard: ShardId,
+}
+
+impl ChunkReader<'_> {
+    /// Returns about `max_bytes` of items from the start of the requested range.
+    pub fn read_chunk(&self, request: ChunkRequest, max_bytes: usize) -> Result<Chunk, StorageError> {
+        let ChunkRequest { range, should_split, .. } = request;
+        let (mut items, mut remainder_starts) = (Vec::with_capacity(max_bytes + max_bytes / 8), Vec::new());
+        for table_index in range.start.table_index..REPLICATED_TABLES.len() {
+            let start = range.start.clone().max(Cursor::from_table(table_index));
+            let mut next_cursor = None;
+            self.scan_table(&start, &range.end, &mut |key, value| {
+                if items.len() >= max_bytes.max(1) {
+                    next_cursor = Some(Cursor { table_index, key: key.to_vec() });
+                    return ControlFlow::Break(());
+                }
+                codec::encode_into(&table_index, &mut items);
+                for bytes in [key, value] {
+                    // The encoding of a byte string, without serde's call per byte.
+                    codec::encode_into(&bytes.len(), &mut items);
+                    items.extend_from_slice(bytes);
+                }
+                ControlFlow::Continue(())
+            })?;
+            if let Some(next_cursor) = next_cursor {
+                let split = if should_split { self.find_split(&next_cursor, &range.end)? } else { None };
+                remainder_starts.extend([next_cursor].into_iter().chain(split));
+                break;
             }
-            codec::encode_into(&table_index, &mut items);
-            for bytes in [key, value] {
-                // The encoding of a byte string, without serde's call per byte.
-                codec::encode_into(&bytes.len(), &mut items);
-                items.extend_from_slice(bytes);
-            }
-            ControlFlow::Continue(())
-        };
-        view.scan_range(table, &start, &end, Direction::Forward, ReadMode::Bulk, &mut visit_item)
-            .map_err(records::convert_read_error)?;
-        if next_cursor.is_some() {
-            return Ok((items.into(), next_cursor));
         }
+        Ok(Chunk { range, items: items.into(), remainder_starts })
     }
-    Ok((items.into(), None))
+
+    /// Visits the items of the table of `start` that are in `start..end`, without the shard's prefix.
+    fn scan_table(
+        &self,
+        start: &Cursor,
+        end: &Cursor,
+        visitor: &mut ScanVisitor<'_>,
+    ) -> Result<(), StorageError> {
+        if start >= end {
+            return Ok(());
+        }
+        let prefix = records::get_key_prefix(self.shard);
+        let end_key = if end.table_index == start.table_index {
+            [&prefix[..], &end.key].concat()
+        } else {
+            records::get_key_limit(self.shard).to_vec()
+        };
+        let (table, start_key) = (REPLICATED_TABLES[start.table_index], [&prefix[..], &start.key].concat());
+        let mut visit_item = |key: &[u8], value: &[u8]| visitor(&key[prefix.len()..], value);
+        self.view
+            .scan_range(table, &start_key, &end_key, Direction::Forward, ReadMode::Bulk, &mut visit_item)
+            .map_err(records::convert_read_error)
+    }
+
+    /// Returns a bound between the item `first` and `end`, unless that is the only item. Within a table, it is the middle
+    /// of the first byte in which the keys differ. That takes about 15 seeks.
+    fn find_split(&self, first: &Cursor, end: &Cursor) -> Result<Option<Cursor>, StorageError> {
+        let &Cursor { table_index, ref key } = first;
+        if Cursor::from_table(table_index + 1) < *end {
+            return Ok(Some(Cursor::from_table(table_index + 1)));
+        }
+        let build_cursor = |offset: usize, byte: usize| Cursor {
+            table_index,
+            key: [&key[..offset], &[byte as u8]].concat(),
+        };
+        let is_empty_from = |start: Cursor| {
+            let mut is_empty = true;
+            self.scan_table(&start, end, &mut |_, _| {
+                is_empty = false;
+                ControlFlow::Break(())
+            })?;
+            Ok(is_empty)
+        };
+        let offsets: Vec<_> = (0..key.len()).filter(|&offset| key[offset] < u8::MAX).collect();
+        let get_next_byte = |offset: usize| usize::from(key[offset]) + 1;
+        let shared_count = find_partition_point(0..offsets.len(), |index| {
+            is_empty_from(build_cursor(offsets[index], get_next_byte(offsets[index])))
+        })?;
+        let Some(&offset) = offsets.get(shared_count) else { return Ok(None) };
+        let end_byte = find_partition_point(get_next_byte(offset)..256, |byte| {
+            Ok(!is_empty_from(build_cursor(offset, byte))?)
+        })?;
+        Ok(Some(build_cursor(offset, get_next_byte(offset).midpoint(end_byte - 1))))
+    }
+}
+
+/// Returns the first number of `range` for which the monotonic `predicate` is false, or else its end.
+fn find_partition_point(
+    mut range: Range<usize>,
+    predicate: impl Fn(usize) -> Result<bool, StorageError>,
+) -> Result<usize, StorageError> {
+    while !range.is_empty() {
+        let middle = range.start.midpoint(range.end - 1);
+        range = if predicate(middle)? { middle + 1..range.end } else { range.start..middle };
+    }
+    Ok(range.start)
 }

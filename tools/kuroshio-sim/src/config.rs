@@ -240,7 +240,7 @@ fn draw_replica_config(defaults: ReplicaConfig, random: &mut Random) -> ReplicaC
         max_log_bytes: random.choose_value(&[32 << 10, 8 << 30]),
         max_inflight_bytes: random.choose_value(&[2 << 10, 16 << 20]),
         snapshot_chunk_bytes: random.choose_value(&[512, 4 << 10, 256 << 10]),
-        snapshot_bytes_per_s: random.choose_value(&[1 << 20, 64 << 20]),
+        max_snapshot_bytes_per_s: random.choose_value(&[1 << 20, u64::MAX]),
         ..defaults
     }
 }

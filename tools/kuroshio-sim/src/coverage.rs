@@ -35,7 +35,8 @@ pub enum RarePath {
     SnapshotSent,
     SnapshotInstalled,
     SnapshotInstallInterrupted,
-    SnapshotContinuedByFormerLeader,
+    SnapshotServedByFollower,
+    SnapshotSourceReplaced,
     BacklogOvertaken,
     StoppedOnIoError,
     StartFailedOnIoError,
@@ -148,6 +149,7 @@ impl Coverage {
             (RarePath::LogReadForFollower, metrics.log_read_count),
             (RarePath::AppendReordered, metrics.reordered_append_count),
             (RarePath::SnapshotSent, metrics.sent_snapshot_count),
+            (RarePath::SnapshotSourceReplaced, metrics.replaced_source_count),
             (RarePath::SnapshotInstalled, metrics.installed_snapshot_count),
         ]);
     }

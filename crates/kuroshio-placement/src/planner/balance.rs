@@ -70,7 +70,7 @@ impl Planner<'_> {
                 if !candidates.nodes.is_empty()
                     && candidates.cost <= self.compute_domain_cost(shard, source, &other_members)
                     && self.hysteresis.confirm_condition(condition, self.config.balance_delay_ms)
-                    && self.start_transfer(shard, status, Some(source), &candidates.nodes)
+                    && self.start_transfer(shard, status, Some(source), &candidates.nodes, 1)
                 {
                     if is_full(source) {
                         self.departing_nodes.insert(source);

@@ -3,8 +3,8 @@
 //! In order of priority, a round marks dead nodes, advances the changes that are under way, replaces dead and
 //! draining replicas, founds shards, improves the spread, moves databases, and balances the nodes.
 //! It changes each shard at most once
-//! and by at most one member, and only while that shard has a leader. A node sends and receives at most one
-//! snapshot at a time, so a large repair runs on many nodes at once and loads none heavily.
+//! and by at most one member, and only while that shard has a leader. Each node paces its own transfers, so
+//! repairs start together, on as many nodes as possible. Optional transfers use only nodes that have no other.
 //!
 //! A shard belongs to the controller of its home region. While that whole region is silent, the controller of the
 //! region that has the shard's leader adopts it, for repair and spread only.
@@ -25,6 +25,7 @@ use kuroshio_catalog::{
 use kuroshio_proto::{NodeId, RegionId, ShardId, ShardOperation, ShardStatus};
 
 use self::databases::has_dominant_database;
+use self::replicas::Transfer;
 use self::shared_shards::has_region_shard_shortage;
 use super::PlacementConfig;
 use super::hysteresis::{Condition, Hysteresis};
@@ -171,9 +172,7 @@ struct Planner<'a> {
     loads: BTreeMap<NodeId, NodeLoad>,
     /// The nodes that have been silent for the repair delay.
     dead_nodes: BTreeSet<NodeId>,
-    /// The nodes that send, and that receive, a snapshot.
-    senders: BTreeSet<NodeId>,
-    receivers: BTreeSet<NodeId>,
+    transfers: Vec<Transfer>,
     /// The nodes that are leaving a shard.
     departing_nodes: BTreeSet<NodeId>,
     /// The shards that have a leader, no pending work and no change in this round.
@@ -199,8 +198,7 @@ impl<'a> Planner<'a> {
             hysteresis,
             loads: topology.nodes.keys().map(|&node| (node, NodeLoad::default())).collect(),
             dead_nodes: BTreeSet::new(),
-            senders: BTreeSet::new(),
-            receivers: BTreeSet::new(),
+            transfers: Vec::new(),
             departing_nodes: topology
                 .shards
                 .values()
@@ -345,8 +343,11 @@ impl<'a> Planner<'a> {
         let has_departing_node =
             status.voters.iter().chain(&status.learners).any(|node| !shard.members.contains(node));
         if !awaited_nodes.is_empty() {
-            self.senders.insert(status.leader);
-            self.receivers.extend(awaited_nodes);
+            self.transfers.extend(awaited_nodes.into_iter().map(|receiver| Transfer {
+                shard: shard.id,
+                leader: status.leader,
+                receiver,
+            }));
         } else if status.revision == shard.revision
             && shard.state != ShardState::Stable
             && !has_departing_node

@@ -12,6 +12,10 @@ use super::{
 };
 use crate::hysteresis::Condition;
 
+/// The transfers for repairs and drains that a node leads, and that it receives, at the same time. More would share the same
+/// rate, and only delay the first to end.
+pub(super) const MAX_REPAIR_TRANSFER_COUNT: usize = 3;
+
 /// How poorly a node complements the other members of a shard. Lower is better.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct DomainCost {
@@ -27,7 +31,18 @@ pub(super) struct Candidates {
     pub nodes: Vec<NodeId>,
 }
 
+/// A snapshot that is under way or planned.
+pub(super) struct Transfer {
+    pub shard: ShardId,
+    pub leader: NodeId,
+    pub receiver: NodeId,
+}
+
 impl Planner<'_> {
+    fn iter_incoming_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+        self.transfers.iter().filter(move |transfer| transfer.receiver == node).map(|transfer| transfer.shard)
+    }
+
     pub(super) fn compute_domain_cost(
         &self,
         shard: &ShardRecord,
@@ -57,10 +72,12 @@ impl Planner<'_> {
         let home = shard.id.get_region();
         let allows_other_region = shard.spans_regions()
             && (home != self.region || other_members.iter().any(|node| node.get_region() == home));
-        let size_bytes = self.observation.get_shard_report(shard.id).map_or(0, |report| report.size_bytes);
+        let get_size_bytes =
+            |shard| self.observation.get_shard_report(shard).map_or(0, |report| report.size_bytes);
+        let sum_incoming_bytes = |node| self.iter_incoming_shards(node).map(get_size_bytes).sum::<u64>();
         let eligible_nodes = self.observation.reports.iter().filter(|&(&node, report)| {
             (allows_other_region || node.get_region() == home)
-                && report.spare_bytes > size_bytes
+                && report.spare_bytes > get_size_bytes(shard.id) + sum_incoming_bytes(node)
                 && !shard.members.contains(&node)
                 && self.is_available(node)
         });
@@ -77,20 +94,23 @@ impl Planner<'_> {
     }
 
     /// Replaces `old_member`, or adds a member if it is `None`. It does nothing, and returns false, while the
-    /// leader or all of `candidates` take part in another transfer.
+    /// leader or all of `candidates` have `max_transfer_count` other transfers.
     pub(super) fn start_transfer(
         &mut self,
         shard: &ShardRecord,
         status: &ShardStatus,
         old_member: Option<NodeId>,
         candidates: &[NodeId],
+        max_transfer_count: usize,
     ) -> bool {
-        let receiver = candidates.iter().copied().find(|node| !self.receivers.contains(node));
-        let Some(receiver) = receiver.filter(|_| !self.senders.contains(&status.leader)) else {
+        let count_received = |node: &NodeId| self.iter_incoming_shards(*node).count();
+        let led_count = self.transfers.iter().filter(|transfer| transfer.leader == status.leader).count();
+        let receiver = candidates.iter().copied().min_by_key(count_received);
+        let Some(receiver) = receiver.filter(|node| count_received(node).max(led_count) < max_transfer_count)
+        else {
             return false;
         };
-        self.senders.insert(status.leader);
-        self.receivers.insert(receiver);
+        self.transfers.push(Transfer { shard: shard.id, leader: status.leader, receiver });
         self.replace_member(shard, status, old_member, Some(receiver));
         true
     }
@@ -152,7 +172,7 @@ impl Planner<'_> {
                 (!must_wait).then_some((old_member, candidates))
             });
             if let Some((old_member, candidates)) = replacement {
-                self.start_transfer(shard, status, old_member, &candidates.nodes);
+                self.start_transfer(shard, status, old_member, &candidates.nodes, MAX_REPAIR_TRANSFER_COUNT);
                 self.changeable_shards.remove(&shard.id);
             }
         }
@@ -195,7 +215,7 @@ impl Planner<'_> {
                     .hysteresis
                     .confirm_condition(Condition::PoorSpread(shard.id), self.config.leader_delay_ms)
                 {
-                    self.start_transfer(shard, status, Some(member), &candidates.nodes);
+                    self.start_transfer(shard, status, Some(member), &candidates.nodes, 1);
                 }
                 self.changeable_shards.remove(&shard.id);
             }

@@ -195,7 +195,7 @@ impl Model {
         self.hysteresis.begin_round(self.now_ms);
         let plan =
             plan_round(&self.topology, self.region, 1, &self.config, &observation, &mut self.hysteresis);
-        let (mut senders, mut receivers) = (BTreeSet::new(), BTreeSet::new());
+        let (mut senders, mut receivers) = (Vec::new(), Vec::new());
         for (shard, operation) in &plan.operations {
             let status = self.statuses.get_mut(shard).unwrap();
             match operation {
@@ -207,10 +207,20 @@ impl Model {
                         "{nodes:?} follows {status:?}"
                     );
                     for node in added_nodes {
-                        assert!(
-                            senders.insert(status.leader) && receivers.insert(*node),
-                            "two transfers share a node"
-                        );
+                        let is_repair = status.voters.len() < nodes.len()
+                            || status.voters.iter().any(|voter| {
+                                !observation.reports.contains_key(voter)
+                                    || self.topology.nodes[voter].is_draining
+                            });
+                        let max_count = if is_repair { replicas::MAX_REPAIR_TRANSFER_COUNT } else { 1 };
+                        for (busy_nodes, node) in [(&mut senders, status.leader), (&mut receivers, *node)] {
+                            busy_nodes.push(node);
+                            let count = busy_nodes.iter().filter(|&&other| other == node).count();
+                            assert!(
+                                count <= max_count,
+                                "{count} transfers share {node}, expected at most {max_count}"
+                            );
+                        }
                         self.transfer_count += 1;
                     }
                     (status.revision, status.voters) = (*revision, nodes.clone());
@@ -523,16 +533,19 @@ fn retired_region_has_no_nodes_and_its_adopted_shards_are_still_repaired() {
 #[test]
 fn control_shard_is_repaired_first() {
     let (mut model, control_shard) = (Model::new(&[6]), get_control_shard(HOME));
-    // Another shard has fewer healthy replicas, and the same leader, which sends one snapshot at a time.
+    // Two other shards have fewer healthy replicas, and the same leader, which leads three repairs at a time.
     let members = model.topology.shards[&control_shard].members.clone();
-    let other_shard = ShardId::new(HOME, 2);
-    model.topology.shards.get_mut(&other_shard).unwrap().members = members[..2].to_vec();
-    let status = model.statuses.get_mut(&other_shard).unwrap();
-    (status.leader, status.voters) = (members[0], members[..2].to_vec());
+    let other_shards = [2, 3].map(|index| ShardId::new(HOME, index));
+    for shard in other_shards {
+        model.topology.shards.get_mut(&shard).unwrap().members = members[..2].to_vec();
+        let status = model.statuses.get_mut(&shard).unwrap();
+        (status.leader, status.voters) = (members[0], members[..2].to_vec());
+    }
     model.change_membership(&MembershipChange::DrainNode(model.topology.get_node_name(members[2])));
     model.run_round();
-    let states = [control_shard, other_shard].map(|shard| model.topology.shards[&shard].state);
-    assert_eq!(states, [ShardState::Changing, ShardState::Stable]);
+    let get_state = |shard| model.topology.shards[&shard].state;
+    assert_eq!([control_shard, ShardId::CATALOG].map(get_state), [ShardState::Changing; 2]);
+    assert_eq!(other_shards.map(get_state), [ShardState::Changing, ShardState::Stable]);
 }
 
 #[test]

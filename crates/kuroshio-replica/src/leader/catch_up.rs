@@ -1,6 +1,6 @@
 //! Makes a follower that lags converge, at a bounded cost to the other shards of both nodes.
 //!
-//! - Snapshots and old entries are sent at the configured rate plus twice the rate at which the log grows. The
+//! - Snapshots and old entries are sent at the node's bulk rate plus twice the rate at which the log grows. The
 //!   throttle is off while commits wait for such a follower.
 //! - Every replica retains the log that the follower needs, so it catches up from any later leader.
 //! - Once that log has exceeded `max_log_bytes`, the leader proposes half as much as the follower receives, until it
@@ -12,9 +12,9 @@ use raft::ProgressState;
 use super::Leader;
 use super::replication::Peer;
 use crate::context::Context;
-use crate::membership::ReplicaId;
-use crate::message::InstallState;
-use crate::snapshot::ABANDON_TIMEOUT_US;
+use crate::membership::{Address, ReplicaId};
+use crate::message::{Body, InstallState};
+use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId};
 use crate::throttle::CATCH_UP_FACTOR;
 
 /// The fraction of `max_log_bytes` from which a learner limits the proposals of a shard that lacks a healthy voter.
@@ -62,7 +62,7 @@ impl Peer {
 
     /// Returns the index of the snapshot that the peer is receiving, from this replica or from an earlier leader.
     pub fn find_snapshot_index(&self, context: &Context) -> Option<u64> {
-        match (context.bulk_sender.find_snapshot_index(self.address.id), self.install) {
+        match (context.outgoing_snapshots.find_initiated_index(self.address.id), self.install) {
             (Some(index), _) => Some(index),
             (None, InstallState::Receiving { index, .. }) => Some(index),
             (None, InstallState::None | InstallState::Interrupted) => None,
@@ -148,6 +148,7 @@ impl Leader {
     pub fn begin_outgoing_snapshots(&mut self, context: &mut Context) {
         let (time_us, base_index) = (context.clock.time_us, context.raft.store().get_base().index);
         let last_index = context.get_last_position().index;
+        let mut recipients = Vec::new();
         for (&id, peer) in &mut self.peers {
             let snapshot_index = peer.find_snapshot_index(context);
             let progress = context.get_progress_mut(id);
@@ -156,16 +157,35 @@ impl Leader {
                 progress.next_idx = index.min(last_index).max(progress.matched) + 1;
             }
             let is_interrupted = snapshot_index.is_none() && peer.install == InstallState::Interrupted;
-            // The view reflects exactly `store.applied` only while no job writes to the store.
-            // It may be empty: a follower with an interrupted install accepts no entry until it has completed one.
+            // The snapshot may be empty: a follower with an interrupted install accepts no entry until it has completed one.
             if (is_interrupted || progress.next_idx <= base_index)
-                && context.store.write_started_us.is_none()
                 && peer.is_reachable(time_us, context.detector.timeout_us)
             {
                 peer.record_catch_up(time_us, 0);
-                context.begin_outgoing_snapshot(self.term, peer.address);
+                recipients.push(peer.address);
             }
         }
+        recipients.into_iter().for_each(|recipient| self.assign_sources(context, recipient));
+    }
+
+    /// Makes this replica and the other healthy voters the sources of a snapshot at the commit index. No follower has
+    /// applied more than that, unless it hears of a later commit before it receives its assignment.
+    fn assign_sources(&mut self, context: &mut Context, recipient: Address) {
+        context.metrics.sent_snapshot_count += 1;
+        let (number, index) = (context.metrics.sent_snapshot_count, context.raft.raft_log.committed);
+        let transfer = TransferId { term: self.term, number, instance: context.outbox.instance, index };
+        tracing::info!(shard = %context.config.shard, to = %recipient.node, index, "sending a snapshot");
+        context.begin_outgoing_snapshot(transfer, recipient, true);
+        for source in self.iter_peers() {
+            if context.membership.has_voter(source.id) && self.is_member_healthy(context, source) {
+                context.outbox.send_message(
+                    source,
+                    self.term,
+                    &Body::SnapshotAssignment { transfer, recipient },
+                );
+            }
+        }
+        self.schedule_heartbeat(context.clock.time_us);
     }
 
     pub fn handle_snapshot_finished(&mut self, id: ReplicaId) {

@@ -142,7 +142,7 @@ impl Peer {
             let chunk_bytes = context.config.snapshot_chunk_bytes as u64;
             let is_throttled = log.measure_bytes(previous.index, context.raft.raft_log.committed)
                 > THROTTLED_CHUNK_COUNT * chunk_bytes;
-            if is_throttled && !context.bulk_sender.throttle.permits_sending(time_us, log) {
+            if is_throttled && !context.permits_bulk_message() {
                 return None;
             }
             let max_bytes = if is_throttled { chunk_bytes } else { MAX_APPEND_BYTES };
@@ -150,7 +150,7 @@ impl Peer {
             entries.truncate(last_index.saturating_sub(previous.index) as usize);
             if is_throttled {
                 let sent_bytes = entries.iter().map(|entry| entry.0.len() as u64).sum();
-                context.bulk_sender.throttle.record_sending(time_us, context.raft.store(), sent_bytes);
+                context.record_bulk_message(sent_bytes);
             }
         }
         if is_timed_out || !has_inflight {

@@ -67,10 +67,12 @@ impl Replica {
         let interval_count = if backlog_bytes >= BUSY_BACKLOG_BYTES { BUSY_INTERVAL_COUNT } else { 1 };
         let apply_us = start_us + interval_count * self.context.config.apply_interval_us;
         self.apply.backlog = Some(Backlog { start_us, apply_us });
+        let view_index = self.context.outgoing_snapshots.find_awaited_index();
         // During an election every replica applies its backlog, because the winner cannot start before.
         let is_due = self.context.clock.time_us >= apply_us
             || backlog_bytes
                 >= self.context.config.apply_threshold_bytes + self.context.store.apply_extension_bytes
+            || view_index.is_some()
             || self.get_leader().is_none()
             || !self.context.is_caught_up()
             || self
@@ -81,7 +83,7 @@ impl Replica {
             return;
         }
         let entries = log.iter_cached(applied_index + 1).expect("unapplied entries are cached");
-        let entries = entries.take((last_index - applied_index) as usize);
+        let entries = entries.take((last_index.min(view_index.unwrap_or(u64::MAX)) - applied_index) as usize);
         let max_bytes =
             2 * self.context.config.apply_threshold_bytes + self.context.store.apply_extension_bytes;
         let entries = collect_entries(entries, max_bytes);

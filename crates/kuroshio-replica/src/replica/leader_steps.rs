@@ -73,11 +73,9 @@ impl Replica {
     }
 
     pub(super) fn advance_leader(&mut self) -> Result<(), StorageError> {
-        let is_quorum_lagging =
-            self.role.as_leader().is_some_and(|leader| leader.is_quorum_lagging(&self.context));
-        self.context.bulk_sender.throttle.begin_iteration(is_quorum_lagging);
         let is_stopping = self.handover.is_some();
         let Some(leader) = self.role.as_leader_mut() else { return Ok(()) };
+        self.context.throttle.is_bypassed = leader.is_quorum_lagging(&self.context);
         leader.limit_proposals(&self.context);
         // A change of the membership can commit entries.
         self.process_raft_changes();

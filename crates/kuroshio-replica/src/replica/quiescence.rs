@@ -45,7 +45,7 @@ impl Replica {
             && self.handover.is_none()
             && self.get_leader().is_some()
             && !self.has_request_backlog()
-            && !self.context.bulk_sender.is_sending_snapshot()
+            && self.context.outgoing_snapshots.is_empty()
             && self.incoming_snapshot.is_none()
     }
 

@@ -130,7 +130,7 @@ impl Replica {
             self.recovery.answered_nonces.truncate(REMEMBERED_NONCE_COUNT);
             self.recovery.answered_nonces.push_front(nonce);
             self.suspect_leader(sender.node);
-            self.suspect_snapshot_sender(sender.node);
+            self.suspect_snapshot_source(sender.node);
             self.recovery.answered_us = Some(self.context.clock.time_us);
             // Another voter's raised term may have deposed this replica just before.
             let was_leader =

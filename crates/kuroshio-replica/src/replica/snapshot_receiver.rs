@@ -7,114 +7,113 @@
 //! A crash leaves a prefix of these steps, each of which `startup` recognizes. The follower's old data is
 //! redundant: the snapshot's position was committed by a quorum without it.
 //!
-//! Only the current leader can begin an install. Its later chunks are accepted in any term, and change neither the
-//! term nor the leader.
+//! Only the current leader can begin an install. Later messages of that transfer are accepted from any source and in any
+//! term, and change neither the term nor the leader.
 
-use std::collections::BTreeMap;
-
+use bytes::Bytes;
 use kuroshio_proto::NodeId;
 use kuroshio_storage::WriteBatch;
 
 use crate::Replica;
 use crate::job::{Completion, JobKind};
 use crate::membership::Address;
-use crate::message::{Body, Chunk, InstallState, SnapshotContent, SnapshotMessage, SnapshotReply};
+use crate::message::{Body, InstallState, SnapshotMessage, SnapshotOffer, SnapshotReply};
 use crate::records::{self, AppliedState, StoreState};
 use crate::snapshot::{ABANDON_TIMEOUT_US, TransferId, WINDOW_CHUNK_COUNT, iter_chunk_items};
+use crate::snapshot_download::Download;
+
+/// The election timeouts without a chunk after which another source gets the requests of a source.
+const OVERDUE_TIMEOUT_COUNT: u64 = 4;
 
 pub(super) struct IncomingSnapshot {
-    sender: Address,
     transfer: TransferId,
     applied: AppliedState,
-    /// The time from which the leader is asked for another transfer, unless the sender is heard before.
+    download: Download,
+    /// The time from which the leader is asked for another transfer, unless a source is heard before.
     abandon_us: u64,
-    received_chunks: BTreeMap<u64, Chunk>,
-    /// The number and the size of the chunks that were passed to a job, and the number that are written.
-    submitted_count: u64,
-    submitted_bytes: u64,
-    written_count: u64,
-    /// Whether a job is writing the last chunk.
-    is_completing: bool,
-}
-
-impl IncomingSnapshot {
-    /// Buffers a chunk, or returns the answer to a query.
-    fn handle_content(&mut self, content: SnapshotContent) -> Option<SnapshotReply> {
-        let expected_numbers = self.submitted_count..self.written_count + WINDOW_CHUNK_COUNT;
-        match content {
-            SnapshotContent::Chunk(chunk) => {
-                if expected_numbers.contains(&chunk.number) {
-                    self.received_chunks.insert(chunk.number, chunk);
-                }
-                None
-            }
-            SnapshotContent::Query { number: query_number, chunk_count } => {
-                let is_missing =
-                    |number: &u64| *number < chunk_count && !self.received_chunks.contains_key(number);
-                let chunk_numbers = expected_numbers.filter(is_missing).collect();
-                Some(SnapshotReply::Missing {
-                    written_count: self.written_count,
-                    query_number,
-                    chunk_numbers,
-                })
-            }
-        }
-    }
+    /// The items that no job has taken yet.
+    received_chunks: Vec<Bytes>,
+    /// The size of the chunks that were passed to a job, once there has been one.
+    submitted_bytes: Option<u64>,
+    /// The largest size of the log after the snapshot that a source has reported.
+    log_bytes: u64,
 }
 
 impl Replica {
     pub(super) fn get_install_state(&self) -> InstallState {
         match &self.incoming_snapshot {
-            Some(incoming) if incoming.is_completing || self.context.clock.time_us < incoming.abandon_us => {
-                let index = incoming.applied.position.index;
-                InstallState::Receiving { index, received_bytes: incoming.submitted_bytes }
+            Some(incoming)
+                if incoming.download.is_complete() || self.context.clock.time_us < incoming.abandon_us =>
+            {
+                let received_bytes = incoming.submitted_bytes.unwrap_or(0);
+                InstallState::Receiving { index: incoming.transfer.index, received_bytes }
             }
             _ if self.context.store.is_installing => InstallState::Interrupted,
             _ => InstallState::None,
         }
     }
 
-    /// Shortens the wait for the sender of a snapshot if it is on `node`, which may have stopped.
-    pub(super) fn suspect_snapshot_sender(&mut self, node: NodeId) {
-        if let Some(incoming) =
-            self.incoming_snapshot.as_mut().filter(|incoming| incoming.sender.node == node)
-        {
+    /// Stops waiting for a source on `node`, which may have stopped.
+    pub(super) fn suspect_snapshot_source(&mut self, node: NodeId) {
+        let Some(incoming) = &mut self.incoming_snapshot else { return };
+        if !incoming.download.remove_source(node) {
+            return;
+        }
+        if incoming.download.iter_sources().len() > 0 {
+            self.context.metrics.replaced_source_count += 1;
+        } else {
             incoming.abandon_us =
                 incoming.abandon_us.min(self.context.clock.time_us + 2 * self.context.detector.timeout_us);
         }
     }
 
-    pub(super) fn handle_snapshot_message(&mut self, sender: Address, term: u64, message: SnapshotMessage) {
-        let SnapshotMessage { transfer, applied, acknowledged_count, content } = message;
-        let is_newer = self.incoming_snapshot.as_ref().is_none_or(|incoming| incoming.transfer < transfer);
-        if is_newer
-            && acknowledged_count == 0
+    pub(super) fn handle_snapshot_message(
+        &mut self,
+        sender: Address,
+        term: u64,
+        transfer: TransferId,
+        message: SnapshotMessage,
+    ) {
+        if let SnapshotMessage::Offer(SnapshotOffer { applied, .. }) = &message
+            && self.incoming_snapshot.as_ref().is_none_or(|incoming| incoming.transfer < transfer)
             && transfer.term == term
             && term >= self.context.raft.term
-            && self.accept_leader(sender, term)
-            && self.needs_snapshot(&applied)
         {
-            // A transfer is replaced only between two jobs, so that each job's result belongs to the current one.
-            if self.context.store.write_started_us.is_some() {
-                return;
+            match applied {
+                // A follower's offer may overtake the leader's, and is repeated.
+                None if self.context.store.is_installing
+                    || transfer.index > self.context.raft.raft_log.committed =>
+                {
+                    return;
+                }
+                Some(applied) if self.accept_leader(sender, term) && self.needs_snapshot(applied) => {
+                    // A transfer is replaced only between two jobs, so that each job's result belongs to the current one.
+                    if self.context.store.write_started_us.is_some() {
+                        return;
+                    }
+                    self.begin_incoming_snapshot(sender, transfer, applied.clone());
+                }
+                _ => {}
             }
-            self.begin_incoming_snapshot(sender, transfer, applied);
         }
-        let reply = match &mut self.incoming_snapshot {
-            Some(incoming)
-                if incoming.transfer == transfer && acknowledged_count <= incoming.written_count =>
-            {
-                incoming.abandon_us = self.context.clock.time_us + ABANDON_TIMEOUT_US;
-                incoming.handle_content(content)
-            }
-            _ => Some(SnapshotReply::Finished),
+        let (context, incoming) = (&mut self.context, self.incoming_snapshot.as_mut());
+        let Some(incoming) = incoming.filter(|incoming| incoming.transfer == transfer) else {
+            let reply = Body::SnapshotReply(transfer, SnapshotReply::Finished);
+            return context.outbox.send_message(sender, context.raft.term, &reply);
         };
-        if let Some(reply) = reply {
-            self.context.outbox.send_message(
-                sender,
-                self.context.raft.term,
-                &Body::SnapshotReply(transfer, reply),
-            );
+        incoming.abandon_us = context.clock.time_us + ABANDON_TIMEOUT_US;
+        match message {
+            SnapshotMessage::Offer(SnapshotOffer { sent_number, is_idle, log_bytes, .. }) => {
+                incoming.download.handle_offer(sender, sent_number, is_idle);
+                context.credit_log_growth(log_bytes.saturating_sub(incoming.log_bytes));
+                incoming.log_bytes = incoming.log_bytes.max(log_bytes);
+            }
+            SnapshotMessage::Chunk(chunk) => {
+                if incoming.download.accept_chunk(sender, &chunk, context.clock.time_us) {
+                    context.metrics.received_snapshot_bytes += chunk.items.len() as u64;
+                    incoming.received_chunks.push(chunk.items);
+                }
+            }
         }
     }
 
@@ -124,45 +123,57 @@ impl Replica {
                 && !self.context.raft.store().contains_position(position))
     }
 
-    fn begin_incoming_snapshot(&mut self, sender: Address, transfer: TransferId, applied: AppliedState) {
-        tracing::info!(shard = %self.context.config.shard, from = %sender.node, ?applied.position, "installing a snapshot");
+    fn begin_incoming_snapshot(&mut self, leader: Address, transfer: TransferId, applied: AppliedState) {
+        tracing::info!(shard = %self.context.config.shard, leader = %leader.node, ?applied.position, "installing a snapshot");
         (self.context.store.is_installing, self.context.store.catch_up_index) = (true, None);
         self.apply = Default::default();
         self.flush.begin_install();
         self.incoming_snapshot = Some(IncomingSnapshot {
-            sender,
             transfer,
             applied,
+            download: Download::new(),
             abandon_us: self.context.clock.time_us + ABANDON_TIMEOUT_US,
-            received_chunks: BTreeMap::new(),
-            submitted_count: 0,
-            submitted_bytes: 0,
-            written_count: 0,
-            is_completing: false,
+            received_chunks: Vec::new(),
+            submitted_bytes: None,
+            log_bytes: 0,
         });
     }
 
     pub(super) fn advance_incoming_snapshot(&mut self) {
-        let Some(incoming) =
-            self.incoming_snapshot.as_mut().filter(|_| self.context.store.write_started_us.is_none())
-        else {
-            return;
-        };
-        let is_first = incoming.submitted_count == 0;
-        let mut chunks = Vec::new();
-        while !incoming.is_completing
-            && let Some(chunk) = incoming.received_chunks.remove(&incoming.submitted_count)
+        self.write_received_chunks();
+        self.request_chunks();
+    }
+
+    fn request_chunks(&mut self) {
+        let (Some(incoming), context) = (&mut self.incoming_snapshot, &mut self.context) else { return };
+        let (download, time_us) = (&mut incoming.download, context.clock.time_us);
+        let overdue_us = time_us.saturating_sub(OVERDUE_TIMEOUT_COUNT * context.detector.timeout_us);
+        context.metrics.replaced_source_count +=
+            u64::from(download.withdraw_overdue_requests(overdue_us) > 0);
+        while download.can_request()
+            && download.count_requests() + incoming.received_chunks.len() < WINDOW_CHUNK_COUNT
+            && context.permits_bulk_message()
         {
-            incoming.submitted_count += 1;
-            incoming.is_completing = chunk.is_last;
-            incoming.submitted_bytes += chunk.items.len() as u64;
-            chunks.push(chunk.items);
+            context.record_bulk_message(context.config.snapshot_chunk_bytes as u64);
+            download.add_request(self.election.last_leader.map(|leader| leader.node), time_us, overdue_us);
         }
-        if chunks.is_empty() {
+        for (source, requests) in download.take_messages() {
+            let reply = Body::SnapshotReply(incoming.transfer, SnapshotReply::Requests(requests));
+            context.outbox.send_message(source, context.raft.term, &reply);
+        }
+    }
+
+    fn write_received_chunks(&mut self) {
+        let Some(incoming) = &mut self.incoming_snapshot else { return };
+        if incoming.received_chunks.is_empty() || self.context.store.write_started_us.is_some() {
             return;
         }
+        let (chunks, is_first) =
+            (std::mem::take(&mut incoming.received_chunks), incoming.submitted_bytes.is_none());
+        *incoming.submitted_bytes.get_or_insert(0) +=
+            chunks.iter().map(|items| items.len() as u64).sum::<u64>();
         self.context.store.write_started_us = Some(self.context.clock.time_us);
-        let installed = incoming.is_completing.then(|| incoming.applied.clone());
+        let installed = incoming.download.is_complete().then(|| incoming.applied.clone());
         let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
         self.context.outbox.start_job(JobKind::Snapshot, move || {
             let mut batch = WriteBatch::default();
@@ -191,29 +202,19 @@ impl Replica {
 
     pub(super) fn handle_chunks_written(&mut self, installed: Option<AppliedState>) {
         self.context.store.write_started_us = None;
-        let Some(incoming) = self.incoming_snapshot.as_mut().filter(|_| !self.role.is_removing()) else {
-            return;
-        };
-        incoming.written_count = incoming.submitted_count;
-        let reply = match installed {
-            Some(_) => SnapshotReply::Finished,
-            None => SnapshotReply::Written { written_count: incoming.written_count },
-        };
-        self.context.outbox.send_message(
-            incoming.sender,
-            self.context.raft.term,
-            &Body::SnapshotReply(incoming.transfer, reply),
-        );
-        if let Some(AppliedState { position, membership }) = installed {
-            self.context.metrics.installed_snapshot_count += 1;
-            self.incoming_snapshot = None;
-            // The discarded log may be newer than the snapshot, and a vote must still respect it.
-            self.recovery.minimum_position =
-                self.recovery.minimum_position.max(self.context.get_last_position());
-            (self.context.store.is_installing, self.context.store.applied) = (false, position);
-            self.flush.complete_install(position.index);
-            self.context.history.adopt_committed(membership);
-            self.reset_log(position);
+        let Some(AppliedState { position, membership }) = installed else { return };
+        let Some(incoming) = self.incoming_snapshot.take_if(|_| !self.role.is_removing()) else { return };
+        for source in incoming.download.iter_sources() {
+            let reply = Body::SnapshotReply(incoming.transfer, SnapshotReply::Finished);
+            self.context.outbox.send_message(source, self.context.raft.term, &reply);
         }
+        tracing::info!(shard = %self.context.config.shard, size_bytes = incoming.submitted_bytes, "installed a snapshot");
+        self.context.metrics.installed_snapshot_count += 1;
+        // The discarded log may be newer than the snapshot, and a vote must still respect it.
+        self.recovery.minimum_position = self.recovery.minimum_position.max(self.context.get_last_position());
+        (self.context.store.is_installing, self.context.store.applied) = (false, position);
+        self.flush.complete_install(position.index);
+        self.context.history.adopt_committed(membership);
+        self.reset_log(position);
     }
 }

@@ -21,7 +21,6 @@ use rand::{Rng, SeedableRng};
 
 use super::flush::{Flush, read_durable_index};
 use super::lifecycle::Lifecycle;
-use crate::bulk_sender::BulkSender;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::entry_log::{Entry, EntryLog, EntryPosition};
@@ -152,7 +151,8 @@ impl Replica {
             store: Store::new(store, applied.position, is_installing),
             detector: FailureDetector::new(config.timing),
             outages: Outages::new(config.timing),
-            bulk_sender: BulkSender::new(config.snapshot_bytes_per_s),
+            outgoing_snapshots: Default::default(),
+            throttle: Default::default(),
             config,
             budget,
             raft,

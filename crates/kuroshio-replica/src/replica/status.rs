@@ -94,6 +94,12 @@ pub struct ReplicaMetrics {
     pub sent_snapshot_count: u64,
     /// Snapshots installed.
     pub installed_snapshot_count: u64,
+    /// The size of the chunks sent, as a leader or a follower.
+    pub sent_snapshot_bytes: u64,
+    /// The size of the chunks received, without duplicates.
+    pub received_snapshot_bytes: u64,
+    /// Sources of a snapshot whose requests went to another source.
+    pub replaced_source_count: u64,
     /// Appends that arrived before their predecessor.
     pub reordered_append_count: u64,
     /// Messages sent.

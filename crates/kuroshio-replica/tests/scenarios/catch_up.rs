@@ -9,7 +9,7 @@ const LAGGING_NODE: usize = 2;
 
 fn slow_down_catch_up(config: &mut ReplicaConfig) {
     shorten_log(config);
-    config.snapshot_bytes_per_s = 5_000;
+    config.max_snapshot_bytes_per_s = 5_000;
 }
 
 fn retain_log(config: &mut ReplicaConfig) {
@@ -53,14 +53,67 @@ fn snapshot_and_the_log_after_it_survive_leader_changes() {
     cluster.assert_convergence(&[0, 1, 2]);
 }
 
-#[test]
-fn next_leader_replaces_the_snapshot_of_a_silent_sender() {
+/// Returns a cluster whose learner, node 3, has received a part of a snapshot.
+fn start_with_partial_snapshot() -> Cluster {
     let mut cluster = Cluster::start(3, slow_down_catch_up);
     cluster.commit_many(400);
     cluster.set_members(1, &[0, 1, 2, 3]).unwrap();
     cluster.wait_until(|cluster| {
-        cluster.find_replica(3).is_some_and(|replica| replica.get_status().is_installing_snapshot)
+        cluster.find_replica(3).is_some() && cluster.get_metrics(3).received_snapshot_bytes > 3_000
     });
+    assert!(cluster.get_status(3).is_installing_snapshot);
+    cluster
+}
+
+#[test]
+fn every_voter_serves_a_part_of_a_snapshot_under_load_and_the_leader_serves_least() {
+    let mut cluster = Cluster::start(3, |config| {
+        shorten_log(config);
+        config.max_snapshot_bytes_per_s = u64::MAX;
+    });
+    cluster.commit_many(400);
+    cluster.set_members(1, &[0, 1, 2, 3]).unwrap();
+    while !cluster.is_ready(&[0, 1, 2, 3]) {
+        cluster.commit_once();
+    }
+    let sent_bytes = [0, 1, 2].map(|index| cluster.get_metrics(index).sent_snapshot_bytes);
+    assert!((1..=sent_bytes[1].min(sent_bytes[2])).contains(&sent_bytes[0]), "sent_bytes is {sent_bytes:?}");
+    assert_eq!(sent_bytes.iter().sum::<u64>(), cluster.get_metrics(3).received_snapshot_bytes);
+    cluster.assert_convergence(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn failed_source_does_not_restart_a_snapshot() {
+    let stall_reads: fn(&mut Cluster, usize) = |cluster, index| {
+        cluster.nodes[index].job_durations_us.insert(JobKind::Snapshot, 3_600 * SECOND);
+    };
+    for inject_fault in [Cluster::isolate_node, Cluster::kill_node, Cluster::restart_node, stall_reads] {
+        for source in 0..3 {
+            let mut cluster = start_with_partial_snapshot();
+            let snapshot_index = cluster.get_status(0).commit_index;
+            cluster.commit_once();
+            inject_fault(&mut cluster, source);
+            cluster.wait_until(|cluster| cluster.get_metrics(3).installed_snapshot_count == 1);
+            assert!(
+                cluster.get_status(3).compacted_index <= snapshot_index,
+                "source {source} caused a later snapshot"
+            );
+            cluster.blocked_links.clear();
+            if !cluster.is_running(source) {
+                cluster.start_node(source);
+            }
+            cluster.assert_convergence(&[0, 1, 2, 3]);
+        }
+    }
+}
+
+#[test]
+fn next_leader_replaces_the_snapshot_of_silent_sources() {
+    let mut cluster = start_with_partial_snapshot();
+    for follower in [1, 2] {
+        cluster.restart_node(follower);
+        cluster.wait_until(|cluster| cluster.get_status(follower).is_ready);
+    }
     cluster.isolate_node(0);
     cluster.wait_until(|cluster| cluster.get_metrics(3).installed_snapshot_count == 1);
     assert_eq!(count_sent_snapshots(&cluster), 2);
@@ -152,7 +205,7 @@ fn catch_up_from_the_log_keeps_the_configured_rate() {
 fn throttled_follower_overtakes_a_faster_load() {
     let mut cluster = start_with_lag(|config| {
         retain_log(config);
-        config.snapshot_bytes_per_s = 1_000;
+        config.max_snapshot_bytes_per_s = 1_000;
     });
     cluster.commit_many(800);
     assert!(has_caught_up(&cluster));

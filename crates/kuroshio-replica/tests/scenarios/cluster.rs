@@ -119,7 +119,7 @@ pub fn shorten_log(config: &mut ReplicaConfig) {
     config.log_retention_bytes = 1_000;
     config.entry_cache_bytes = 300;
     config.snapshot_chunk_bytes = 512;
-    config.snapshot_bytes_per_s = 200_000;
+    config.max_snapshot_bytes_per_s = 200_000;
 }
 
 fn build_view(founder_count: usize) -> TopologyView {

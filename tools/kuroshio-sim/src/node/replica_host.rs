@@ -152,7 +152,7 @@ impl ReplicaHost {
                 ReplicaOutput::Send { priority: MessagePriority::Bulk, .. }
                     if self.status.role != Role::Leader =>
                 {
-                    environment.coverage.record_path(RarePath::SnapshotContinuedByFormerLeader);
+                    environment.coverage.record_path(RarePath::SnapshotServedByFollower);
                 }
                 _ => {}
             }

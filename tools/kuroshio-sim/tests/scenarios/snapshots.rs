@@ -95,7 +95,8 @@ fn versionstamps_increase_after_the_newest_key_and_all_its_records_are_removed()
 fn throttled_snapshot_finishes_before_the_log_reaches_its_bound() {
     let mut scenario = Scenario::start(|setup| {
         setup.shorten_log();
-        (setup.config.replica.snapshot_bytes_per_s, setup.config.replica.max_log_bytes) = (100, 512 << 10);
+        (setup.config.replica.max_snapshot_bytes_per_s, setup.config.replica.max_log_bytes) =
+            (100, 512 << 10);
     });
     scenario.start_load();
     scenario.simulation.run_for(2 * SECOND);
@@ -103,4 +104,34 @@ fn throttled_snapshot_finishes_before_the_log_reaches_its_bound() {
     scenario.wait_for_status(SPARE, |status| status.is_ready);
     assert_eq!(scenario.get_metrics(A).sent_snapshot_count, 1);
     scenario.finish();
+}
+
+#[test]
+fn snapshot_from_several_sources_survives_a_crash_or_a_leader_change_at_any_time() {
+    for (seed, failed_node) in (0..).zip([Some(A), Some(B), Some(SPARE), None].repeat(8)) {
+        let mut scenario = Scenario::start(|setup| {
+            setup.shorten_log();
+            setup.seed = seed;
+        });
+        scenario.start_load();
+        scenario.simulation.run_for(2 * SECOND);
+        scenario.simulation.set_members(scenario.shard, vec![A, B, C, SPARE]);
+        scenario.wait_for_status(SPARE, |status| status.is_installing_snapshot);
+        scenario.run_events(seed * 8);
+        assert!(
+            scenario.get_status(SPARE).is_installing_snapshot,
+            "seed {seed} has no transfer to interrupt"
+        );
+        match failed_node {
+            Some(node) => {
+                scenario.simulation.cut_power(node);
+                scenario.simulation.run_for(SECOND);
+                scenario.simulation.start_node(node);
+            }
+            None => scenario.make_leader(B),
+        }
+        scenario.wait_for_status(SPARE, |status| status.is_ready);
+        scenario.make_leader(SPARE);
+        scenario.finish();
+    }
 }

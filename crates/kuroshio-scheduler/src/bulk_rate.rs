@@ -1,0 +1,149 @@
+//! The rate at which one node sends and receives snapshots, old entries and moves, all together.
+//!
+//! The node's replicas report the latency of their commits and syncs. The rate grows in each period in which it is the
+//! limit, and falls in each period whose highest latency exceeds the baseline. The two factors balance when a fifth of the
+//! periods are slow, so the baseline is the same quantile of the periods without a transfer. A latency that stays high at
+//! the lowest rate has another cause, and becomes the new baseline.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+
+const PERIOD_US: u64 = 100_000;
+/// The floor, by which every transfer ends.
+const MIN_BYTES_PER_S: u64 = 4 << 20;
+const INITIAL_BYTES_PER_S: u64 = 16 << 20;
+const MAX_BYTES_PER_S: u64 = 1 << 30;
+const INCREASE_PERCENT: u64 = 6;
+const DECREASE_PERCENT: u64 = 20;
+const BASELINE_PERCENTILE: usize = 80;
+const BASELINE_PERIOD_COUNT: usize = 50;
+/// A period is slow if its latency exceeds the baseline by both of these together.
+const TOLERANCE_PERCENT: u64 = 20;
+const TOLERANCE_US: u64 = 500;
+/// The unused time that a late sender may still use.
+const MAX_BURST_US: u64 = 10_000;
+/// The time without a transfer after which the rate returns to its initial value.
+const IDLE_TIMEOUT_US: u64 = 10_000_000;
+
+struct State {
+    bytes_per_s: u64,
+    /// The time up to which the rate is used.
+    reserved_until_us: u64,
+    /// The bytes reserved in the current period, and since the start.
+    period_bytes: u64,
+    total_bytes: u64,
+    /// The highest latency of each recent period that no transfer above the floor affected.
+    baseline_latencies_us: VecDeque<u64>,
+}
+
+/// The adaptive rate that all bulk transfers of a node share. Times are monotonic.
+pub struct BulkRate {
+    state: Mutex<State>,
+    /// The current period. Commits reach only these fields, except for the first of a period.
+    period_number: AtomicU64,
+    max_latency_us: AtomicU64,
+    has_backlog: AtomicBool,
+}
+
+impl Default for BulkRate {
+    fn default() -> Self {
+        let state = State {
+            bytes_per_s: INITIAL_BYTES_PER_S,
+            reserved_until_us: 0,
+            period_bytes: 0,
+            total_bytes: 0,
+            baseline_latencies_us: VecDeque::new(),
+        };
+        Self {
+            state: state.into(),
+            period_number: 0.into(),
+            max_latency_us: 0.into(),
+            has_backlog: false.into(),
+        }
+    }
+}
+
+impl std::fmt::Debug for BulkRate {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("BulkRate").field(&self.get_bytes_per_s()).finish()
+    }
+}
+
+impl BulkRate {
+    /// Returns the current rate.
+    pub fn get_bytes_per_s(&self) -> u64 {
+        self.state.lock().bytes_per_s
+    }
+
+    /// Returns the size of all reservations so far.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.state.lock().total_bytes
+    }
+
+    /// Records the latency of a commit or a sync that has just ended.
+    pub fn record_latency(&self, now_us: u64, latency_us: u64) {
+        self.advance_period(now_us);
+        if latency_us > self.max_latency_us.load(Relaxed) {
+            self.max_latency_us.fetch_max(latency_us, Relaxed);
+        }
+    }
+
+    /// Records that the store does not keep up with its writes, which makes the current period slow.
+    pub fn record_backlog(&self, now_us: u64) {
+        self.advance_period(now_us);
+        self.has_backlog.store(true, Relaxed);
+    }
+
+    /// Reserves the rate for `size_bytes`, after all earlier reservations. Returns the time until this one has ended.
+    pub fn reserve_bytes(&self, now_us: u64, size_bytes: u64) -> u64 {
+        self.advance_period(now_us);
+        let mut state = self.state.lock();
+        let start_us = state.reserved_until_us.max(now_us.saturating_sub(MAX_BURST_US));
+        state.reserved_until_us = start_us + size_bytes * 1_000_000 / state.bytes_per_s;
+        state.period_bytes += size_bytes;
+        state.total_bytes += size_bytes;
+        state.reserved_until_us.saturating_sub(now_us)
+    }
+
+    fn advance_period(&self, now_us: u64) {
+        let number = now_us / PERIOD_US;
+        if number > self.period_number.load(Relaxed) && number > self.period_number.fetch_max(number, Relaxed)
+        {
+            let (latency_us, has_backlog) =
+                (self.max_latency_us.swap(0, Relaxed), self.has_backlog.swap(false, Relaxed));
+            self.state.lock().end_period(now_us, latency_us, has_backlog);
+        }
+    }
+}
+
+impl State {
+    /// `latency_us` is 0 for a period without a commit or a sync.
+    fn end_period(&mut self, now_us: u64, latency_us: u64, has_backlog: bool) {
+        let used_bytes_per_s = std::mem::take(&mut self.period_bytes) * (1_000_000 / PERIOD_US);
+        let idle_us = now_us.saturating_sub(self.reserved_until_us);
+        let is_idle = used_bytes_per_s == 0 && idle_us > 2 * PERIOD_US;
+        if latency_us > 0
+            && (is_idle || self.bytes_per_s == MIN_BYTES_PER_S || self.baseline_latencies_us.is_empty())
+        {
+            self.baseline_latencies_us.push_front(latency_us);
+            self.baseline_latencies_us.truncate(BASELINE_PERIOD_COUNT);
+        }
+        if idle_us > IDLE_TIMEOUT_US {
+            self.bytes_per_s = INITIAL_BYTES_PER_S;
+        } else if !is_idle && (has_backlog || latency_us > self.compute_max_latency_us()) {
+            self.bytes_per_s = MIN_BYTES_PER_S.max(self.bytes_per_s * (100 - DECREASE_PERCENT) / 100);
+        } else if used_bytes_per_s >= self.bytes_per_s * 3 / 5 {
+            self.bytes_per_s = MAX_BYTES_PER_S.min(self.bytes_per_s * (100 + INCREASE_PERCENT) / 100);
+        }
+    }
+
+    fn compute_max_latency_us(&self) -> u64 {
+        let mut latencies_us = Vec::from_iter(self.baseline_latencies_us.iter().copied());
+        latencies_us.sort_unstable();
+        let baseline_us = latencies_us.get(latencies_us.len() * BASELINE_PERCENTILE / 100).unwrap_or(&0);
+        baseline_us * (100 + TOLERANCE_PERCENT) / 100 + TOLERANCE_US
+    }
+}

@@ -1,0 +1,72 @@
+//! The bulk rate against models of a node, in virtual time.
+
+use kuroshio_scheduler::BulkRate;
+
+#[derive(Default)]
+struct Node {
+    rate: BulkRate,
+    now_us: u64,
+    has_backlog: bool,
+}
+
+impl Node {
+    /// Runs `N` unlimited senders for 30 s, with a commit per millisecond whose latency depends on the rate in MiB/s.
+    /// Returns the MiB/s of each sender in the last 10 s.
+    fn measure_rates<const N: usize>(&mut self, get_latency_us: impl Fn(u64) -> u64) -> [u64; N] {
+        let (mut resume_times_us, mut sent_bytes) = ([0; N], [0; N]);
+        for elapsed_ms in 0..30_000 {
+            self.now_us += 1_000;
+            self.rate.record_latency(self.now_us, get_latency_us(self.rate.get_bytes_per_s() >> 20));
+            if self.has_backlog {
+                self.rate.record_backlog(self.now_us);
+            }
+            for (resume_us, sent_bytes) in resume_times_us.iter_mut().zip(&mut sent_bytes) {
+                while *resume_us <= self.now_us {
+                    *resume_us = self.now_us + self.rate.reserve_bytes(self.now_us, 256 << 10);
+                    *sent_bytes += u64::from(elapsed_ms >= 20_000) * (256 << 10);
+                }
+            }
+        }
+        sent_bytes.map(|size_bytes| (size_bytes / 10 + (1 << 19)) >> 20)
+    }
+
+    fn with_baseline(latency_us: u64) -> Self {
+        let mut node = Self::default();
+        node.measure_rates::<0>(|_| latency_us);
+        node
+    }
+}
+
+#[test]
+fn senders_share_the_rate_at_which_latency_begins_to_rise() {
+    for spare_mib_per_s in [9, 60, 300] {
+        let rates: [_; 3] = Node::with_baseline(10_000)
+            .measure_rates(|mib_per_s| if mib_per_s > spare_mib_per_s { 13_000 } else { 10_000 });
+        let expected = spare_mib_per_s / 4..=spare_mib_per_s / 3;
+        assert!(
+            rates.iter().all(|rate| expected.contains(rate)),
+            "rates are {rates:?}, expected {expected:?}"
+        );
+    }
+}
+
+#[test]
+fn latency_of_the_transfer_does_not_become_the_baseline() {
+    let mut node = Node::with_baseline(10_000);
+    for _ in 0..4 {
+        let [rate] = node.measure_rates(|mib_per_s| 10_000 + 50 * mib_per_s);
+        assert!((35..=50).contains(&rate), "rate is {rate}, expected at most 25% more latency");
+    }
+}
+
+#[test]
+fn latency_with_another_cause_does_not_keep_the_rate_low() {
+    let [rate] = Node::with_baseline(10_000).measure_rates(|_| 50_000);
+    assert!(rate > 1_000, "rate is {rate}");
+}
+
+#[test]
+fn backlog_of_the_store_leaves_only_the_floor() {
+    let mut node = Node { has_backlog: true, ..Node::with_baseline(10_000) };
+    assert_eq!(node.measure_rates(|_| 10_000), [4]);
+}
