@@ -75,6 +75,7 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
         add_gauge "node_memory_budget_bytes" "The setting memory_mib" = node.config.memory_mib << 20;
         add_gauge "gateway_reserved_bytes" "Memory of the gateway's requests, results and feed tails" = node.gateway_memory.get_reserved_bytes();
         add_gauge "node_result_bytes" "Memory of the read results that replicas collect or have not sent" = node.budget.get_result_budget().get_reserved_bytes();
+        add_gauge "node_bulk_limit_bytes_per_second" "The current limit of snapshots and moves" = node.budget.get_bulk_rate().get_bytes_per_s();
         add_gauge "node_has_reload_failed" "Whether the last SIGHUP failed" = u8::from(node.credentials.has_reload_failed());
     });
     register_metrics!(registry, [(Labels::new(), node.move_driver.wait().get_metrics())], |moves| {
@@ -129,6 +130,8 @@ fn register_shard_metrics(registry: &mut Registry, node: &Node) {
         add_counter "replica_sent_messages" "Messages to other replicas" = report.metrics.sent_message_count;
         add_counter "replica_sent_snapshots" "Snapshot transfers started" = report.metrics.sent_snapshot_count;
         add_counter "replica_installed_snapshots" "Snapshots installed" = report.metrics.installed_snapshot_count;
+        add_counter "replica_sent_snapshot_bytes" "Chunks sent, as a leader or a follower" = report.metrics.sent_snapshot_bytes;
+        add_counter "replica_received_snapshot_bytes" "Chunks received" = report.metrics.received_snapshot_bytes;
     });
     let pipelines: Vec<(Labels, PipelineMetrics)> = reports
         .iter()

@@ -32,9 +32,8 @@ struct State {
     bytes_per_s: u64,
     /// The time up to which the rate is used.
     reserved_until_us: u64,
-    /// The bytes reserved in the current period, and since the start.
+    /// The bytes reserved in the current period.
     period_bytes: u64,
-    total_bytes: u64,
     /// The highest latency of each recent period that no transfer above the floor affected.
     baseline_latencies_us: VecDeque<u64>,
 }
@@ -54,7 +53,6 @@ impl Default for BulkRate {
             bytes_per_s: INITIAL_BYTES_PER_S,
             reserved_until_us: 0,
             period_bytes: 0,
-            total_bytes: 0,
             baseline_latencies_us: VecDeque::new(),
         };
         Self {
@@ -78,11 +76,6 @@ impl BulkRate {
         self.state.lock().bytes_per_s
     }
 
-    /// Returns the size of all reservations so far.
-    pub fn get_total_bytes(&self) -> u64 {
-        self.state.lock().total_bytes
-    }
-
     /// Records the latency of a commit or a sync that has just ended.
     pub fn record_latency(&self, now_us: u64, latency_us: u64) {
         self.advance_period(now_us);
@@ -104,7 +97,6 @@ impl BulkRate {
         let start_us = state.reserved_until_us.max(now_us.saturating_sub(MAX_BURST_US));
         state.reserved_until_us = start_us + size_bytes * 1_000_000 / state.bytes_per_s;
         state.period_bytes += size_bytes;
-        state.total_bytes += size_bytes;
         state.reserved_until_us.saturating_sub(now_us)
     }
 
