@@ -64,7 +64,7 @@ behind at these rates, so runs of 10 s overstate what a node sustains.
 - 300 databases with 256 spare bundles each are seconds of reads. A database now takes no bundle while its fetches are late. Its gain was not measured by itself.
 - The first window started at 8 reads and tolerated syncs 0.5 ms above their baseline. It held the syncs at 1.1 ms against the release's 2.4, but **completed only
   20,000 of 40,000 purchases/s, against 35,000.** A busy CPU alone slows the syncs by more than that tolerance. A window from 32 reads, rounds of at least 8 and a tolerance
-  of 1.5 ms gave 37,000/s at 1.4 ms. The hosts had also become quieter by then.
+  of 1.5 ms gave 33,000 to 39,000/s at 1.4 to 1.7 ms. The hosts had also become quieter by then.
 
 A VM's cap of 6,000 operations per second did not delay the syncs of either version noticeably, and the reads alone reached it, so it seems to count reads and writes
 separately. The window is therefore untested on a real disk whose queue is the bottleneck.
