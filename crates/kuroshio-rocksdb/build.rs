@@ -1,9 +1,11 @@
-//! Compiles the C++ half of `src/file_reads.rs` against the headers of the RocksDB that is linked.
+//! Compiles the C++ halves of `src/file_reads.rs` and `src/write_pacing.rs` against the headers of the RocksDB that is linked.
 
 fn main() {
-    const SOURCE_PATH: &str = "src/file_reads.cc";
+    const SOURCE_PATHS: [&str; 2] = ["src/file_reads.cc", "src/write_pacing.cc"];
     let rocksdb_directory = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");
-    println!("cargo::rerun-if-changed={SOURCE_PATH}");
+    for path in SOURCE_PATHS {
+        println!("cargo::rerun-if-changed={path}");
+    }
     cc::Build::new()
         .cpp(true)
         .std("c++20")
@@ -11,6 +13,6 @@ fn main() {
         .define("NDEBUG", None)
         .opt_level(2)
         .include(format!("{rocksdb_directory}/rocksdb/include"))
-        .file(SOURCE_PATH)
-        .compile("kuroshio_file_reads");
+        .files(SOURCE_PATHS)
+        .compile("kuroshio_extensions");
 }

@@ -14,6 +14,7 @@ mod reclamation;
 mod snapshot;
 mod statistics;
 mod store;
+mod write_pacing;
 
 pub use options::RocksOptions;
 pub use statistics::RocksStatistics;

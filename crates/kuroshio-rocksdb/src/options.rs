@@ -24,7 +24,7 @@ const PAGE_BLOCK_BYTES: usize = 4096 - 8;
 const MAX_OPEN_FILES: i32 = 512;
 /// Larger memtables make each insertion slower, and each flush longer.
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
-const LEVEL_ZERO_FILE_COUNT: i32 = 16;
+pub(crate) const LEVEL_ZERO_FILE_COUNT: i32 = 16;
 /// A flush or compaction thread gets a third of the CPU share of a foreground thread. RocksDB's own setting, 19,
 /// gets 1.5%, which starves compaction on a saturated machine until writes stall.
 const BACKGROUND_NICE_INCREMENT: i32 = 5;

@@ -57,12 +57,13 @@ impl RocksStore {
         Ok((rewritten_bytes.sum::<u64>() + memtable_bytes).saturating_sub(written_bytes))
     }
 
+    pub(crate) fn get_property(&self, table: Table, name: &PropName) -> Result<u64, StorageError> {
+        let value = self.database.property_int_value_cf(get_family(&self.database, table), name);
+        Ok(value.map_err(convert_error)?.unwrap_or(0))
+    }
+
     /// Returns the current statistics. It performs no I/O.
     pub fn get_statistics(&self) -> Result<RocksStatistics, StorageError> {
-        let get_property = |table, name: &PropName| {
-            let value = self.database.property_int_value_cf(get_family(&self.database, table), name);
-            Ok::<_, StorageError>(value.map_err(convert_error)?.unwrap_or(0))
-        };
         let mut statistics = {
             let progress = self.progress.lock();
             RocksStatistics {
@@ -75,15 +76,15 @@ impl RocksStore {
             }
         };
         // These three properties describe the whole database, whichever column family is named.
-        statistics.memory_bytes = get_property(Table::Data, properties::BLOCK_CACHE_USAGE)?;
-        statistics.is_write_stalled = get_property(Table::Data, properties::IS_WRITE_STOPPED)? > 0
-            || get_property(Table::Data, properties::ACTUAL_DELAYED_WRITE_RATE)? > 0;
+        statistics.memory_bytes = self.get_property(Table::Data, properties::BLOCK_CACHE_USAGE)?;
+        statistics.is_write_stalled = self.get_property(Table::Data, properties::IS_WRITE_STOPPED)? > 0
+            || self.get_property(Table::Data, properties::ACTUAL_DELAYED_WRITE_RATE)? > 0;
         for table in Table::ALL {
             statistics.table_file_bytes[table as usize] =
-                get_property(table, properties::LIVE_SST_FILES_SIZE)?;
-            statistics.memtable_bytes += get_property(table, properties::SIZE_ALL_MEM_TABLES)?;
+                self.get_property(table, properties::LIVE_SST_FILES_SIZE)?;
+            statistics.memtable_bytes += self.get_property(table, properties::SIZE_ALL_MEM_TABLES)?;
             statistics.pending_compaction_bytes +=
-                get_property(table, properties::ESTIMATE_PENDING_COMPACTION_BYTES)?;
+                self.get_property(table, properties::ESTIMATE_PENDING_COMPACTION_BYTES)?;
         }
         Ok(statistics)
     }

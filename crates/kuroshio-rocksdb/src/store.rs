@@ -19,6 +19,7 @@ use crate::flush_listener::FlushListener;
 use crate::options::get_family_name;
 use crate::reclamation::Reclamation;
 use crate::snapshot::RocksSnapshot;
+use crate::write_pacing::StorePacers;
 
 /// The key, in the default column family, of the version of the layout of all tables.
 const FORMAT_VERSION_KEY: &str = "format_version";
@@ -50,6 +51,7 @@ pub struct RocksStore {
     /// callers that arrive meanwhile share the next one.
     flushed_write_count: Mutex<u64>,
     flush_listener: Arc<FlushListener>,
+    pub(crate) pacers: Arc<StorePacers>,
 }
 
 impl RocksStore {
@@ -66,6 +68,8 @@ impl RocksStore {
             (options.build_database_options(path.as_ref(), &cache)?, options.build_families(&cache)?);
         let flush_listener = Arc::new(FlushListener::default());
         flush_listener.clone().register_listener(&mut database_options);
+        let pacers = Arc::new(StorePacers::default());
+        pacers.clone().register_limiter(&mut database_options);
         let database = DB::open_cf_descriptors(&database_options, path, families).map_err(convert_error)?;
         let store = Self {
             database: Arc::new(database),
@@ -74,6 +78,7 @@ impl RocksStore {
             reclamation: Arc::default(),
             flushed_write_count: Mutex::new(0),
             flush_listener,
+            pacers,
         };
         store.check_format_version()?;
         Ok(store)
@@ -145,6 +150,7 @@ impl StateStore for RocksStore {
                 WriteOperation::DeleteRange(..) => {}
             }
         }
+        self.update_pacers(batch.get_size_bytes())?;
         self.gaps.track_write(batch, || {
             self.database
                 .write_opt(encoded, &build_write_options(has_range_deletion))
@@ -162,6 +168,11 @@ impl StateStore for RocksStore {
     }
 
     fn flush_writes(&self) -> Result<(), StorageError> {
+        let _suspension = self.pacers.flush.suspend_pacing();
+        self.flush_writes_gradually()
+    }
+
+    fn flush_writes_gradually(&self) -> Result<(), StorageError> {
         let required_write_count = self.progress.lock().write_count;
         let mut flushed_write_count = self.flushed_write_count.lock();
         if *flushed_write_count < required_write_count {

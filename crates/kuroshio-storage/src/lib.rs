@@ -9,6 +9,7 @@ mod log_writer;
 mod memory_store;
 mod prefetch;
 mod state_store;
+mod write_pacer;
 
 pub use file_system::*;
 pub use gap_index::GapIndex;
@@ -19,3 +20,4 @@ pub use log_writer::*;
 pub use memory_store::*;
 pub use prefetch::Prefetch;
 pub use state_store::*;
+pub use write_pacer::*;

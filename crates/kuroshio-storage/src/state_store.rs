@@ -266,6 +266,11 @@ pub trait StateStore: Send + Sync {
     /// Makes every completed write durable. It blocks.
     fn flush_writes(&self) -> Result<(), StorageError>;
 
+    /// Like [`Self::flush_writes`], at the rate of a [`WritePacer`](crate::WritePacer). It can take many seconds.
+    fn flush_writes_gradually(&self) -> Result<(), StorageError> {
+        self.flush_writes()
+    }
+
     /// Returns a value of `key` that a crash cannot undo: the flushed one. It may block.
     fn get_durable_value(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
 }

@@ -66,9 +66,10 @@ impl Replica {
         flush.is_running = true;
         let (shard, install_count, store) =
             (self.context.config.shard, flush.install_count, self.context.store.handle.clone());
+        let is_urgent = self.context.budget.is_disk_full();
         self.context.outbox.start_job(JobKind::Flush, move || {
             if read_durable_index(&*store, shard)? < required_index {
-                store.flush_writes()?;
+                if is_urgent { store.flush_writes()? } else { store.flush_writes_gradually()? }
             }
             Ok(Completion::Flushed { install_count, durable_index: read_durable_index(&*store, shard)? })
         });

@@ -9,7 +9,7 @@ mod os;
 
 use std::sync::Arc;
 
-use crate::StorageError;
+use crate::{StorageError, WritePacer};
 
 pub use memory::*;
 pub use os::*;
@@ -36,6 +36,11 @@ pub trait FileSystem: Send + Sync {
 
     /// Returns a random number. It is part of this trait so that a simulation replays exactly.
     fn generate_salt(&self) -> u64;
+
+    /// Returns the pacer of [`File::write_range_gradually`]. A simulated disk has none, because a pacer reads the clock.
+    fn get_pacer(&self) -> Option<&WritePacer> {
+        None
+    }
 }
 
 /// An open file.
@@ -48,6 +53,12 @@ pub trait File: Send + Sync {
 
     /// Writes `data` at `offset`, extending the file if necessary. A failure may leave a part written.
     fn write_range(&self, offset: u64, data: &[u8]) -> Result<(), StorageError>;
+
+    /// Like [`Self::write_range`], but sends `data` to the disk at the rate of [`FileSystem::get_pacer`], so that the next
+    /// sync has little left to write. It blocks.
+    fn write_range_gradually(&self, offset: u64, data: &[u8]) -> Result<(), StorageError> {
+        self.write_range(offset, data)
+    }
 
     /// Sets the length of the file.
     fn set_size_bytes(&self, size_bytes: u64) -> Result<(), StorageError>;

@@ -2,12 +2,13 @@
 
 use std::fs::{self, OpenOptions};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::{File, FileSystem};
-use crate::StorageError;
+use crate::{PACED_WRITE_BYTES, StorageError, WritePacer};
 
 /// Returns a function that adds `operation` and `path` to an error.
 fn describe_error<'a>(operation: &'a str, path: &'a Path) -> impl FnOnce(io::Error) -> StorageError + 'a {
@@ -47,6 +48,7 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
 pub struct OsFileSystem {
     path: PathBuf,
     directory: fs::File,
+    pacer: Arc<WritePacer>,
 }
 
 impl OsFileSystem {
@@ -61,13 +63,17 @@ impl OsFileSystem {
             }
             fs::TryLockError::Error(error) => describe_error("lock", &path)(error),
         })?;
-        Ok(Self { path, directory })
+        Ok(Self { path, directory, pacer: Arc::default() })
     }
 
     fn open_handle(&self, name: &str, is_new: bool) -> Result<Arc<dyn File>, StorageError> {
         let path = self.path.join(name);
         let file = OpenOptions::new().read(true).write(true).create_new(is_new).open(&path);
-        Ok(Arc::new(OsFile { file: file.map_err(describe_error("open", &path))?, path }))
+        Ok(Arc::new(OsFile {
+            file: file.map_err(describe_error("open", &path))?,
+            path,
+            pacer: self.pacer.clone(),
+        }))
     }
 }
 
@@ -107,11 +113,16 @@ impl FileSystem for OsFileSystem {
     fn generate_salt(&self) -> u64 {
         rand::random()
     }
+
+    fn get_pacer(&self) -> Option<&WritePacer> {
+        Some(&self.pacer)
+    }
 }
 
 struct OsFile {
     file: fs::File,
     path: PathBuf,
+    pacer: Arc<WritePacer>,
 }
 
 impl File for OsFile {
@@ -127,6 +138,22 @@ impl File for OsFile {
 
     fn write_range(&self, offset: u64, data: &[u8]) -> Result<(), StorageError> {
         self.file.write_all_at(data, offset).map_err(describe_error("write", &self.path))
+    }
+
+    fn write_range_gradually(&self, offset: u64, data: &[u8]) -> Result<(), StorageError> {
+        for (offset, chunk) in (offset..).step_by(PACED_WRITE_BYTES).zip(data.chunks(PACED_WRITE_BYTES)) {
+            self.pacer.wait_for_turn(chunk.len());
+            self.write_range(offset, chunk)?;
+            let (descriptor, flags) = (self.file.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
+            // Only whole aligned ranges, because a page cache folio that is written again would go to the disk twice.
+            let [start, end] = [offset, offset + chunk.len() as u64]
+                .map(|offset| (offset - offset % PACED_WRITE_BYTES as u64) as i64);
+            if start < end {
+                // SAFETY: `sync_file_range` takes no pointer. It only starts the writeback, so the next sync reports any failure.
+                unsafe { libc::sync_file_range(descriptor, start, end - start, flags) };
+            }
+        }
+        Ok(())
     }
 
     fn set_size_bytes(&self, size_bytes: u64) -> Result<(), StorageError> {

@@ -41,6 +41,7 @@ pub use self::statistics::HistoryStatistics;
 use self::tail::{Run, Tail, TailState};
 use crate::{
     BaseStore, StateStore, StorageError, StoreSnapshot, Table, TimeDecoder, WriteBatch, WriteOperation,
+    WritePacer,
 };
 
 /// The configuration of a [`SegmentedStore`].
@@ -173,7 +174,16 @@ impl SegmentedStore {
         if runs.is_empty() {
             return self.base.write_batch(&base_batch);
         }
-        if self.tail.state.lock().memory_bytes > self.options.memory_bytes {
+        let (memory_bytes, pacer) = (self.tail.state.lock().memory_bytes, self.tail.file_system.get_pacer());
+        if let Some(pacer) = pacer {
+            pacer.record_input(runs.iter().map(|run| run.values.len()).sum());
+            // A seal begins at half of the memory, and normally ends at 6/8 of it.
+            pacer.set_backlog_level(
+                2 * (8 * memory_bytes / self.options.memory_bytes.max(1)).saturating_sub(6),
+            );
+        }
+        if memory_bytes > self.options.memory_bytes {
+            let _suspension = pacer.map(WritePacer::suspend_pacing);
             self.tail.wait_for_seal();
             self.index_segments()?;
             if self.tail.state.lock().memory_bytes > self.options.memory_bytes {
@@ -241,7 +251,12 @@ impl StateStore for SegmentedStore {
     }
 
     fn flush_writes(&self) -> Result<(), StorageError> {
+        let _suspension = self.tail.file_system.get_pacer().map(WritePacer::suspend_pacing);
         self.base.flush_writes()
+    }
+
+    fn flush_writes_gradually(&self) -> Result<(), StorageError> {
+        self.base.flush_writes_gradually()
     }
 
     fn get_durable_value(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {

@@ -129,7 +129,7 @@ impl SegmentedStore {
         if unflushed_bytes > max_unflushed_bytes
             || unflushed.first().is_some_and(|oldest| now_ms >= oldest.time_ms + MINOR_FLUSH_DELAY_MS)
         {
-            self.base.flush_writes()?;
+            self.base.flush_writes_gradually()?;
             durable_revision = read_durable_revision()?;
         }
         let is_unused = |obsolete: &mut ObsoleteSegment| {

@@ -23,8 +23,6 @@ const EXTENSION: &str = ".history";
 const FOOTER_BYTES: u64 = 16;
 /// Small enough to stay in the CPU cache between the two copies.
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
-/// Gradual writeback keeps a segment from delaying the log's syncs.
-const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
 const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 pub(super) fn format_file_name(segment: u64) -> String {
@@ -142,32 +140,19 @@ pub(super) struct SegmentWriter<'a> {
     file: Arc<dyn File>,
     buffer: Vec<u8>,
     written_bytes: u64,
-    synced_bytes: u64,
 }
 
 impl<'a> SegmentWriter<'a> {
     pub fn create_file(file_system: &'a dyn FileSystem, segment: u64) -> Result<Self, StorageError> {
         let temporary_name = format!("{segment:016}{TEMPORARY_EXTENSION}");
         let file = file_system.create_file(&temporary_name)?;
-        Ok(Self {
-            file_system,
-            segment,
-            temporary_name,
-            file,
-            buffer: Vec::new(),
-            written_bytes: 0,
-            synced_bytes: 0,
-        })
+        Ok(Self { file_system, segment, temporary_name, file, buffer: Vec::new(), written_bytes: 0 })
     }
 
     /// Returns the offset of `value`.
     pub fn append_value(&mut self, key: HistoryKey, value: &[u8]) -> Result<u64, StorageError> {
         if self.buffer.len() >= WRITE_BUFFER_BYTES {
             self.write_buffer()?;
-            if self.written_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES {
-                self.file.sync_data()?;
-                self.synced_bytes = self.written_bytes;
-            }
         }
         let offset = self.written_bytes + self.buffer.len() as u64;
         self.buffer.extend_from_slice(value);
@@ -176,7 +161,7 @@ impl<'a> SegmentWriter<'a> {
     }
 
     fn write_buffer(&mut self) -> Result<(), StorageError> {
-        self.file.write_range(self.written_bytes, &self.buffer)?;
+        self.file.write_range_gradually(self.written_bytes, &self.buffer)?;
         self.written_bytes += self.buffer.len() as u64;
         self.buffer.clear();
         Ok(())

@@ -39,7 +39,7 @@ impl Segment {
     pub fn preallocate_blocks(&self, size_bytes: u64) -> Result<(), StorageError> {
         let (file, zeros) = (&self.handles[0], vec![0; ZERO_FILL_CHUNK_BYTES]);
         for offset in (file.get_size_bytes()?..size_bytes).step_by(zeros.len()) {
-            file.write_range(offset, &zeros[..zeros.len().min((size_bytes - offset) as usize)])?;
+            file.write_range_gradually(offset, &zeros[..zeros.len().min((size_bytes - offset) as usize)])?;
         }
         file.sync_data()
     }

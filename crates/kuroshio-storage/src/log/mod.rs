@@ -30,7 +30,7 @@ use self::maintenance::{MaintenanceJob, MaintenanceOutput, Preparation, Segment}
 use self::manifest::Manifest;
 use self::reader::SharedState;
 use self::recovery::Recovery;
-use crate::{File, FileSystem, StorageError};
+use crate::{File, FileSystem, StorageError, WritePacer};
 
 pub use reader::LogReader;
 pub use record::*;
@@ -182,6 +182,8 @@ impl Log {
     pub fn sync_records(&mut self) -> Result<(), StorageError> {
         let job = self.begin_sync(0)?;
         self.finish_sync(&job, job.sync_files())?;
+        let file_system = self.reader.file_system.clone();
+        let _suspension = file_system.get_pacer().map(WritePacer::suspend_pacing);
         match self.begin_maintenance() {
             Some(job) => self.finish_maintenance(job.run_operations()),
             None => Ok(()),
@@ -294,6 +296,9 @@ impl Log {
         codec.encode_frame(start.offset, records, is_seal, self.durable_position, &mut self.buffer);
         let active_segment = self.open_segments.back().expect("the active segment is open");
         self.record_failure(active_segment.handles[0].write_range(start.offset, &self.buffer))?;
+        if let Some(pacer) = self.reader.file_system.get_pacer() {
+            pacer.record_input(self.buffer.len());
+        }
         let frame_bytes = self.buffer.len() as u64;
         self.buffer.clear();
         self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
