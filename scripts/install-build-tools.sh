@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs what the build needs beyond Rust: a C++ compiler and libclang, both for RocksDB. The tests also use patch.
+# Installs what the build needs beyond Rust: a C++ compiler and libclang for RocksDB, and make for jemalloc.
+# The tests also use patch.
 set -euo pipefail
 
 if ! command -v cargo >/dev/null; then
@@ -13,7 +14,7 @@ has_libclang() {
 }
 
 if ! command -v apt-get >/dev/null; then
-  echo "This system has no apt-get. The build needs g++ and libclang with its headers." >&2
-elif ! command -v g++ >/dev/null || ! command -v patch >/dev/null || ! has_libclang; then
-  "$(dirname "$0")/install-debian-packages.sh" g++ libclang-dev patch
+  echo "This system has no apt-get. The build needs g++, make, and libclang with its headers." >&2
+elif ! command -v g++ >/dev/null || ! command -v make >/dev/null || ! command -v patch >/dev/null || ! has_libclang; then
+  "$(dirname "$0")/install-debian-packages.sh" g++ libclang-dev make patch
 fi

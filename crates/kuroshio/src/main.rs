@@ -57,9 +57,6 @@ enum Command {
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {
-    if matches!(command, Command::Node { .. } | Command::Bench(_)) {
-        allocator::keep_memory_resident();
-    }
     // Data directories and backups hold tenants' data. The reports of the other two commands do not.
     if !matches!(command, Command::Bench(_) | Command::Verify(_)) {
         rustix::process::umask(Mode::RWXG | Mode::RWXO);

@@ -1,6 +1,7 @@
-//! The resident memory of real nodes under far more large reads than fit in it.
+//! The resident memory of real nodes under far more writes and large reads than fit in it.
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use kuroshio_client::{
     BundleBuilder, Database, KeyRange, RangeRead, ReadRequest, RequestError, UnknownReason, key,
 };
@@ -22,6 +23,16 @@ fn read_peak_memory_mib(pid: u32) -> u64 {
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
 }
 
+fn assert_peak_memory(cluster: &TestCluster) {
+    let peaks_mib: Vec<_> =
+        cluster.file.nodes.iter().map(|node| read_peak_memory_mib(node.pid.unwrap())).collect();
+    assert!(peaks_mib.iter().all(|&peak_mib| peak_mib <= MEMORY_MIB), "the nodes reached {peaks_mib:?} MiB");
+}
+
+async fn start_cluster() -> TestCluster {
+    TestCluster::start(&["--regions=1", &format!("--set=memory_mib = {MEMORY_MIB}")]).await
+}
+
 /// Returns whether the scan completed. It may also be refused or time out.
 async fn scan_rows(database: &Database) -> bool {
     let range = KeyRange::from_prefix(&key!["row"]);
@@ -40,8 +51,7 @@ async fn scan_rows(database: &Database) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn large_scans_and_unread_responses_stay_inside_memory_mib() {
-    let memory_setting = format!("--set=memory_mib = {MEMORY_MIB}");
-    let cluster = TestCluster::start(&["--regions=1", &memory_setting]).await;
+    let cluster = start_cluster().await;
     let node = &cluster.file.nodes[0];
     let mut databases = Vec::new();
     for index in 0..DATABASE_COUNT {
@@ -69,9 +79,53 @@ async fn large_scans_and_unread_responses_stay_inside_memory_mib() {
         |status: u16| responses.iter().filter(|response| response.status() == status).count();
     assert!(count_responses(200) > 0 && count_responses(429) > 0);
     expect_commit(databases[0].commit(BundleBuilder::new().set_value(key!["small"], 1)).await);
+    assert_peak_memory(&cluster);
+}
 
-    for node in &cluster.file.nodes {
-        let peak_mib = read_peak_memory_mib(node.pid.unwrap());
-        assert!(peak_mib <= MEMORY_MIB * 5 / 4, "{} reached {peak_mib} MiB", node.name);
-    }
+/// Each database has its own value size, and many threads of the job pool read them, so that an allocator with pages per
+/// thread and size retains far more than the node uses.
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_load_and_cold_reads_stay_inside_memory_mib() {
+    const DATABASE_COUNT: usize = 64;
+    const BUNDLE_COUNT: usize = 4 * DATABASE_COUNT;
+    const BUNDLE_BYTES: usize = 768 << 10;
+    const READ_COUNT: usize = 3000;
+    let cluster = &start_cluster().await;
+    let nodes = &cluster.file.nodes;
+    let names: &Vec<_> = &(0..DATABASE_COUNT).map(|index| format!("rows-{index}")).collect();
+    let databases = &join_all(names.iter().map(|name| cluster.create_database(name, &nodes[0].region))).await;
+    let get_value_bytes = |index: usize| (index % DATABASE_COUNT + 1) << 10;
+
+    let commit_rows = |index: usize| async move {
+        let value_bytes = get_value_bytes(index);
+        let set_row = |bundle: BundleBuilder, row: usize| {
+            bundle.set_value(key!["row", row as i32, index as i32], vec![7; value_bytes])
+        };
+        let bundle = (0..BUNDLE_BYTES / value_bytes).fold(BundleBuilder::new(), set_row);
+        expect_commit(databases[index % DATABASE_COUNT].commit(bundle).await);
+    };
+    stream::iter(0..BUNDLE_COUNT).for_each_concurrent(32, commit_rows).await;
+
+    let read_rows = |index: usize| async move {
+        let (database, range) = (&databases[index % DATABASE_COUNT], KeyRange::from_prefix(&key!["row"]));
+        let limit = ((index % 59 + 1) << 13).div_ceil(get_value_bytes(index));
+        let ranges = vec![RangeRead {
+            range,
+            limit: limit as u32,
+            reverse: index.is_multiple_of(3),
+            count_only: false,
+        }];
+        let response = database.read(ReadRequest { ranges, ..ReadRequest::default() }).await.unwrap();
+        assert_eq!(response.ranges[0].entries.len(), limit);
+        let url = format!(
+            "{}/v1/databases/{}/changes?after=0&limit=2",
+            nodes[index % 3].url,
+            names[index % DATABASE_COUNT]
+        );
+        let response = cluster.http.get(url).bearer_auth(&cluster.file.admin_token).send().await.unwrap();
+        let (status, body) = (response.status(), response.bytes().await.unwrap());
+        assert!(status == 429 || body.len() > BUNDLE_BYTES, "{status}: {body:?}");
+    };
+    stream::iter(0..READ_COUNT).for_each_concurrent(128, read_rows).await;
+    assert_peak_memory(cluster);
 }
