@@ -72,7 +72,8 @@ impl Model {
             replies: VecDeque::new(),
             completions: Vec::new(),
         };
-        model.run_load(2000, CAPACITY_PER_MS / 2);
+        let interval_ms = model.run_load(2000, CAPACITY_PER_MS / 2);
+        model.assert_unlimited(&interval_ms);
         model
     }
 
@@ -165,6 +166,16 @@ impl Model {
         self.completions.iter().filter(|completion| interval_ms.contains(&completion.end_ms))
     }
 
+    #[track_caller]
+    fn assert_unlimited(&self, interval_ms: &Range<u64>) {
+        let limited = self.iter_completions(interval_ms).find(|completion| completion.credit_count.is_some());
+        assert_eq!(
+            limited.map(|completion| completion.end_ms),
+            None,
+            "a result in {interval_ms:?} has a credit_count"
+        );
+    }
+
     fn count_refusals(&self, interval_ms: &Range<u64>) -> usize {
         self.iter_completions(interval_ms).filter(|completion| completion.is_refused).count()
     }
@@ -253,7 +264,7 @@ fn light_database_and_other_operations_pass_the_window_of_a_heavy_database() {
 
 #[test]
 fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
-    for (latency_ms, max_delay_ms) in [(10, 40), (300, 100)] {
+    for latency_ms in [10, 300] {
         let mut model = Model::new(1, latency_ms);
         model.advance_server();
         model.fair_queue = Some(FairQueue::default());
@@ -264,7 +275,7 @@ fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
             (model.find_max_delay_ms(&overload_ms), model.compute_goodput_percent(&overload_ms));
         let refusal_percent = 100 * model.leader_refusal_count / (5000 * CAPACITY_PER_MS);
         assert!(
-            delay_ms < max_delay_ms && goodput_percent >= 95 && refusal_percent <= 5,
+            delay_ms < 40 && goodput_percent >= 95 && refusal_percent <= 5,
             "delay_ms {delay_ms}, goodput_percent {goodput_percent}, refusal_percent {refusal_percent} with latency_ms {latency_ms}"
         );
         let delay_ms = model.find_max_delay_ms(&onset_ms);
@@ -272,6 +283,7 @@ fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
         model.run_load(500, CAPACITY_PER_MS / 2);
         let recovered_ms = model.run_load(2000, CAPACITY_PER_MS * 9 / 10);
         assert_eq!(model.count_refusals(&recovered_ms), 0);
+        model.assert_unlimited(&(overload_ms.end + 2000 + latency_ms..recovered_ms.end));
         let mut refusals = model.completions.iter().filter(|completion| completion.is_refused);
         assert!(refusals.all(|completion| completion.call.database == HEAVY_DATABASE));
     }

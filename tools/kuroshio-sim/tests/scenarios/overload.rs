@@ -95,7 +95,7 @@ fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() 
 #[test]
 fn overloaded_database_keeps_its_goodput_and_short_queues() {
     // In two seconds, the leader can complete about 24,000 commits or 1,000 scans.
-    for ((kind, operations_per_s), min_success_count) in OVERLOADS.into_iter().zip([21_000, 880]) {
+    for ((kind, operations_per_s), min_success_count) in OVERLOADS.into_iter().zip([21_600, 900]) {
         let [neighbor, overloaded] = run_overload(kind, operations_per_s, 1);
         tracing::info!(?kind, ?neighbor, ?overloaded);
         assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
