@@ -98,7 +98,7 @@ impl FaultInjector {
 struct Versions {
     current: MemoryStoreImage,
     flushed: MemoryStoreImage,
-    /// A uniform reservoir sample of `flushed` and the `unflushed_write_count` versions after it.
+    /// A reservoir sample of `flushed` and the `unflushed_write_count` versions after it.
     sampled: MemoryStoreImage,
     unflushed_write_count: u64,
     /// The version of `current` in `gaps`.
@@ -219,6 +219,9 @@ impl StateStore for MemoryStore {
             self.run_flush_hook()?;
         }
         let mut versions = self.versions.lock();
+        // The hook of a background flush also covers the writes that began after the flushed ones.
+        let excludes_write = is_sampled && self.faults.lock().random.random();
+        let previous = excludes_write.then(|| versions.current.clone());
         versions.gaps.clone().track_write(batch, || {
             for (table, operation) in batch.iter_operations() {
                 versions.current.apply_operation(table, operation);
@@ -228,7 +231,7 @@ impl StateStore for MemoryStore {
         })?;
         versions.unflushed_write_count = unflushed_write_count;
         if is_sampled {
-            versions.sampled = versions.current.clone();
+            versions.sampled = previous.unwrap_or_else(|| versions.current.clone());
         }
         Ok(())
     }
