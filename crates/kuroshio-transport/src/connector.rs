@@ -14,6 +14,8 @@ use crate::{MAX_REDUNDANT_MESSAGE_BYTES, Priority, tcp, wan};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A request or reply up to this size overtakes larger ones.
+const MAX_SMALL_MESSAGE_BYTES: usize = 2 << 10;
 
 /// Returns the queue for a message of `priority` and `message_bytes`.
 pub(crate) fn select_queue(
@@ -30,6 +32,7 @@ pub(crate) fn select_queue(
         Priority::Replication => QueueKind::Replication,
         Priority::Bulk if !peer.is_same_region => QueueKind::Bulk,
         _ if needs_stream => QueueKind::Large,
+        _ if message_bytes > MAX_SMALL_MESSAGE_BYTES => QueueKind::Medium,
         _ => QueueKind::Normal,
     }
 }

@@ -79,6 +79,8 @@ pub(crate) enum QueueKind {
     Control,
     Replication,
     Normal,
+    /// Normal messages of several packets, which the others overtake.
+    Medium,
     /// Between regions, the control and replication messages that are too large for datagrams.
     LargeReplication,
     /// Between regions, every other message that is too large for datagrams and not bulk.
@@ -87,10 +89,17 @@ pub(crate) enum QueueKind {
 }
 
 impl QueueKind {
-    const ALL: [Self; 6] =
-        [Self::Control, Self::Replication, Self::Normal, Self::LargeReplication, Self::Large, Self::Bulk];
+    const ALL: [Self; 7] = [
+        Self::Control,
+        Self::Replication,
+        Self::Normal,
+        Self::Medium,
+        Self::LargeReplication,
+        Self::Large,
+        Self::Bulk,
+    ];
     /// The queues that share the primary TCP connection, or the datagrams between regions, in descending priority.
-    pub const PRIMARY: [Self; 3] = [Self::Control, Self::Replication, Self::Normal];
+    pub const PRIMARY: [Self; 4] = [Self::Control, Self::Replication, Self::Normal, Self::Medium];
 }
 
 /// Tells one connection that the state of its peer has changed.

@@ -57,7 +57,7 @@ impl Drop for MessageQueue {
 impl MessageQueue {
     pub fn new(kind: QueueKind, node_usage: Arc<QueueUsage>) -> Self {
         let limit_bytes = match kind {
-            QueueKind::Control | QueueKind::Replication | QueueKind::Normal => {
+            QueueKind::Control | QueueKind::Replication | QueueKind::Normal | QueueKind::Medium => {
                 MAX_LOW_LATENCY_QUEUE_BYTES.min(node_usage.max_bytes)
             }
             QueueKind::LargeReplication | QueueKind::Large | QueueKind::Bulk => node_usage.max_bytes,

@@ -33,7 +33,7 @@ pub enum Priority {
     Control,
     /// Log entries.
     Replication,
-    /// Requests and replies.
+    /// Requests and replies. Those of at most 2 KiB overtake the others.
     Normal,
     /// Large requests and replies, which smaller messages may overtake. Between regions they are `Normal`.
     Large,

@@ -128,3 +128,19 @@ async fn large_append_overtakes_large_requests_between_regions() {
     local.transport.send_messages(OTHER_REGION, Priority::Replication, vec![append.clone()]);
     assert!(measure_earlier_bytes(&remote, &append).await < 1 << 20);
 }
+
+#[tokio::test]
+async fn small_and_large_requests_do_not_wait_for_each_other() {
+    for peer in PEERS {
+        for (message_bytes, backlog_message_bytes) in [(300, 64_000), (64_000, 1_000)] {
+            let (local, remote) = start_pair(peer, |_| {});
+            local.deliver_text(&remote, "connected").await;
+            let message = Bytes::from(vec![1; message_bytes]);
+            let mut messages = build_backlog(backlog_message_bytes, 1_280_000 / backlog_message_bytes);
+            messages.push(message.clone());
+            local.transport.send_messages(peer, Priority::Normal, messages);
+            let earlier_bytes = measure_earlier_bytes(&remote, &message).await;
+            assert!(earlier_bytes < 640_000, "{message_bytes} bytes follow {earlier_bytes} bytes to {peer}");
+        }
+    }
+}
