@@ -72,7 +72,7 @@ def main() -> None:
     parser.add_argument("--baseline-duration-s", type=int, default=15)
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--base-port", type=int, default=7400)
-    parser.add_argument("--memory-mib", type=int, default=2400)
+    parser.add_argument("--set", action="append", default=[], help="a line for every node.toml")
     arguments = parser.parse_args()
     text = arguments.workload.read_text()
     tenants = {tenant["name"]: tenant for tenant in tomllib.loads(text)["tenant"]}
@@ -80,7 +80,7 @@ def main() -> None:
     header, *sections = text.split("[[tenant]]")
     small_text = "[[tenant]]".join([header, *(section for name, section in zip(tenants, sections) if name != LARGE_TENANT)])
     flags = ["--regions", arguments.regions, "--base-port", arguments.base_port, "--loss-percent", 1, "--fsync-delay-ms", 8]
-    flags += ["--set", f"memory_mib = {arguments.memory_mib}"]
+    flags += [f"--set={setting}" for setting in arguments.set]
     print("p50/p99 of", ", ".join(LATENCIES))
     with run_dev_cluster(arguments.program, *flags) as cluster:
         if arguments.baseline_duration_s > 0:

@@ -60,6 +60,9 @@ pub trait File: Send + Sync {
         self.write_range(offset, data)
     }
 
+    /// Advises that the bytes before `end_offset` will not be read soon, so that the memory that caches them is reused.
+    fn evict_prefix(&self, _end_offset: u64) {}
+
     /// Sets the length of the file.
     fn set_size_bytes(&self, size_bytes: u64) -> Result<(), StorageError>;
 

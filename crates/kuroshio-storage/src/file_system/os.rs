@@ -156,6 +156,16 @@ impl File for OsFile {
         Ok(())
     }
 
+    fn evict_prefix(&self, end_offset: u64) {
+        // A length of 0 would mean the whole file.
+        if end_offset > 0 {
+            // SAFETY: `posix_fadvise` takes no pointer.
+            unsafe {
+                libc::posix_fadvise(self.file.as_raw_fd(), 0, end_offset as i64, libc::POSIX_FADV_DONTNEED)
+            };
+        }
+    }
+
     fn set_size_bytes(&self, size_bytes: u64) -> Result<(), StorageError> {
         self.file.set_len(size_bytes).map_err(describe_error("resize", &self.path))
     }

@@ -23,6 +23,8 @@ const EXTENSION: &str = ".history";
 const FOOTER_BYTES: u64 = 16;
 /// Small enough to stay in the CPU cache between the two copies.
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// Few records are read again. The others would displace rows from the page cache, and a reused page costs less than a new one.
+const CACHED_SUFFIX_BYTES: u64 = 1 << 20;
 const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 pub(super) fn format_file_name(segment: u64) -> String {
@@ -164,6 +166,7 @@ impl<'a> SegmentWriter<'a> {
         self.file.write_range_gradually(self.written_bytes, &self.buffer)?;
         self.written_bytes += self.buffer.len() as u64;
         self.buffer.clear();
+        self.file.evict_prefix(self.written_bytes.saturating_sub(CACHED_SUFFIX_BYTES));
         Ok(())
     }
 
