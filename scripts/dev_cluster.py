@@ -50,7 +50,7 @@ def pin_process(pid: int, cpus: Sequence[int]) -> None:
 
 def evict_tables(directory: Path) -> None:
     """Removes the nodes' tables from the page cache."""
-    for path in directory.rglob("*.sst"):
+    for path in [*directory.rglob("*.sst"), *directory.rglob("*.blob")]:
         with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 

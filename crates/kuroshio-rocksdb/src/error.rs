@@ -22,9 +22,11 @@ pub(crate) fn convert_error(error: Error) -> StorageError {
 /// RocksDB's `Corruption` also covers newer formats and failed system calls, which must not discard the data.
 fn classify_error(kind: ErrorKind, message: String) -> StorageError {
     let is_access_error = message.contains("IO error") && !message.contains("No such file or directory");
+    // Opening the store finds a missing table file, but only a read finds a missing blob file.
+    let is_blob_file_missing = message.contains(".blob: No such file or directory");
     if kind == ErrorKind::NotSupported || UNKNOWN_FORMAT_MESSAGES.iter().any(|text| message.contains(text)) {
         StorageError::UnsupportedFormat(message)
-    } else if kind == ErrorKind::Corruption && !is_access_error {
+    } else if (kind == ErrorKind::Corruption && !is_access_error) || is_blob_file_missing {
         StorageError::Corruption(message)
     } else {
         StorageError::Io(message)

@@ -4,6 +4,7 @@
 //! all column families flush atomically. After a crash the store therefore holds a prefix of the write
 //! batches, each one whole.
 
+mod blob_files;
 mod error;
 mod file_format;
 mod file_reads;

@@ -13,6 +13,7 @@ use rocksdb::{
     DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, Env, LogLevel, Options, WriteBufferManager,
 };
 
+use crate::blob_files::enable_blob_files;
 use crate::error::convert_error;
 use crate::file_format::{CHECKSUM_TYPE, TABLE_FORMAT_VERSION};
 use crate::file_reads::get_environment;
@@ -158,6 +159,7 @@ impl RocksOptions {
         if table == Table::Data {
             options.set_memtable_prefix_bloom_ratio(0.02);
             options.set_memtable_whole_key_filtering(true);
+            enable_blob_files(&mut options, cache);
         }
         match table {
             Table::Replica | Table::Metadata | Table::Data => {

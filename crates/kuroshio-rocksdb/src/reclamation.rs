@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use kuroshio_storage::{StorageError, Table};
 use parking_lot::Mutex;
-use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range};
+use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range, properties};
 
 use crate::RocksStore;
 use crate::error::convert_error;
@@ -15,7 +15,7 @@ use crate::options::get_family_name;
 use crate::store::get_family;
 
 /// The bytes that are rewritten, at most, to free one byte of a deleted range.
-const DELETED_RANGE_REWRITE_RATIO: u64 = 10;
+pub(crate) const DELETED_RANGE_REWRITE_RATIO: u64 = 10;
 /// The same for a deleted row, which is taken to have the mean size. New writes usually compact those anyway.
 const DELETED_ROW_REWRITE_RATIO: u64 = 3;
 /// The least benefit of removing a tombstone from a file. It bounds the first scan of a queue after a failover or restart.
@@ -38,11 +38,12 @@ struct TableGarbage {
 }
 
 impl TableGarbage {
-    /// Ends a round, and returns the span to compact now. `files` are those of the table, ordered by level.
-    fn take_due_span(&mut self, table: Table, files: &[&LiveFile]) -> Option<GarbageRange> {
+    /// Ends a round, and returns the span to compact now. `files` are those of the table, ordered by level. With its
+    /// blob files, it has `size_bytes`.
+    fn take_due_span(&mut self, table: Table, files: &[&LiveFile], size_bytes: u64) -> Option<GarbageRange> {
         let mut ranges = [&self.deleted_ranges.0[..], &self.scanned_ranges.0[..]].concat();
         if table == Table::Data {
-            ranges.extend(iter_stored_tombstones(files));
+            ranges.extend(iter_stored_tombstones(files, size_bytes));
         }
         self.scanned_ranges.0.retain_mut(|range| {
             range.benefit_bytes -= range.benefit_bytes.div_ceil(SCAN_ROUND_COUNT);
@@ -59,8 +60,7 @@ impl TableGarbage {
     }
 }
 
-fn iter_stored_tombstones(files: &[&LiveFile]) -> impl Iterator<Item = GarbageRange> {
-    let size_bytes: u64 = files.iter().map(|file| file.size as u64).sum();
+fn iter_stored_tombstones(files: &[&LiveFile], size_bytes: u64) -> impl Iterator<Item = GarbageRange> {
     let row_count: u64 = files.iter().map(|file| file.num_entries.saturating_sub(file.num_deletions)).sum();
     let mean_row_bytes = size_bytes.checked_div(row_count).unwrap_or(0);
     let tombstone_bytes = STORED_TOMBSTONE_BYTES.max(DELETED_ROW_REWRITE_RATIO * mean_row_bytes);
@@ -80,6 +80,8 @@ pub(crate) struct Reclamation {
     tables: Mutex<[TableGarbage; Table::ALL.len()]>,
     pub passed_tombstone_count: AtomicU64,
     pub compaction_count: AtomicU64,
+    /// The size of the blobs of deleted ranges, less what collections have freed since.
+    pub deleted_blob_bytes: AtomicU64,
 }
 
 impl Reclamation {
@@ -105,11 +107,15 @@ impl RocksStore {
 
     /// Estimates the size of the files that hold the keys in `start..end`, over all tables.
     pub fn estimate_range_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
-        Table::ALL.into_iter().map(|table| self.estimate_table_bytes(table, start, end)).sum()
+        Table::ALL.into_iter().map(|table| self.estimate_table_bytes(table, start, end)).sum::<u64>()
+            + self.estimate_blob_bytes(start, end)
     }
 
     pub(crate) fn record_deleted_range(&self, table: Table, start: &[u8], end: &[u8]) {
-        let benefit_bytes = self.estimate_table_bytes(table, start, end) * DELETED_RANGE_REWRITE_RATIO;
+        let blob_bytes = if table == Table::Data { self.estimate_blob_bytes(start, end) } else { 0 };
+        self.reclamation.deleted_blob_bytes.fetch_add(blob_bytes, Ordering::Relaxed);
+        let benefit_bytes =
+            (self.estimate_table_bytes(table, start, end) + blob_bytes) * DELETED_RANGE_REWRITE_RATIO;
         if benefit_bytes > 0 {
             self.reclamation.tables.lock()[table as usize].deleted_ranges.add_range(
                 start,
@@ -130,7 +136,9 @@ impl RocksStore {
         for table in Table::ALL {
             let files: Vec<_> =
                 all_files.iter().filter(|file| file.column_family_name == get_family_name(table)).collect();
-            let span = self.reclamation.tables.lock()[table as usize].take_due_span(table, &files);
+            let size_bytes = self.get_file_bytes(table)?;
+            let span =
+                self.reclamation.tables.lock()[table as usize].take_due_span(table, &files, size_bytes);
             if let Some(span) = span {
                 let family = get_family(&self.database, table);
                 self.database.compact_range_cf_opt(family, Some(&span.start), Some(&span.end), &options);
@@ -139,6 +147,7 @@ impl RocksStore {
                 self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
             }
         }
+        self.collect_blob_garbage(self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?);
         Ok(())
     }
 }

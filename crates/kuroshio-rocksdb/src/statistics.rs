@@ -4,16 +4,17 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kuroshio_storage::{StorageError, Table};
-use rocksdb::properties::{self, PropName};
+use rocksdb::{CStrLike, properties};
 
 use crate::RocksStore;
+use crate::blob_files::compute_collection_bytes;
 use crate::error::convert_error;
 use crate::store::get_family;
 
 /// The gauges and counters of a [`RocksStore`].
 #[derive(Debug, Clone, Default)]
 pub struct RocksStatistics {
-    /// The size of the live files of each table, in the order of [`Table::ALL`].
+    /// The size of the live table and blob files of each table, in the order of [`Table::ALL`].
     pub table_file_bytes: [u64; Table::ALL.len()],
     /// The used part of [`RocksOptions::memory_bytes`](crate::RocksOptions::memory_bytes).
     pub memory_bytes: u64,
@@ -37,18 +38,22 @@ pub struct RocksStatistics {
 
 /// RocksDB's default bound on the input of one leveled compaction.
 const MAX_LEVELED_COMPACTION_BYTES: u64 = 25 * (64 << 20);
+const LIVE_BLOB_FILE_SIZE: &str = "rocksdb.live-blob-file-size";
 
 impl RocksStore {
     /// Returns the disk space that flushes and compactions may need beyond what the files occupy now. A compaction
     /// writes its output before it deletes its input, and a universal one can rewrite a whole table. It blocks.
     pub fn estimate_compaction_bytes(&self) -> Result<u64, StorageError> {
         let RocksStatistics { table_file_bytes, memtable_bytes, .. } = self.get_statistics()?;
+        let blob_bytes = self.get_property(Table::Data, LIVE_BLOB_FILE_SIZE)?;
         let rewritten_bytes =
             Table::ALL.into_iter().zip(table_file_bytes).map(|(table, size_bytes)| match table {
                 Table::Requests | Table::History => size_bytes,
-                Table::Replica | Table::Metadata | Table::Data => {
-                    size_bytes.min(MAX_LEVELED_COMPACTION_BYTES)
+                Table::Data => {
+                    size_bytes.saturating_sub(blob_bytes).min(MAX_LEVELED_COMPACTION_BYTES)
+                        + compute_collection_bytes(blob_bytes)
                 }
+                Table::Replica | Table::Metadata => size_bytes.min(MAX_LEVELED_COMPACTION_BYTES),
             });
         // A file that a compaction deletes during the scan counts as empty.
         let files = self.database.path().read_dir().into_iter().flatten().flatten();
@@ -57,9 +62,14 @@ impl RocksStore {
         Ok((rewritten_bytes.sum::<u64>() + memtable_bytes).saturating_sub(written_bytes))
     }
 
-    pub(crate) fn get_property(&self, table: Table, name: &PropName) -> Result<u64, StorageError> {
+    pub(crate) fn get_property(&self, table: Table, name: impl CStrLike) -> Result<u64, StorageError> {
         let value = self.database.property_int_value_cf(get_family(&self.database, table), name);
         Ok(value.map_err(convert_error)?.unwrap_or(0))
+    }
+
+    pub(crate) fn get_file_bytes(&self, table: Table) -> Result<u64, StorageError> {
+        Ok(self.get_property(table, properties::LIVE_SST_FILES_SIZE)?
+            + self.get_property(table, LIVE_BLOB_FILE_SIZE)?)
     }
 
     /// Returns the current statistics. It performs no I/O.
@@ -80,8 +90,7 @@ impl RocksStore {
         statistics.is_write_stalled = self.get_property(Table::Data, properties::IS_WRITE_STOPPED)? > 0
             || self.get_property(Table::Data, properties::ACTUAL_DELAYED_WRITE_RATE)? > 0;
         for table in Table::ALL {
-            statistics.table_file_bytes[table as usize] =
-                self.get_property(table, properties::LIVE_SST_FILES_SIZE)?;
+            statistics.table_file_bytes[table as usize] = self.get_file_bytes(table)?;
             statistics.memtable_bytes += self.get_property(table, properties::SIZE_ALL_MEM_TABLES)?;
             statistics.pending_compaction_bytes +=
                 self.get_property(table, properties::ESTIMATE_PENDING_COMPACTION_BYTES)?;

@@ -36,7 +36,7 @@ fn find_largest_table_file(directory: &Path) -> PathBuf {
 fn create_flushed_store() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let store = RocksStore::open(directory.path(), OPTIONS).unwrap();
-    write_counter(&store, 0, 1, 100_000);
+    write_counter(&store, 0, 1, 4000);
     store.flush_writes().unwrap();
     directory
 }

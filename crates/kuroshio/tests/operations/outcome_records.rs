@@ -27,8 +27,9 @@ fn measure_stores(cluster: &TestCluster) -> Vec<u64> {
         let files = ["store", "store/history"]
             .into_iter()
             .flat_map(|path| cluster.get_data_directory(name).join(path).read_dir().unwrap().flatten());
-        let tables = files
-            .filter(|file| file.path().extension().is_some_and(|kind| kind == "sst" || kind == "history"));
+        let tables = files.filter(|file| {
+            file.path().extension().is_some_and(|kind| kind == "sst" || kind == "blob" || kind == "history")
+        });
         tables.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
     };
     cluster.file.nodes.iter().map(|node| measure_store(&node.name)).collect()

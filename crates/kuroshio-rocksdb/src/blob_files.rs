@@ -1,0 +1,194 @@
+//! Keeps large rows in blob files, so that a compaction rewrites only their keys (`journal/large-values.md`).
+//!
+//! A compaction that drops a key counts its blob as garbage, and a file without a live blob is removed. RocksDB's own
+//! garbage collection rewrites the oldest files in every compaction, whether they have garbage or not, so it is off.
+//! [`RocksStore::collect_blob_garbage`] requests it only when the freed space is worth it.
+
+use std::sync::atomic::Ordering;
+
+use kuroshio_storage::Table;
+use librocksdb_sys::{rocksdb_column_family_handle_t, rocksdb_options_t, rocksdb_t};
+use rocksdb::{AsColumnFamilyRef, AsRawPtr, Cache, Options};
+
+use crate::RocksStore;
+use crate::reclamation::DELETED_RANGE_REWRITE_RATIO;
+use crate::store::get_family;
+
+/// A smaller row shares its page with others, and a scan reads them together.
+const MIN_BLOB_BYTES: u64 = 4096;
+/// The bytes that are rewritten, at most, to free one byte. So garbage stays below half of the live size.
+const GARBAGE_REWRITE_RATIO: u64 = 2;
+/// A collection also flushes the memtables of all tables, however small its input.
+const MIN_COST_BYTES: u64 = 10 << 20;
+/// Every flush creates a file, however small. Each one beyond this count is worth a rewrite of `EXCESS_FILE_BYTES`.
+const EXPECTED_FILE_COUNT: usize = 256;
+const EXCESS_FILE_BYTES: u64 = 4 << 20;
+/// One collection rewrites this size, or this part of all blob files if that is more.
+const MIN_COLLECTION_BYTES: u64 = 1 << 30;
+const COLLECTION_DIVISOR: u64 = 8;
+
+#[repr(C)]
+#[derive(Debug, Clone, Copy, Default)]
+struct BlobFile {
+    size_bytes: u64,
+    garbage_bytes: u64,
+}
+
+unsafe extern "C" {
+    fn kuroshio_add_blob_sampler(options: *mut rocksdb_options_t);
+    fn kuroshio_estimate_blob_bytes(
+        database: *mut rocksdb_t,
+        family: *mut rocksdb_column_family_handle_t,
+        start: *const u8,
+        start_bytes: usize,
+        end: *const u8,
+        end_bytes: usize,
+    ) -> u64;
+    fn kuroshio_list_blob_files(
+        database: *mut rocksdb_t,
+        family: *mut rocksdb_column_family_handle_t,
+        files: *mut BlobFile,
+        capacity: usize,
+    ) -> usize;
+    fn kuroshio_rewrite_blob_files(
+        database: *mut rocksdb_t,
+        family: *mut rocksdb_column_family_handle_t,
+        file_fraction: f64,
+    );
+}
+
+pub(crate) fn enable_blob_files(options: &mut Options, cache: &Cache) {
+    options.set_enable_blob_files(true);
+    options.set_min_blob_size(MIN_BLOB_BYTES);
+    options.set_blob_cache(cache);
+    // SAFETY: `blob_files.cc` declares the same type, and `options` is borrowed exclusively.
+    unsafe { kuroshio_add_blob_sampler(options.as_raw_ptr()) }
+}
+
+/// Returns the most that one collection writes before it removes its input, if the blob files have `blob_bytes`.
+pub(crate) fn compute_collection_bytes(blob_bytes: u64) -> u64 {
+    MIN_COLLECTION_BYTES.max(blob_bytes / COLLECTION_DIVISOR).min(blob_bytes)
+}
+
+/// Returns how many of the oldest `files` to rewrite now, if any. RocksDB cannot select others. `deleted_bytes` of their
+/// garbage belong to deleted ranges, and each collection also rewrites `table_bytes`.
+fn select_file_count(files: &[BlobFile], table_bytes: u64, deleted_bytes: u64) -> Option<usize> {
+    let blob_bytes: u64 = files.iter().map(|file| file.size_bytes).sum();
+    let garbage_bytes: u64 = files.iter().map(|file| file.garbage_bytes).sum();
+    let benefit_bytes = (GARBAGE_REWRITE_RATIO * garbage_bytes)
+        .max(DELETED_RANGE_REWRITE_RATIO * deleted_bytes.min(garbage_bytes))
+        + EXCESS_FILE_BYTES * files.len().saturating_sub(EXPECTED_FILE_COUNT) as u64;
+    if benefit_bytes < MIN_COST_BYTES.max(table_bytes + blob_bytes - garbage_bytes) {
+        return None;
+    }
+    // Old files without garbage are rewritten too, because a later collection then reaches the ones after them.
+    let (mut freed_bytes, mut live_bytes, mut best_count, mut best_ratio) = (0, 0, 1, 0.0);
+    for (file_count, file) in (1..).zip(files) {
+        freed_bytes += file.garbage_bytes + EXCESS_FILE_BYTES.saturating_sub(file.size_bytes);
+        live_bytes += file.size_bytes - file.garbage_bytes;
+        let ratio = freed_bytes as f64 / (MIN_COST_BYTES + table_bytes + live_bytes) as f64;
+        if ratio >= best_ratio && live_bytes <= compute_collection_bytes(blob_bytes) {
+            (best_count, best_ratio) = (file_count, ratio);
+        }
+    }
+    Some(best_count)
+}
+
+impl RocksStore {
+    fn get_raw_handles(&self) -> (*mut rocksdb_t, *mut rocksdb_column_family_handle_t) {
+        // SAFETY: The callers use the pointer only while they borrow `self`.
+        (unsafe { self.database.as_raw_ptr() }, get_family(&self.database, Table::Data).inner())
+    }
+
+    /// Estimates the size of the blobs of the keys in `start..end`, from samples in the table files. It distinguishes keys
+    /// by their first 16 bytes. RocksDB's own estimate would charge the blobs to the ranges with the most small rows.
+    pub(crate) fn estimate_blob_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
+        let (database, family) = self.get_raw_handles();
+        // SAFETY: The handles and the slices are valid during the call.
+        unsafe {
+            kuroshio_estimate_blob_bytes(
+                database,
+                family,
+                start.as_ptr(),
+                start.len(),
+                end.as_ptr(),
+                end.len(),
+            )
+        }
+    }
+
+    /// Returns the blob files, oldest first.
+    fn list_blob_files(&self) -> Vec<BlobFile> {
+        let ((database, family), mut files) = (self.get_raw_handles(), Vec::new());
+        loop {
+            let capacity = files.len();
+            // SAFETY: The handles are valid during the call, and `files` has `capacity` elements.
+            let file_count =
+                unsafe { kuroshio_list_blob_files(database, family, files.as_mut_ptr(), capacity) };
+            files.resize(file_count, BlobFile::default());
+            if file_count <= capacity {
+                return files;
+            }
+        }
+    }
+
+    /// Rewrites the oldest blob files if that is due. `table_bytes` is the size of the rows' table files. It blocks.
+    pub(crate) fn collect_blob_garbage(&self, table_bytes: u64) {
+        let (files, deleted_bytes) =
+            (self.list_blob_files(), self.reclamation.deleted_blob_bytes.load(Ordering::Relaxed));
+        let Some(file_count) = select_file_count(&files, table_bytes, deleted_bytes) else { return };
+        let (database, family) = self.get_raw_handles();
+        // RocksDB rounds the number of files down.
+        let file_fraction = f64::min(1.0, (file_count as f64 + 0.5) / files.len() as f64);
+        // SAFETY: The handles are valid during the call.
+        unsafe { kuroshio_rewrite_blob_files(database, family, file_fraction) };
+        let freed_bytes = files[..file_count].iter().map(|file| file.garbage_bytes).sum();
+        self.reclamation.deleted_blob_bytes.fetch_sub(deleted_bytes.min(freed_bytes), Ordering::Relaxed);
+        self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of `groups` is a number of files of 100 MiB, and their garbage in MiB.
+    fn select_among(groups: &[(usize, u64)], table_mib: u64, deleted_mib: u64) -> Option<usize> {
+        let build_files = |&(file_count, garbage_mib): &(usize, u64)| {
+            vec![BlobFile { size_bytes: 100 << 20, garbage_bytes: garbage_mib << 20 }; file_count]
+        };
+        select_file_count(
+            &Vec::from_iter(groups.iter().flat_map(build_files)),
+            table_mib << 20,
+            deleted_mib << 20,
+        )
+    }
+
+    #[test]
+    fn collection_starts_when_garbage_is_half_of_the_live_size() {
+        assert_eq!(select_among(&[], 0, 100), None);
+        assert_eq!(select_among(&[(4, 80), (6, 0)], 0, 0), None);
+        assert_eq!(select_among(&[(4, 80), (5, 0)], 0, 0), Some(4));
+        assert_eq!(select_among(&[(4, 80), (5, 0)], 100, 0), None);
+    }
+
+    #[test]
+    fn deleted_ranges_are_collected_at_a_tenth() {
+        assert_eq!(select_among(&[(10, 10)], 0, 80), None);
+        assert_eq!(select_among(&[(10, 10)], 0, 100), Some(10));
+        assert_eq!(select_among(&[(10, 0)], 0, 100), None);
+    }
+
+    #[test]
+    fn one_collection_fits_the_disk_reserve() {
+        assert_eq!(select_among(&[(20, 0), (20, 90)], 0, 0), Some(10));
+        assert_eq!(select_among(&[(200, 0), (200, 90)], 0, 0), Some(50));
+    }
+
+    #[test]
+    fn many_small_files_are_merged() {
+        let files = [BlobFile { size_bytes: 100_000, garbage_bytes: 0 }; 300];
+        assert_eq!(select_file_count(&files[..EXPECTED_FILE_COUNT], 0, 0), None);
+        assert_eq!(select_file_count(&files, 0, 0), Some(300));
+    }
+}
