@@ -12,6 +12,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, Key};
 use kuroshio_storage::{Direction, ReadError, RecordSummary};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::DatabaseLoad;
 use crate::feed_retention::EarlyTrim;
@@ -39,19 +40,26 @@ pub(crate) fn compute_expiry_delay_ms(ttl_ms: u64) -> u64 {
     (ttl_ms / 4).clamp(100, 5000)
 }
 
-/// Returns when the oldest record, from `oldest_time_ms`, is trimmed. The margin batches deletions.
-fn compute_trim_time_ms(oldest_time_ms: Option<u64>, retention_ms: u64) -> Option<u64> {
+/// Returns when the oldest record, from `oldest_time_ms`, is trimmed: within a margin after its retention, which batches
+/// deletions. Each database has periodic times with a phase of its own, so its feed and its request records share a run,
+/// and databases that were written together are not trimmed together.
+fn compute_trim_time_ms(database: DatabaseId, oldest_time_ms: Option<u64>, retention_ms: u64) -> Option<u64> {
     let margin_ms = (retention_ms / 16).clamp(100, 60_000);
-    Some(oldest_time_ms?.saturating_add(retention_ms).saturating_add(margin_ms))
+    let latest_time_ms = oldest_time_ms?.saturating_add(retention_ms).saturating_add(margin_ms);
+    // The last quarter keeps a run from being due again for the records that its horizon has just missed.
+    let period_ms = margin_ms - margin_ms / 4;
+    let phase_ms = xxh3_64(&database.0.to_be_bytes()) % period_ms;
+    Some(latest_time_ms - (latest_time_ms - phase_ms) % period_ms)
 }
 
 impl Descriptor {
     /// Returns the quorum time at which the next maintenance run is due.
-    pub fn get_maintenance_time_ms(&self) -> Option<u64> {
+    pub fn get_maintenance_time_ms(&self, database: DatabaseId) -> Option<u64> {
         if self.header.is_sealed() {
             return None;
         }
-        let trim_time_ms = select_earliest(self.get_feed_trim_time_ms(), self.get_request_trim_time_ms());
+        let trim_time_ms =
+            select_earliest(self.get_feed_trim_time_ms(database), self.get_request_trim_time_ms(database));
         select_earliest(self.get_expiry_time_ms(), trim_time_ms)
     }
 
@@ -59,18 +67,26 @@ impl Descriptor {
         Some(self.contents.earliest_deadline_ms?.saturating_add(self.contents.expiry_delay_ms))
     }
 
-    fn get_feed_trim_time_ms(&self) -> Option<u64> {
+    fn get_feed_trim_time_ms(&self, database: DatabaseId) -> Option<u64> {
         if self.contents.feed_bytes > self.header.settings.max_feed_bytes {
             return Some(0);
         }
-        compute_trim_time_ms(self.contents.oldest_feed_time_ms, self.header.settings.feed_retention_ms)
+        compute_trim_time_ms(
+            database,
+            self.contents.oldest_feed_time_ms,
+            self.header.settings.feed_retention_ms,
+        )
     }
 
-    fn get_request_trim_time_ms(&self) -> Option<u64> {
+    fn get_request_trim_time_ms(&self, database: DatabaseId) -> Option<u64> {
         if self.contents.timed_records.purge_suffix.is_some() {
             return Some(0);
         }
-        compute_trim_time_ms(self.contents.oldest_request_time_ms, self.header.settings.request_retention_ms)
+        compute_trim_time_ms(
+            database,
+            self.contents.oldest_request_time_ms,
+            self.header.settings.request_retention_ms,
+        )
     }
 }
 
@@ -152,15 +168,15 @@ impl MaintenanceScan {
     }
 
     pub fn scan_records(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
-        let now_ms = self.time_ms;
+        let (database, now_ms) = (view.key_space.database, self.time_ms);
         let is_due = |time_ms: Option<u64>| time_ms.is_some_and(|time_ms| time_ms <= now_ms);
         if is_due(self.applied.get_expiry_time_ms()) {
             self.scan_deadlines(view)?;
         }
-        if is_due(self.applied.get_feed_trim_time_ms()) {
+        if is_due(self.applied.get_feed_trim_time_ms(database)) {
             self.scan_feed(view)?;
         }
-        if is_due(self.applied.get_request_trim_time_ms()) {
+        if is_due(self.applied.get_request_trim_time_ms(database)) {
             match self.plan.contents.timed_records.purge_suffix.take() {
                 Some(start) => self.scan_deleted_outcomes(view, &start)?,
                 None => self.scan_requests(view)?,
@@ -303,8 +319,11 @@ impl ScheduleScan {
             self.loads.push(descriptor.get_load(database, 0));
             self.early_trims.extend(EarlyTrim::from_descriptor(&descriptor).map(|trim| (database, trim)));
             // Loading a moving database assigns its move to the new leader.
-            let time_ms =
-                if descriptor.header.is_moving() { Some(0) } else { descriptor.get_maintenance_time_ms() };
+            let time_ms = if descriptor.header.is_moving() {
+                Some(0)
+            } else {
+                descriptor.get_maintenance_time_ms(database)
+            };
             self.due_times.extend(time_ms.map(|time_ms| (database, time_ms)));
             Ok(Continue(()))
         })
@@ -338,5 +357,37 @@ impl Schedule {
         let (_, database) = self.queue.pop_first()?;
         self.due_times_ms.remove(&database);
         Some(database)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RETENTION_MS: u64 = 160_000;
+
+    fn compute_time_ms(database: u64, oldest_time_ms: u64) -> u64 {
+        compute_trim_time_ms(DatabaseId(database), Some(oldest_time_ms), RETENTION_MS).unwrap()
+    }
+
+    #[test]
+    fn databases_that_were_written_together_are_trimmed_throughout_the_margin() {
+        let mut trim_counts = [0; 15];
+        for database in 0..15_000 {
+            let delay_ms = compute_time_ms(database, 7) - 7 - RETENTION_MS;
+            assert!((2501..=10_000).contains(&delay_ms), "delay_ms is {delay_ms}");
+            trim_counts[(delay_ms as usize - 2501) / 500] += 1;
+        }
+        assert!(trim_counts.iter().all(|count| (850..1150).contains(count)), "{trim_counts:?}");
+    }
+
+    #[test]
+    fn records_near_the_bound_of_a_trim_share_the_next_one() {
+        for database in 0..100 {
+            let time_ms = compute_time_ms(database, 1_000_000);
+            for oldest_time_ms in [time_ms - RETENTION_MS - 2000, time_ms - RETENTION_MS + 2000] {
+                assert_eq!(compute_time_ms(database, oldest_time_ms), time_ms + 7500);
+            }
+        }
     }
 }

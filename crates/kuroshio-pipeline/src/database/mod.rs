@@ -176,7 +176,10 @@ impl Database {
     /// Returns whether a maintenance run can start now.
     fn is_maintenance_due(&self, context: &Context) -> bool {
         self.maintenance_floors.is_none()
-            && self.applied.get_maintenance_time_ms().is_some_and(|due_ms| due_ms <= context.quorum_time_ms)
+            && self
+                .applied
+                .get_maintenance_time_ms(self.id)
+                .is_some_and(|due_ms| due_ms <= context.quorum_time_ms)
     }
 
     /// Returns whether [`Self::advance_stages`] may have work after a commit or an apply.
@@ -296,7 +299,7 @@ impl Database {
     /// An active maintenance run schedules the next one when its batch is applied.
     fn schedule_maintenance(&self, context: &mut Context) {
         if self.maintenance_floors.is_none()
-            && let Some(time_ms) = self.applied.get_maintenance_time_ms()
+            && let Some(time_ms) = self.applied.get_maintenance_time_ms(self.id)
         {
             context.schedule.schedule_database(self.id, time_ms);
         }
