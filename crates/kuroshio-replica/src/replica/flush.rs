@@ -57,7 +57,12 @@ impl Replica {
         }
         // A flush covers every shard of the node. Requiring only what was applied one period ago lets a flush
         // by another shard, or by the store itself, make this one unnecessary.
-        let required_index = if self.truncation.is_requested { applied_index } else { flush.previous_index };
+        let required_index = match self.truncation.is_requested {
+            false => flush.previous_index,
+            true if self.context.budget.is_disk_full() => applied_index,
+            // Any flush since the last truncation suffices, because the host asks again if the log is still too large.
+            true => applied_index.min(self.context.raft.store().get_base().index + 1),
+        };
         flush.due_us = self.context.clock.age_us + self.context.config.flush_interval_us;
         flush.previous_index = applied_index;
         if required_index <= flush.durable_index {

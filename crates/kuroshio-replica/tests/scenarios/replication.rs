@@ -224,6 +224,21 @@ fn log_is_truncated_only_after_a_flush() {
     assert!(cluster.get_status(0).compacted_index > 10);
 }
 
+#[test]
+fn requested_compaction_flushes_only_if_no_other_flush_has_released_entries() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.commit_many(10);
+    cluster.run_for(SECOND);
+    kuroshio_storage::StateStore::flush_writes(&*cluster.nodes[0].store).unwrap();
+    let flushed_index = cluster.get_status(0).applied_index;
+    cluster.commit_many(10);
+    cluster.run_for(SECOND);
+    for expected_index in [flushed_index, cluster.get_status(0).applied_index] {
+        request_compactions(&mut cluster);
+        assert_eq!(cluster.get_status(0).compacted_index, expected_index);
+    }
+}
+
 fn request_compactions(cluster: &mut Cluster) {
     (0..2).for_each(|index| cluster.call_replica(index, |replica, _| replica.request_compaction()));
     cluster.run_for(SECOND);
