@@ -23,6 +23,10 @@ const MAX_SOURCE_COUNT: usize = 256;
 const RELOCATED_EXTENT_COUNT: usize = 1024;
 /// The time for which a deletion waits for a seal that happens anyway.
 const SEAL_DELAY_MS: u64 = 5000;
+/// The same while the tail exceeds `BUSY_TAIL_BYTES`. Indexing the trims of any segment passes most of the index, which
+/// grows with the number of segments.
+const BUSY_SEAL_DELAY_MS: u64 = 20_000;
+const BUSY_TAIL_BYTES: usize = 8 << 20;
 /// The time for which obsolete segments wait for a flush that happens anyway, while the history is `MINOR_SIZE_RATIO`
 /// times as large. Additional flushes cause compactions.
 const MINOR_FLUSH_DELAY_MS: u64 = 60_000;
@@ -74,9 +78,10 @@ impl SegmentedStore {
             return Ok(());
         }
         let indexed_segment = self.index.lock().header.indexed_segment;
+        let is_busy = self.tail.state.lock().memory_bytes > BUSY_TAIL_BYTES;
+        let delay_ms = if is_busy { BUSY_SEAL_DELAY_MS } else { SEAL_DELAY_MS };
         reclamation.unsealed_deletion.take_if(|(segment, _)| *segment != indexed_segment);
-        if now_ms >= reclamation.unsealed_deletion.get_or_insert((indexed_segment, now_ms)).1 + SEAL_DELAY_MS
-        {
+        if now_ms >= reclamation.unsealed_deletion.get_or_insert((indexed_segment, now_ms)).1 + delay_ms {
             self.persist_tail()?;
         }
         Ok(())
