@@ -1,4 +1,4 @@
-// A RocksDB environment that passes the reads of table files to `file_reads.rs`. The C API has no such extension point.
+// A RocksDB environment that passes the reads of table and blob files to `file_reads.rs`. The C API has no such extension point.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -19,6 +19,7 @@ struct rocksdb_env_t {
 
 struct FileCallbacks {
   void (*handle_open)();
+  void (*handle_blob_read)(int descriptor, uint64_t start_offset, uint64_t end_offset, bool is_compaction);
   // Returns the number of bytes, or a negated error number.
   ssize_t (*read_file)(int descriptor, char* buffer, size_t size_bytes, uint64_t offset);
 };
@@ -38,8 +39,11 @@ class TableFile final : public FSRandomAccessFile {
       : path_(std::move(path)), descriptor_(descriptor), callbacks_(callbacks) {}
   ~TableFile() override { close(descriptor_); }
 
-  IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions&, Slice* result, char* buffer,
+  IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& options, Slice* result, char* buffer,
                 IODebugContext*) const override {
+    if (path_.ends_with(".blob")) {
+      callbacks_.handle_blob_read(descriptor_, offset, offset + size_bytes, options.io_activity == Env::IOActivity::kCompaction);
+    }
     const ssize_t read_bytes = callbacks_.read_file(descriptor_, buffer, size_bytes, offset);
     *result = Slice(buffer, read_bytes < 0 ? 0 : read_bytes);
     // Every cache miss returns this error, so it allocates no message.

@@ -3,6 +3,8 @@
 //! RocksDB reads its table files through [`read_file`]. Inside [`run_lookup`], a read that misses the page cache makes
 //! the kernel load its pages in the background, and fails. The lookup's result is then discarded. RocksDB keeps nothing of
 //! a failed block read, so the lookup can be repeated.
+//!
+//! RocksDB reads each blob by itself. A blob file is in key order, so [`handle_blob_read`] reads ahead for long scans.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -12,6 +14,8 @@ use kuroshio_storage::LookupStep;
 use librocksdb_sys::rocksdb_env_t;
 use rocksdb::Env;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
+
+const BLOB_READ_AHEAD_BYTES: u64 = 256 << 10;
 
 /// What the next file read of a thread does.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,12 +30,15 @@ enum ReadState {
 
 thread_local! {
     static READ_STATE: Cell<ReadState> = const { Cell::new(ReadState::Wait) };
+    /// Whether the thread is in a forward scan that will probably continue for many rows.
+    pub(crate) static IS_IN_LONG_SCAN: Cell<bool> = const { Cell::new(false) };
     static HAS_OPENED_FILE: Cell<bool> = const { Cell::new(false) };
 }
 
 #[repr(C)]
 struct FileCallbacks {
     handle_open: extern "C" fn(),
+    handle_blob_read: extern "C" fn(c_int, u64, u64, bool),
     read_file: unsafe extern "C" fn(c_int, *mut u8, usize, u64) -> isize,
 }
 
@@ -42,7 +49,9 @@ unsafe extern "C" {
 /// Returns the environment whose file reads obey [`run_lookup`].
 pub(crate) fn get_environment() -> Env {
     // SAFETY: `file_reads.cc` declares the same types, and returns a new handle that `rocksdb_env_destroy` can free.
-    unsafe { Env::from_raw(kuroshio_get_environment(FileCallbacks { handle_open, read_file })) }
+    unsafe {
+        Env::from_raw(kuroshio_get_environment(FileCallbacks { handle_open, handle_blob_read, read_file }))
+    }
 }
 
 /// Returns the result of `lookup`, or `None` if it has started a disk read.
@@ -61,6 +70,21 @@ pub(crate) fn run_lookup<T>(step: LookupStep, lookup: impl FnOnce() -> T) -> Opt
 /// A table that met a failed read while it was opened would stay without its filter, so the rest of the lookup waits.
 extern "C" fn handle_open() {
     HAS_OPENED_FILE.set(true);
+}
+
+extern "C" fn handle_blob_read(descriptor: c_int, start_offset: u64, end_offset: u64, is_compaction: bool) {
+    if !is_compaction && !IS_IN_LONG_SCAN.get() {
+        return;
+    }
+    let mut last_byte = 0u8;
+    let vector = libc::iovec { iov_base: (&raw mut last_byte).cast(), iov_len: 1 };
+    let length = end_offset - start_offset + BLOB_READ_AHEAD_BYTES;
+    // SAFETY: `vector` describes `last_byte`, and `posix_fadvise` takes no pointer.
+    unsafe {
+        if libc::preadv2(descriptor, &vector, 1, end_offset as i64 - 1, libc::RWF_NOWAIT) < 0 {
+            libc::posix_fadvise(descriptor, start_offset as i64, length as i64, libc::POSIX_FADV_WILLNEED);
+        }
+    }
 }
 
 /// Returns the number of bytes, which is short only at the end of the file, or a negated error number.

@@ -1,5 +1,6 @@
 //! Reads from a RocksDB snapshot.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -12,13 +13,15 @@ use rocksdb::{DB, ReadOptions, ReadTier, Snapshot};
 use self_cell::self_cell;
 
 use crate::error::convert_read_error;
-use crate::file_reads::run_lookup;
+use crate::file_reads::{IS_IN_LONG_SCAN, run_lookup};
 use crate::reclamation::Reclamation;
 use crate::store::get_family;
 
 /// The number of tombstones and obsolete versions that one step of a `CachedOnly` scan may skip. It bounds
 /// the time for which the scan occupies an event loop.
 const MAX_CACHED_SKIP_COUNT: u64 = 4096;
+/// A forward scan reads ahead in blob files after values of this size, and a `Bulk` one from its start.
+const LONG_SCAN_BYTES: usize = 512 << 10;
 
 /// Returns the number of tombstones that the iterators of this thread pass during `move_iterator`.
 fn count_passed_tombstones(move_iterator: impl FnOnce()) -> u64 {
@@ -77,9 +80,9 @@ impl RocksSnapshot {
     fn iterate_range(
         &self,
         table: Table,
-        start: &[u8],
-        end: &[u8],
+        Range { start, end }: Range<&[u8]>,
         direction: Direction,
+        mode: ReadMode,
         mut options: ReadOptions,
         visitor: &mut ScanVisitor<'_>,
     ) -> Result<(), ReadError> {
@@ -90,6 +93,13 @@ impl RocksSnapshot {
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
         let mut iterator = database.raw_iterator_cf_opt(get_family(database, table), options);
+        let mut visited_bytes = 0;
+        let mut record_value = |value_bytes| {
+            visited_bytes += value_bytes;
+            let is_long = mode == ReadMode::Bulk || visited_bytes >= LONG_SCAN_BYTES;
+            IS_IN_LONG_SCAN.set(is_long && direction == Direction::Forward);
+        };
+        record_value(0);
         let tombstone_count = count_passed_tombstones(|| {
             match direction {
                 Direction::Forward => iterator.seek(start),
@@ -99,12 +109,14 @@ impl RocksSnapshot {
                 if visitor(key, value).is_break() {
                     break;
                 }
+                record_value(value.len());
                 match direction {
                     Direction::Forward => iterator.next(),
                     Direction::Reverse => iterator.prev(),
                 }
             }
         });
+        IS_IN_LONG_SCAN.set(false);
         let result = iterator.status().map_err(convert_read_error);
         if table == Table::Data && tombstone_count > 0 {
             let (first_key, bound) =
@@ -142,9 +154,9 @@ impl StoreSnapshot for RocksSnapshot {
     ) -> Result<(), ReadError> {
         self.iterate_range(
             table,
-            start,
-            end,
+            start..end,
             direction,
+            mode,
             self.borrow_dependent().build_read_options(mode),
             visitor,
         )
@@ -161,7 +173,7 @@ impl StoreSnapshot for RocksSnapshot {
                 let mut options = state.build_read_options(scan.mode);
                 // RocksDB takes 0 for no limit.
                 options.set_max_skippable_internal_keys(max_skip_count.unwrap_or(0) as u64);
-                self.iterate_range(Table::Data, start, end, scan.direction, options, visitor)
+                self.iterate_range(Table::Data, start..end, scan.direction, scan.mode, options, visitor)
             };
         let version = state.snapshot.sequence_number();
         LiveScanner { scan, index: &state.gaps, version, limits: ScanLimits::default(), scan_store }

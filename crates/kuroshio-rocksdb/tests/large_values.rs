@@ -43,7 +43,8 @@ fn scan_rows(snapshot: &dyn StoreSnapshot, direction: Direction, mode: ReadMode)
 impl Fixture {
     /// Returns a store with `DOCUMENT_COUNT` documents in four blob files, each of which spans all keys.
     fn new() -> Self {
-        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        // Unlike `/tmp` or the target directory, it is never in memory.
+        let directory = tempfile::tempdir_in("/var/tmp").unwrap();
         let store = RocksStore::open(directory.path(), RocksOptions::default()).unwrap();
         let mut fixture = Self { store, rows: Rows::new(), write_count: 0, directory };
         (0..4).for_each(|start| fixture.flush_rows((start..DOCUMENT_COUNT).step_by(4), DOCUMENT_BYTES));
@@ -76,6 +77,13 @@ impl Fixture {
         let paths = self.directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
         let paths = paths.filter(|path| path.extension() == Some("blob".as_ref()));
         paths.filter_map(|path| Some((path.clone(), path.metadata().ok()?.len()))).collect()
+    }
+
+    fn evict_blob_files(&self) {
+        for file in self.list_blob_files().keys().flat_map(File::open) {
+            // SAFETY: `posix_fadvise` takes no pointer.
+            unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        }
     }
 
     /// Reclaims garbage, and asserts that at most `max_bytes` of blob files remain, with the expected rows.
@@ -185,10 +193,7 @@ fn lookups_do_not_wait_for_their_values() {
     let snapshot = fixture.store.take_snapshot();
     // This opens the files and caches the blocks of the keys.
     (0..4).for_each(|index| drop(snapshot.get_value(Table::Data, &build_key(index), ReadMode::Blocking)));
-    for file in fixture.list_blob_files().keys().flat_map(File::open) {
-        // SAFETY: `posix_fadvise` takes no pointer.
-        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
-    }
+    fixture.evict_blob_files();
     let keys: Vec<_> = (4..100).map(build_key).collect();
     let prefetch = Prefetch::new(snapshot, keys.clone());
     assert!(keys.iter().filter(|_| prefetch.start_lookup()).count() > 0, "every lookup waited for the disk");
@@ -248,4 +253,29 @@ fn gradual_flush_is_spread_over_time() {
         fixture = fixture.reopen_store();
         fixture.assert_reclaimed(u64::MAX);
     }
+}
+
+/// Returns the bytes that this thread has requested from the disk.
+fn get_disk_read_bytes() -> usize {
+    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap()
+}
+
+#[test]
+fn bulk_scan_reads_ahead_and_a_short_one_does_not() {
+    let fixture = Fixture::new().reopen_store();
+    fixture.evict_blob_files();
+    let read_ratios = [(ReadMode::Blocking, 0), (ReadMode::Bulk, 512)].map(|(mode, first_index)| {
+        let (snapshot, start_bytes) = (fixture.store.take_snapshot(), get_disk_read_bytes());
+        for index in (first_index..first_index + 512).step_by(64) {
+            let (start, end) = (build_key(index), build_key(index + 4));
+            snapshot
+                .scan_range(Table::Data, &start, &end, Direction::Forward, mode, &mut |_, _| {
+                    ControlFlow::Continue(())
+                })
+                .unwrap();
+        }
+        (get_disk_read_bytes() - start_bytes) / (32 * DOCUMENT_BYTES)
+    });
+    assert!(read_ratios[0] <= 1 && read_ratios[1] >= 2, "read_ratios is {read_ratios:?}");
 }
