@@ -10,15 +10,13 @@ from pathlib import Path
 
 from dev_cluster import DevCluster, read_process_cpu_s, read_steal_s, run_dev_cluster, send_request
 
-# One region holds this part of a workload's databases.
-REGION_COUNT = 9
 SAMPLES_PER_PERIOD = 3
 REFUSALS = [f"{name}_total" for name in ("replica_shed_requests", "pipeline_refusals", "router_refusals", "router_shed_requests")]
 
 
-def scale_workload(text: str, retention_s: int) -> str:
+def scale_workload(text: str, retention_s: int, region_count: int) -> str:
     def scale_tenant(match: re.Match[str]) -> str:
-        return f"database_count = {max(1, int(match[1]) // REGION_COUNT)}\nretention_ms = {retention_s * 1000}"
+        return f"database_count = {max(1, int(match[1]) // region_count)}\nretention_ms = {retention_s * 1000}"
 
     return re.sub(r"database_count = (\d+)", scale_tenant, text)
 
@@ -64,16 +62,19 @@ def main() -> None:
     parser.add_argument("--retention-s", type=int, default=180)
     parser.add_argument("--period-count", type=int, default=3)
     parser.add_argument("--cores-per-node", type=int, default=3)
+    parser.add_argument("--region-count", type=int, default=9, help="divides the workload's databases")
+    parser.add_argument("--memory-mib", type=int, default=4096)
     parser.add_argument("--base-port", type=int, default=7400)
     arguments = parser.parse_args()
     interval_s = arguments.retention_s // SAMPLES_PER_PERIOD
     duration_s = interval_s * SAMPLES_PER_PERIOD * arguments.period_count
     flags = ["--regions", 1, "--base-port", arguments.base_port]
     flags += ["--set", f"worker_thread_count = {arguments.cores_per_node}"]
+    flags += ["--set", f"memory_mib = {arguments.memory_mib}"]
     with run_dev_cluster(arguments.program, *flags) as cluster:
         cluster.pin_nodes(arguments.cores_per_node)
         path = cluster.directory / "workload.toml"
-        path.write_text(scale_workload(arguments.workload.read_text(), arguments.retention_s))
+        path.write_text(scale_workload(arguments.workload.read_text(), arguments.retention_s, arguments.region_count))
         flags = ["--workload", path, "--rate", arguments.rate, "--duration-s", duration_s + 1]
         with cluster.run_bench("bench", *flags) as bench:
             bench.wait_for_warmup()
