@@ -33,7 +33,9 @@ from pathlib import Path
 
 from dev_cluster import DevCluster, Json, evict_tables, run_dev_cluster, run_process
 
+MAX_REFUSALS_PER_S = 2000
 PAUSE_S = 8
+CATCH_UP_TIMEOUT_S = 300
 # The size of a row without its value, in the store and in the feed.
 ROW_OVERHEAD_BYTES = 100
 GAUGE_NAMES = [
@@ -56,9 +58,10 @@ Sender = Callable[[str, str, bytes | None], bytes | None]
 @contextlib.contextmanager
 def repeat_in_threads(actions: list[Callable[[], object]]) -> Iterator[None]:
     """Repeats each action on its own thread until the context ends. A node may be unreachable."""
-    is_finished = threading.Event()
+    is_started, is_finished = threading.Event(), threading.Event()
 
     def repeat_action(action: Callable[[], object]) -> None:
+        is_started.wait()
         while not is_finished.is_set():
             try:
                 action()
@@ -67,6 +70,7 @@ def repeat_in_threads(actions: list[Callable[[], object]]) -> Iterator[None]:
 
     with ThreadPoolExecutor(len(actions)) as executor:
         results = executor.map(repeat_action, actions)
+        is_started.set()
         try:
             yield
         finally:
@@ -80,7 +84,7 @@ class Measurement:
         self.numbers = itertools.count()
         self.database_names: list[str] = []
         self.max_peak_mib = 0
-        self.transferred_bytes = 0
+        self.transfer_sizes: list[int] = []
 
     @contextlib.contextmanager
     def measure_peaks(self, label: str) -> Iterator[None]:
@@ -95,7 +99,7 @@ class Measurement:
 
         for node in self.cluster.nodes:
             Path(f"/proc/{node['pid']}/clear_refs").write_text("5")
-        start_s, self.transferred_bytes = time.monotonic(), 0
+        start_s, self.transfer_sizes = time.monotonic(), []
         with repeat_in_threads([lambda node=node: take_sample(node) for node in self.cluster.nodes]):
             yield
         statuses = [Path(f"/proc/{node['pid']}/status").read_text() for node in self.cluster.nodes]
@@ -105,7 +109,7 @@ class Measurement:
         gauges = ", ".join(f"{name} {size}" for name in GAUGE_NAMES if (size := int(sample[f"{name}_bytes"]) >> 20))
         stall_count = sum(counts[-1] - counts[0] for counts in stall_counts.values())
         duration_s = time.monotonic() - start_s
-        rate = self.transferred_bytes / 1e6 / duration_s
+        rate = sum(self.transfer_sizes) / 1e6 / duration_s
         print(f"{label}: {peaks_mib} MiB, {duration_s:.0f} s, {rate:.1f} MB/s, {stall_count:.0f} stalls; {gauges}")
 
     def run_step(self, step: str) -> None:
@@ -141,7 +145,7 @@ class Measurement:
         with self.cluster.run_bench(f"bench-{next(self.numbers)}", *flags) as bench:
             with self.measure_peaks(step):
                 bench.wait_for_warmup()
-                self.transferred_bytes = self.arguments.load_mb * 10**6
+                self.transfer_sizes.append(self.arguments.load_mb * 10**6)
             evictions = repeat_in_threads([lambda: (evict_tables(self.cluster.directory), time.sleep(1))])
             with self.measure_peaks(f"{step}, cold reads"), evictions:
                 bench.wait_for_report()
@@ -160,9 +164,9 @@ class Measurement:
                     raise
                 if response.status != 200:
                     assert response.status in (408, 410, 429, 503, 504), f"{path} returned {content!r}"
-                    time.sleep(0.05)
+                    time.sleep(self.arguments.connection_count / MAX_REFUSALS_PER_S)
                     return None
-                self.transferred_bytes += len(body or content)
+                self.transfer_sizes.append(len(body or content))
                 return content
 
             return send_request
@@ -206,12 +210,14 @@ class Measurement:
 
     def wait_until_ready(self, node: Json) -> None:
         """Waits until `node` has as many replicas that have caught up as the first node has."""
-        while True:
+        deadline_s = time.monotonic() + CATCH_UP_TIMEOUT_S
+        while time.monotonic() < deadline_s:
             with contextlib.suppress(OSError):
                 metrics = [self.cluster.read_metrics(node) for node in [node, self.cluster.nodes[0]]]
                 if metrics[0]["replica_is_ready"] >= metrics[1]["replica_is_ready"]:
                     return
             time.sleep(0.5)
+        sys.exit(f"{node['name']} has not caught up after {CATCH_UP_TIMEOUT_S} s")
 
     def read_feeds(self) -> None:
         names = [database["name"] for database in self.cluster.send_request("GET", "/v1/databases")["databases"]]

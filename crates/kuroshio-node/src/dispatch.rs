@@ -76,7 +76,7 @@ impl Node {
                 let pool = if is_awaited { &Handle::current() } else { self.background_pool.handle() };
                 let node = self.share_node();
                 let is_counted = self.ticker.handle_job_start(job.get_kind());
-                let (flow, prefetch) = (job.get_flow(), job.get_prefetch());
+                let (kind, flow, prefetch) = (job.get_kind(), job.get_flow(), job.get_prefetch());
                 let work = move || {
                     node.send_shard_input(&handle, ShardInput::JobFinished(node.activity.run_job(job)));
                     if is_counted {
@@ -85,6 +85,8 @@ impl Node {
                 };
                 match flow {
                     Some(flow) => self.job_pool.submit_job(flow, prefetch, work),
+                    None if kind == JobKind::Apply => self.store.apply_queue.submit_job(pool, work),
+                    None if kind == JobKind::Snapshot => self.store.snapshot_queue.submit_job(pool, work),
                     None => drop(pool.spawn_blocking(work)),
                 }
             }

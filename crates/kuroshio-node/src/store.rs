@@ -1,5 +1,7 @@
 //! The state store of the node: RocksDB, and the history segments beside it.
 
+mod job_queue;
+
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,27 +10,36 @@ use kuroshio_proto::ShardId;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{HistoryOptions, OsFileSystem, SegmentedStore, StorageError};
 
+use self::job_queue::JobQueue;
+
 /// It is inside the store's directory, because neither is valid without the other.
 const HISTORY_DIRECTORY: &str = "history";
 /// The tail of the history takes a third of the store's memory, up to this size.
 const MAX_TAIL_BYTES: usize = 256 << 20;
+/// The store's memory per running job of each queue.
+const JOB_MEMORY_BYTES: usize = 20 << 20;
 
 pub(crate) struct NodeStore {
     /// Only for statistics and compaction. Reads and writes go through `segmented`.
     pub rocksdb: Arc<RocksStore>,
     pub segmented: Arc<SegmentedStore>,
+    pub apply_queue: Arc<JobQueue>,
+    /// It is separate, so that no apply waits behind a repair.
+    pub snapshot_queue: Arc<JobQueue>,
 }
 
 impl NodeStore {
     /// `options.memory_bytes` covers both parts.
     pub fn open(path: &Path, mut options: RocksOptions) -> Result<Self, StorageError> {
+        let thread_count = options.memory_bytes.div_ceil(JOB_MEMORY_BYTES);
+        let (apply_queue, snapshot_queue) = (JobQueue::new(thread_count), JobQueue::new(thread_count));
         let tail_bytes = MAX_TAIL_BYTES.min(options.memory_bytes / 3);
         options.memory_bytes -= tail_bytes;
         let rocksdb = Arc::new(RocksStore::open(path, options)?);
         let file_system = Arc::new(OsFileSystem::open(path.join(HISTORY_DIRECTORY))?);
         let history_options = HistoryOptions::new(decode_history_time_ms, tail_bytes);
         let segmented = Arc::new(SegmentedStore::open(rocksdb.clone(), file_system, history_options)?);
-        Ok(Self { rocksdb, segmented })
+        Ok(Self { rocksdb, segmented, apply_queue, snapshot_queue })
     }
 
     /// Estimates the disk space of the replica of `shard`.
