@@ -2,7 +2,7 @@
 //!
 //! Jobs that only read keys share a few threads, which work in rounds: a thread starts the disk reads of all waiting jobs,
 //! as far as the [`ReadWindow`] allows, and then waits once. A job whose keys are in the page cache ends before that wait.
-//! Any other job has a thread to itself.
+//! Any other job has a thread to itself, and each of its disk reads waits for the same window.
 //!
 //! The reads of one database could take most of a small machine from the event loops. Those that use much CPU time
 //! therefore run on threads of a lower priority.
@@ -13,12 +13,11 @@ use std::time::{Duration, Instant};
 
 use kuroshio_proto::{Flow, RequestClass};
 use kuroshio_scheduler::{FairQueue, Terms};
-use kuroshio_storage::Prefetch;
+use kuroshio_storage::{Prefetch, ReadLimiter, ReadWindow, SyncTotals};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::read_window::{ReadWindow, SyncTotals};
 use crate::scheduling::{ThreadClass, set_thread_class};
 
 /// Scans wait for the disk, so there are more threads than cores.
@@ -34,8 +33,6 @@ const TERMS: Terms = Terms { cost_us: 20, size_bytes: 0, deadline_us: u64::MAX, 
 const LOOKUP_COST_US: u32 = 20;
 /// The lookups of one round, which take about 1 ms to start.
 const MAX_ROUND_LOOKUP_COUNT: u32 = 64;
-/// The disk reads that a round may start even if other rounds fill the window.
-const MIN_ROUND_READ_COUNT: usize = 8;
 
 struct PoolJob {
     flow: Flow,
@@ -60,7 +57,7 @@ struct Tier {
 struct PoolState {
     /// By `is_demoted`, and then by `has_rounds`.
     tiers: [[Tier; 2]; 2],
-    window: ReadWindow,
+    limiter: Arc<ReadLimiter>,
     get_sync_totals: Box<dyn Fn() -> SyncTotals + Send>,
     period_start: Instant,
     /// The CPU time of the flows of reads in the current period and in the previous one.
@@ -80,7 +77,8 @@ impl PoolState {
             let [current, _] = std::mem::take(&mut self.cpu_times);
             self.cpu_times[1] = if elapsed < 2 * PERIOD { current } else { HashMap::new() };
             self.period_start = now;
-            self.window.adjust_limit((self.get_sync_totals)());
+            let totals = (self.get_sync_totals)();
+            self.limiter.update_window(|window| window.adjust_limit(totals));
         }
     }
 
@@ -131,7 +129,7 @@ impl JobPool {
         });
         let state = PoolState {
             tiers,
-            window: ReadWindow::default(),
+            limiter: Arc::default(),
             get_sync_totals: Box::new(get_sync_totals),
             period_start: Instant::now(),
             cpu_times: Default::default(),
@@ -181,9 +179,10 @@ fn read_thread_cpu_time() -> Duration {
 
 /// Runs `job`, and then queued jobs until the tier has none.
 fn run_jobs(state: &SharedState, id: TierId, mut job: PoolJob) {
+    let limiter = state.lock().limiter.clone();
     loop {
         let (start_time, start_cpu_time) = (Instant::now(), read_thread_cpu_time());
-        (job.work)();
+        limiter.run_limited(job.work);
         let (duration, cpu_time) =
             (start_time.elapsed(), read_thread_cpu_time().saturating_sub(start_cpu_time));
         let mut state = state.lock();
@@ -207,7 +206,7 @@ struct Round {
 
 impl Round {
     fn get_allowed_read_count(&self, window: &ReadWindow) -> usize {
-        window.get_free_read_count().max(MIN_ROUND_READ_COUNT.saturating_sub(self.read_count))
+        window.get_free_read_count().max(window.get_guaranteed_read_count().saturating_sub(self.read_count))
     }
 
     /// Starts lookups of `job`, and runs it if it needs no disk read. Returns the numbers of lookups and disk reads.
@@ -251,19 +250,20 @@ fn run_rounds(shared_state: &SharedState, id: TierId) {
     loop {
         let mut round = Round::default();
         while round.lookup_count < MAX_ROUND_LOOKUP_COUNT
-            && let max_read_count @ 1.. = round.get_allowed_read_count(&state.window)
+            && let max_read_count @ 1.. =
+                state.limiter.update_window(|window| round.get_allowed_read_count(window))
             && let Some(job) = state.get_tier(id).pop_job()
         {
             let flow = job.flow;
             let (lookup_count, read_count) =
                 MutexGuard::unlocked(&mut state, || round.start_job(job, max_read_count));
-            state.window.add_reads(read_count);
+            state.limiter.update_window(|window| window.add_reads(read_count));
             state.get_tier(id).queue.charge_cost(flow, lookup_count * LOOKUP_COST_US);
             lookup_counts.push((flow, lookup_count));
         }
         state.get_tier(id).collecting_thread_count -= 1;
-        let needs_thread =
-            state.window.get_free_read_count() > 0 && state.get_tier(id).reserve_round_thread();
+        let needs_thread = state.limiter.update_window(|window| window.get_free_read_count()) > 0
+            && state.get_tier(id).reserve_round_thread();
         let end_cpu_time = MutexGuard::unlocked(&mut state, || {
             if needs_thread {
                 let state = shared_state.clone();
@@ -272,7 +272,7 @@ fn run_rounds(shared_state: &SharedState, id: TierId) {
             round.finish_jobs();
             read_thread_cpu_time()
         });
-        state.window.remove_reads(round.read_count);
+        state.limiter.update_window(|window| window.remove_reads(round.read_count));
         let cpu_time = end_cpu_time.saturating_sub(std::mem::replace(&mut start_cpu_time, end_cpu_time));
         for (flow, lookup_count) in lookup_counts.drain(..) {
             state.record_cpu_time(flow, cpu_time * lookup_count / round.lookup_count.max(1));

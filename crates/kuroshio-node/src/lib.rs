@@ -29,7 +29,6 @@ mod memory;
 mod metrics;
 mod metrics_latency;
 mod node;
-mod read_window;
 mod scheduling;
 mod server;
 mod shard_task;

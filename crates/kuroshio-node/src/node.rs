@@ -118,10 +118,8 @@ impl Node {
         let core =
             NodeCore::new(core_config, store.segmented.clone(), log_writer.get_reader(), budget.clone());
         let observed_writer = log_writer.clone();
-        let job_pool = JobPool::new(config.worker_thread_count.get(), move || {
-            let statistics = observed_writer.get_statistics();
-            (statistics.sync_count, statistics.sync_time)
-        })?;
+        let job_pool =
+            JobPool::new(config.worker_thread_count.get(), move || observed_writer.read_sync_totals())?;
         let background_pool = tokio::runtime::Builder::new_current_thread()
             .thread_name("background")
             .on_thread_start(|| set_thread_class(ThreadClass::Throughput))

@@ -50,16 +50,35 @@ pub(crate) struct FeedRead {
     /// The records of the requested events after `applied_sequence`.
     pub unapplied_records: Vec<Bytes>,
     pub limit: ResultLimit,
+    /// The events that were read before `ReadError::NotCached`, their size in the page, and their meter.
+    pub suspended: Option<Box<(ChangesResponse, usize, ResultMeter)>>,
 }
 
 impl FeedRead {
-    /// Returns the encoded `OperationResult`.
-    pub fn read_page(&self, view: StoreView<'_>) -> Result<Bytes, ReadError> {
-        let response = ChangesResponse { events: Vec::new(), next_after: self.after };
-        let meter = ResultMeter::new(&self.limit, RESERVED_FEED_PAGE_BYTES);
-        let mut page = Page { read: self, response, size_bytes: 0, meter };
-        if self.after < self.applied_sequence {
-            let (start, end) = ((self.after + 1).to_be_bytes(), (self.applied_sequence + 1).to_be_bytes());
+    /// Returns the encoded `OperationResult`. Continues after the last event, if an earlier call failed with `NotCached`.
+    pub fn read_page(&mut self, view: StoreView<'_>) -> Result<Bytes, ReadError> {
+        let (response, size_bytes, meter) = match self.suspended.take() {
+            Some(state) => *state,
+            None => {
+                let response = ChangesResponse { events: Vec::new(), next_after: self.after };
+                (response, 0, ResultMeter::new(&self.limit, RESERVED_FEED_PAGE_BYTES))
+            }
+        };
+        let mut page = Page { read: self, response, size_bytes, meter };
+        let result = self.fill_page(&mut page, view);
+        let Page { response, size_bytes, mut meter, .. } = page;
+        if let Err(error) = result {
+            meter.release_unused_bytes();
+            self.suspended = Some(Box::new((response, size_bytes, meter)));
+            return Err(error);
+        }
+        Ok(meter.encode_response(Response::Changes(response)))
+    }
+
+    fn fill_page(&self, page: &mut Page<'_>, view: StoreView<'_>) -> Result<(), ReadError> {
+        let after = page.response.next_after;
+        if after < self.applied_sequence {
+            let (start, end) = ((after + 1).to_be_bytes(), (self.applied_sequence + 1).to_be_bytes());
             let max_record_bytes =
                 if view.mode == ReadMode::CachedOnly { MAX_INLINE_RECORD_BYTES } else { usize::MAX };
             let mut record_bytes = 0;
@@ -72,7 +91,7 @@ impl FeedRead {
                 }
             })?;
             if record_bytes > max_record_bytes {
-                // A job repeats the read.
+                // A job continues the read.
                 return Err(ReadError::NotCached);
             }
         }
@@ -84,7 +103,7 @@ impl FeedRead {
         if !page.is_complete() {
             return Err(page.report_gap().into());
         }
-        Ok(page.meter.encode_response(Response::Changes(page.response)))
+        Ok(())
     }
 }
 
@@ -93,7 +112,7 @@ struct Page<'a> {
     response: ChangesResponse,
     /// Includes the changes that the key range omits, so that it also bounds the work.
     size_bytes: usize,
-    meter: ResultMeter<'a>,
+    meter: ResultMeter,
 }
 
 impl Page<'_> {

@@ -51,6 +51,16 @@ pub(crate) struct Fetch {
     /// The scanned part of each range, with its live rows.
     range_rows: Vec<(KeyRange, Vec<(Key, Row)>)>,
     range_bytes: usize,
+    partial_range: PartialRange,
+}
+
+/// The rows that the scan of one range has visited.
+#[derive(Debug, Default)]
+struct PartialRange {
+    rows: Vec<(Key, Row)>,
+    size_bytes: usize,
+    /// The limit of `size_bytes`, once the scan has started.
+    max_bytes: Option<usize>,
 }
 
 impl Fetch {
@@ -104,7 +114,7 @@ impl Fetch {
         self.key_value_bytes + self.range_bytes
     }
 
-    /// Continues after the last completed read, if an earlier call failed with `NotCached`.
+    /// Continues after the last completed row, if an earlier call failed with `NotCached`.
     pub fn read_rows(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         let FetchOptions { is_required, max_bytes, time_ms, .. } = self.options;
         for (key, needs_value) in &self.keys[self.key_rows.len()..] {
@@ -128,26 +138,32 @@ impl Fetch {
 
     fn read_next_range(&mut self, view: StoreView<'_>, allowance: &ScanAllowance) -> Result<(), ReadError> {
         let RangeAccess { range, row_count, needs_values } = &self.ranges[self.range_rows.len()];
-        let (mut rows, mut end) = (Vec::new(), range.end.clone());
-        let (mut size_bytes, mut max_bytes) = (0, self.options.max_bytes);
-        let interrupted_end = view.scan_live_rows(range, Direction::Forward, allowance, |key, record| {
-            let (key, mut row) = (Key(key.to_vec().into()), Row::decode_record(record)?);
-            if rows.len() == *row_count {
-                max_bytes = max_bytes.min(size_bytes + self.options.read_ahead_bytes);
-            }
-            let fits = size_bytes + SLOT_OVERHEAD_BYTES + key.len() + row.get_value_bytes() <= max_bytes;
-            if rows.len() == READ_AHEAD_ROW_COUNT.max(*row_count) || !(fits || rows.is_empty()) {
-                end = key;
-                return Ok(ControlFlow::Break(()));
-            }
-            if !(*needs_values && fits) {
-                row.omit_large_value();
-            }
-            size_bytes +=
-                SLOT_OVERHEAD_BYTES + key.len() + row.get_value().map_or(0, |value| value.get_size_bytes());
-            rows.push((key, row));
-            Ok(ControlFlow::Continue(()))
-        })?;
+        let PartialRange { rows, size_bytes, max_bytes } = &mut self.partial_range;
+        let max_bytes = max_bytes.get_or_insert(self.options.max_bytes);
+        let start = rows.last().map_or_else(|| range.start.clone(), |(key, _)| key.get_successor());
+        let (unread, mut end) = (KeyRange { start, end: range.end.clone() }, range.end.clone());
+        let interrupted_end =
+            view.scan_live_rows(&unread, Direction::Forward, allowance, |key, record| {
+                let (key, mut row) = (Key(key.to_vec().into()), Row::decode_record(record)?);
+                if rows.len() == *row_count {
+                    *max_bytes = (*max_bytes).min(*size_bytes + self.options.read_ahead_bytes);
+                }
+                let fits =
+                    *size_bytes + SLOT_OVERHEAD_BYTES + key.len() + row.get_value_bytes() <= *max_bytes;
+                if rows.len() == READ_AHEAD_ROW_COUNT.max(*row_count) || !(fits || rows.is_empty()) {
+                    end = key;
+                    return Ok(ControlFlow::Break(()));
+                }
+                if !(*needs_values && fits) {
+                    row.omit_large_value();
+                }
+                *size_bytes += SLOT_OVERHEAD_BYTES
+                    + key.len()
+                    + row.get_value().map_or(0, |value| value.get_size_bytes());
+                rows.push((key, row));
+                Ok(ControlFlow::Continue(()))
+            })?;
+        let PartialRange { rows, size_bytes, .. } = std::mem::take(&mut self.partial_range);
         self.range_bytes += size_bytes;
         self.range_rows
             .push((KeyRange { start: range.start.clone(), end: interrupted_end.unwrap_or(end) }, rows));

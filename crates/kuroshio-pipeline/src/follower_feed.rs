@@ -132,7 +132,15 @@ pub fn serve_follower_changes(
         return Ok(None);
     }
     let selection = Selection::new(request.prefix.as_ref());
-    let read = FeedRead { after, last_sequence, selection, applied_sequence, unapplied_records, limit };
+    let mut read = FeedRead {
+        after,
+        last_sequence,
+        selection,
+        applied_sequence,
+        unapplied_records,
+        limit,
+        suspended: None,
+    };
     Ok(Some(ShardReply::Done(read.read_page(view).map_err(convert_blocking_error)?)))
 }
 

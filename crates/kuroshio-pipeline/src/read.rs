@@ -55,7 +55,7 @@ pub fn serve_eventual_read(
     {
         return Ok(header.get_forwarding().map(ShardReply::Moved));
     }
-    let read = CapturedRead::without_overlay(request, &header, header.time_ms, limit);
+    let mut read = CapturedRead::without_overlay(request, &header, header.time_ms, limit);
     let output = read.execute_read(request, view).map_err(convert_blocking_error)?;
     Ok((!output.is_interrupted).then_some(ShardReply::Done(output.reply)))
 }
@@ -111,6 +111,8 @@ pub(crate) struct CapturedRead {
     range_overlays: Vec<RangeOverlay>,
     limit: ResultLimit,
     pub attempt: ReadAttempt,
+    /// The part that was read before `ReadError::NotCached`.
+    suspended: Option<Box<Execution>>,
 }
 
 /// The result of a read.
@@ -142,6 +144,7 @@ impl CapturedRead {
             key_rows: vec![None; request.keys.len()],
             range_overlays: vec![Vec::new(); request.ranges.len()],
             attempt: ReadAttempt::default(),
+            suspended: None,
         }
     }
 
@@ -167,9 +170,10 @@ impl CapturedRead {
         self.range_overlays.iter().map(|overlay| size_of_val(&overlay[..])).sum()
     }
 
-    /// Returns the keys that the snapshot provides, unless there is a range too.
+    /// Returns the keys that the snapshot has yet to provide, unless there is a range too.
     pub fn list_point_keys<'a>(&self, request: &'a ReadRequest) -> Option<impl Iterator<Item = &'a Key>> {
-        let keys = request.keys.iter().zip(&self.key_rows).filter(|(_, row)| row.is_none());
+        let read_count = self.suspended.as_ref().map_or(0, |execution| execution.entries.len());
+        let keys = request.keys.iter().zip(&self.key_rows).skip(read_count).filter(|(_, row)| row.is_none());
         request.ranges.is_empty().then(|| keys.map(|(key, _)| key))
     }
 
@@ -181,7 +185,12 @@ impl CapturedRead {
         stored_key_count + self.key_rows.len() / ROWS_PER_READ + range_read_count.sum::<usize>()
     }
 
-    pub fn execute_read(&self, request: &ReadRequest, view: StoreView<'_>) -> Result<ReadOutput, ReadError> {
+    /// Continues after the last completed row, if an earlier call with the same snapshot failed with `NotCached`.
+    pub fn execute_read(
+        &mut self,
+        request: &ReadRequest,
+        view: StoreView<'_>,
+    ) -> Result<ReadOutput, ReadError> {
         let mut meter = ResultMeter::new(&self.limit, request.get_max_result_bytes());
         if let Some(response) = read_request_ids(request, view)? {
             let _ =
@@ -196,30 +205,29 @@ impl CapturedRead {
         } else {
             (self.sequence, self.time_ms)
         };
-        let mut execution = Execution {
-            time_ms,
-            current_time_ms: self.current_time_ms,
-            remaining_bytes: page_bytes,
-            overdue_keys: Vec::new(),
-            meter,
+        let mut execution = match self.suspended.take() {
+            Some(execution) => *execution,
+            None => Execution {
+                time_ms,
+                current_time_ms: self.current_time_ms,
+                remaining_bytes: page_bytes,
+                overdue_keys: Vec::new(),
+                meter,
+                entries: Vec::with_capacity(request.keys.len()),
+                ranges: Vec::with_capacity(request.ranges.len()),
+                partial_range: PartialRange::default(),
+            },
         };
-        let mut entries = Vec::with_capacity(request.keys.len());
-        for (key, captured) in request.keys.iter().zip(&self.key_rows) {
-            let stored = if captured.is_none() { Row::load_record(view, key)? } else { None };
-            let row = captured.as_ref().unwrap_or(&stored).as_ref();
-            let entry = row.filter(|row| execution.test_liveness(key, row)).and_then(|row| row.to_entry(key));
-            if execution.meter.add_bytes(entry.as_ref().map_or(0, measure_entry)).is_break() {
-                break;
+        match self.read_remaining_rows(request, view, &mut execution) {
+            Ok(true) => {}
+            Ok(false) => return Ok(ReadOutput { is_interrupted: true, ..ReadOutput::default() }),
+            Err(error) => {
+                execution.meter.release_unused_bytes();
+                self.suspended = Some(Box::new(execution));
+                return Err(error);
             }
-            entries.push(entry);
         }
-        let allowance =
-            ScanAllowance::new(time_ms, 1 + self.attempt.interruption_count / INTERRUPTIONS_PER_SLICE);
-        let ranges = request.ranges.iter().zip(&self.range_overlays);
-        let ranges = ranges.map(|(read, overlay)| execution.read_range(read, overlay, view, &allowance));
-        let Some(ranges) = ranges.collect::<Result<_, _>>()? else {
-            return Ok(ReadOutput { is_interrupted: true, ..ReadOutput::default() });
-        };
+        let Execution { entries, ranges, .. } = execution;
         let cacheable_entries = if view.mode == ReadMode::CachedOnly { entries.clone() } else { Vec::new() };
         let response = ReadResponse { sequence, time_ms, entries, ranges };
         let reply = execution.meter.encode_response(Response::Read(response));
@@ -230,21 +238,62 @@ impl CapturedRead {
             is_interrupted: false,
         })
     }
+
+    /// Returns `false` if the slices of expired rows end first.
+    fn read_remaining_rows(
+        &self,
+        request: &ReadRequest,
+        view: StoreView<'_>,
+        execution: &mut Execution,
+    ) -> Result<bool, ReadError> {
+        for (key, captured) in request.keys.iter().zip(&self.key_rows).skip(execution.entries.len()) {
+            let stored = if captured.is_none() { Row::load_record(view, key)? } else { None };
+            let row = captured.as_ref().unwrap_or(&stored).as_ref();
+            let entry = row.filter(|row| execution.test_liveness(key, row)).and_then(|row| row.to_entry(key));
+            if execution.meter.add_bytes(entry.as_ref().map_or(0, measure_entry)).is_break() {
+                return Ok(true);
+            }
+            execution.entries.push(entry);
+        }
+        let allowance = ScanAllowance::new(
+            execution.time_ms,
+            1 + self.attempt.interruption_count / INTERRUPTIONS_PER_SLICE,
+        );
+        for (read, overlay) in request.ranges.iter().zip(&self.range_overlays).skip(execution.ranges.len()) {
+            let Some(result) = execution.read_range(read, overlay, view, &allowance)? else {
+                return Ok(false);
+            };
+            execution.ranges.push(result);
+        }
+        Ok(true)
+    }
 }
 
 fn measure_entry(entry: &Entry) -> usize {
     ENTRY_OVERHEAD_BYTES + entry.key.len() + entry.value.get_size_bytes()
 }
 
-struct Execution<'a> {
+/// The live rows that the scan of one range has visited.
+#[derive(Default)]
+struct PartialRange {
+    entries: Vec<Entry>,
+    count: u32,
+    digest: RangeDigest,
+    last_key: Option<Key>,
+}
+
+struct Execution {
     time_ms: u64,
     current_time_ms: u64,
     remaining_bytes: usize,
     overdue_keys: Vec<Key>,
-    meter: ResultMeter<'a>,
+    meter: ResultMeter,
+    entries: Vec<Option<Entry>>,
+    ranges: Vec<RangeResult>,
+    partial_range: PartialRange,
 }
 
-impl Execution<'_> {
+impl Execution {
     fn test_liveness(&mut self, key: &Key, row: &Row) -> bool {
         let is_live = row.is_live_at(self.time_ms);
         if is_live && !row.is_live_at(self.current_time_ms) && self.overdue_keys.len() < MAX_MUTATION_COUNT {
@@ -261,37 +310,36 @@ impl Execution<'_> {
         view: StoreView<'_>,
         allowance: &ScanAllowance,
     ) -> Result<Option<RangeResult>, ReadError> {
-        let (mut entries, mut count, mut digest) = (Vec::new(), 0, RangeDigest::default());
-        let mut last_key = None;
-        let flow = scan_merged_rows(read, overlay, view, allowance, |key, row| {
-            if !self.test_liveness(key, row) {
-                return ControlFlow::Continue(());
-            }
-            if count == read.limit || (self.remaining_bytes == 0 && !read.count_only) {
-                return ControlFlow::Break(());
-            }
-            count += 1;
-            digest.add_key(key, row.versionstamp);
-            last_key = Some(key.clone());
-            if !read.count_only {
-                let row_bytes = key.len() + row.get_value_bytes();
-                self.meter.add_bytes(ENTRY_OVERHEAD_BYTES + row_bytes)?;
-                self.remaining_bytes = self.remaining_bytes.saturating_sub(row_bytes);
-                entries.extend(row.to_entry(key));
-            }
-            ControlFlow::Continue(())
-        })?;
+        let (_, unread) = split_range(read, self.partial_range.last_key.clone());
+        let overlay = &overlay[overlay.iter().take_while(|(key, _)| !unread.contains_key(key)).count()..];
+        let flow =
+            scan_merged_rows(&RangeRead { range: unread, ..*read }, overlay, view, allowance, |key, row| {
+                if !self.test_liveness(key, row) {
+                    return ControlFlow::Continue(());
+                }
+                let PartialRange { entries, count, digest, last_key } = &mut self.partial_range;
+                if *count == read.limit || (self.remaining_bytes == 0 && !read.count_only) {
+                    return ControlFlow::Break(());
+                }
+                *count += 1;
+                digest.add_key(key, row.versionstamp);
+                *last_key = Some(key.clone());
+                if !read.count_only {
+                    let row_bytes = key.len() + row.get_value_bytes();
+                    self.meter.add_bytes(ENTRY_OVERHEAD_BYTES + row_bytes)?;
+                    self.remaining_bytes = self.remaining_bytes.saturating_sub(row_bytes);
+                    entries.extend(row.to_entry(key));
+                }
+                ControlFlow::Continue(())
+            })?;
         let Some(flow) = flow else { return Ok(None) };
 
-        let KeyRange { start, end } = read.range.clone();
+        let PartialRange { entries, count, digest, last_key } = std::mem::take(&mut self.partial_range);
         let (covered, remainder) = if flow.is_continue() {
-            (KeyRange { start, end }, None)
-        } else if read.reverse {
-            let boundary = last_key.unwrap_or_else(|| end.clone());
-            (KeyRange { start: boundary.clone(), end }, Some(KeyRange { start, end: boundary }))
+            (read.range.clone(), None)
         } else {
-            let boundary = last_key.map_or_else(|| start.clone(), |key| key.get_successor());
-            (KeyRange { start, end: boundary.clone() }, Some(KeyRange { start: boundary, end }))
+            let (covered, remainder) = split_range(read, last_key);
+            (covered, Some(remainder))
         };
         Ok(Some(RangeResult {
             entries,
@@ -302,11 +350,23 @@ impl Execution<'_> {
     }
 }
 
+/// Returns the part of the range of `read` up to `last_key` in its direction, and the part after it.
+fn split_range(read: &RangeRead, last_key: Option<Key>) -> (KeyRange, KeyRange) {
+    let KeyRange { start, end } = read.range.clone();
+    if read.reverse {
+        let boundary = last_key.unwrap_or_else(|| end.clone());
+        (KeyRange { start: boundary.clone(), end }, KeyRange { start, end: boundary })
+    } else {
+        let boundary = last_key.map_or_else(|| start.clone(), |key| key.get_successor());
+        (KeyRange { start, end: boundary.clone() }, KeyRange { start: boundary, end })
+    }
+}
+
 /// Visits the rows of the snapshot and of `overlay` in the direction of `read`, until `visitor` breaks. Returns
 /// `None` if `allowance` ends first.
 fn scan_merged_rows(
     read: &RangeRead,
-    overlay: &RangeOverlay,
+    overlay: &[(Key, Option<Row>)],
     view: StoreView<'_>,
     allowance: &ScanAllowance,
     mut visitor: impl FnMut(&Key, &Row) -> ControlFlow<()>,

@@ -30,8 +30,8 @@ pub struct ResultLimit {
     pub is_small_only: bool,
 }
 
-pub(crate) struct ResultMeter<'a> {
-    limit: &'a ResultLimit,
+pub(crate) struct ResultMeter {
+    limit: ResultLimit,
     max_result_bytes: usize,
     size_bytes: usize,
     /// The `size_bytes` above which the next step is due.
@@ -41,11 +41,18 @@ pub(crate) struct ResultMeter<'a> {
     refusal: Option<OperationResult>,
 }
 
-impl<'a> ResultMeter<'a> {
-    pub fn new(limit: &'a ResultLimit, max_result_bytes: usize) -> Self {
+impl ResultMeter {
+    pub fn new(limit: &ResultLimit, max_result_bytes: usize) -> Self {
         let step_bytes =
             UNRESERVED_RESULT_BYTES.min(limit.budget.get_max_bytes() / MIN_UNRESERVED_RESULT_COUNT);
-        Self { limit, max_result_bytes, size_bytes: 0, step_bytes, reservation: None, refusal: None }
+        Self {
+            limit: limit.clone(),
+            max_result_bytes,
+            size_bytes: 0,
+            step_bytes,
+            reservation: None,
+            refusal: None,
+        }
     }
 
     /// Counts an element of the result. After `Break` the read should stop, and its result is discarded.
@@ -57,13 +64,21 @@ impl<'a> ResultMeter<'a> {
         if self.is_refused() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
+    /// Shrinks the reservation to the counted bytes, while the read waits for a job. The next element repeats its step.
+    pub fn release_unused_bytes(&mut self) {
+        if let Some(reservation) = &mut self.reservation {
+            reservation.release_bytes(reservation.get_size_bytes().saturating_sub(self.size_bytes));
+            self.step_bytes = self.size_bytes;
+        }
+    }
+
     pub fn is_refused(&self) -> bool {
         self.refusal.is_some()
     }
 
     /// Returns the refusal if the reservation cannot take its next step.
     fn grow_reservation(&mut self) -> Option<OperationResult> {
-        let ResultLimit { budget, requester, is_small_only } = self.limit;
+        let ResultLimit { budget, requester, is_small_only } = &self.limit;
         let reservation =
             self.reservation.get_or_insert_with(|| budget.create_reservation(Some(requester.0.into())));
         let result = if self.size_bytes <= SMALL_RESULT_BYTES {

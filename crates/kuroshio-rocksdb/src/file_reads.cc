@@ -22,6 +22,7 @@ struct FileCallbacks {
   void (*handle_blob_read)(int descriptor, uint64_t start_offset, uint64_t end_offset, bool is_compaction);
   // Returns the number of bytes, or a negated error number.
   ssize_t (*read_file)(int descriptor, char* buffer, size_t size_bytes, uint64_t offset);
+  void (*read_ahead)(int descriptor, size_t size_bytes, uint64_t offset);
 };
 
 namespace {
@@ -52,7 +53,7 @@ class TableFile final : public FSRandomAccessFile {
   }
 
   IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions&, IODebugContext*) override {
-    posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size_bytes), POSIX_FADV_WILLNEED);
+    callbacks_.read_ahead(descriptor_, size_bytes, offset);
     return IOStatus::OK();
   }
 

@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::io;
 
-use kuroshio_storage::LookupStep;
+use kuroshio_storage::{LookupStep, perform_file_read};
 use librocksdb_sys::rocksdb_env_t;
 use rocksdb::Env;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
@@ -40,6 +40,7 @@ struct FileCallbacks {
     handle_open: extern "C" fn(),
     handle_blob_read: extern "C" fn(c_int, u64, u64, bool),
     read_file: unsafe extern "C" fn(c_int, *mut u8, usize, u64) -> isize,
+    read_ahead: extern "C" fn(c_int, usize, u64),
 }
 
 unsafe extern "C" {
@@ -50,7 +51,12 @@ unsafe extern "C" {
 pub(crate) fn get_environment() -> Env {
     // SAFETY: `file_reads.cc` declares the same types, and returns a new handle that `rocksdb_env_destroy` can free.
     unsafe {
-        Env::from_raw(kuroshio_get_environment(FileCallbacks { handle_open, handle_blob_read, read_file }))
+        Env::from_raw(kuroshio_get_environment(FileCallbacks {
+            handle_open,
+            handle_blob_read,
+            read_file,
+            read_ahead,
+        }))
     }
 }
 
@@ -79,12 +85,27 @@ extern "C" fn handle_blob_read(descriptor: c_int, start_offset: u64, end_offset:
     let mut last_byte = 0u8;
     let vector = libc::iovec { iov_base: (&raw mut last_byte).cast(), iov_len: 1 };
     let length = end_offset - start_offset + BLOB_READ_AHEAD_BYTES;
-    // SAFETY: `vector` describes `last_byte`, and `posix_fadvise` takes no pointer.
-    unsafe {
-        if libc::preadv2(descriptor, &vector, 1, end_offset as i64 - 1, libc::RWF_NOWAIT) < 0 {
-            libc::posix_fadvise(descriptor, start_offset as i64, length as i64, libc::POSIX_FADV_WILLNEED);
-        }
+    // SAFETY: `vector` describes `last_byte`.
+    if unsafe { libc::preadv2(descriptor, &vector, 1, end_offset as i64 - 1, libc::RWF_NOWAIT) } < 0 {
+        read_ahead(descriptor, length as usize, start_offset);
     }
+}
+
+fn start_read(descriptor: c_int, size_bytes: usize, offset: u64) {
+    // SAFETY: `posix_fadvise` takes no pointer.
+    unsafe { libc::posix_fadvise(descriptor, offset as i64, size_bytes as i64, libc::POSIX_FADV_WILLNEED) };
+}
+
+/// Loads the next blocks of a scan into the page cache. It waits for the first, which the scan needs next, so that the read
+/// window counts the disk read. The read of that block reports any error.
+extern "C" fn read_ahead(descriptor: c_int, size_bytes: usize, offset: u64) {
+    perform_file_read(descriptor, offset, size_bytes, || {
+        start_read(descriptor, size_bytes, offset);
+        // The previous block may have loaded the page of `offset`.
+        let (mut byte, offset) = (0_u8, offset.next_multiple_of(4096));
+        // SAFETY: `byte` is valid for a write of one byte.
+        unsafe { libc::pread(descriptor, (&raw mut byte).cast(), 1, offset as i64) };
+    });
 }
 
 /// Returns the number of bytes, which is short only at the end of the file, or a negated error number.
@@ -109,9 +130,7 @@ unsafe extern "C" fn read_file(descriptor: c_int, buffer: *mut u8, size_bytes: u
                 Ok(read_bytes) if read_bytes == size_bytes => return size_bytes as isize,
                 // A file system without this flag cannot tell what is cached. The waiting read reports any other error.
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
-                    let (offset, length) = (offset as i64, size_bytes as i64);
-                    // SAFETY: `posix_fadvise` takes no pointer.
-                    unsafe { libc::posix_fadvise(descriptor, offset, length, libc::POSIX_FADV_WILLNEED) };
+                    start_read(descriptor, size_bytes, offset);
                 }
                 _ => {}
             }
@@ -119,14 +138,16 @@ unsafe extern "C" fn read_file(descriptor: c_int, buffer: *mut u8, size_bytes: u
             return would_block;
         }
     }
-    let mut total_bytes = 0;
-    while total_bytes < size_bytes {
-        match read_from(total_bytes, 0) {
-            Ok(0) => break,
-            Ok(read_bytes) => total_bytes += read_bytes,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return -error.raw_os_error().unwrap_or(libc::EIO) as isize,
+    perform_file_read(descriptor, offset, size_bytes, || {
+        let mut total_bytes = 0;
+        while total_bytes < size_bytes {
+            match read_from(total_bytes, 0) {
+                Ok(0) => break,
+                Ok(read_bytes) => total_bytes += read_bytes,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return -error.raw_os_error().unwrap_or(libc::EIO) as isize,
+            }
         }
-    }
-    total_bytes as isize
+        total_bytes as isize
+    })
 }

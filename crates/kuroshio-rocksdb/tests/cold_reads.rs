@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::ops::ControlFlow;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{
-    Prefetch, ReadError, ReadMode, StateStore, StorageError, StoreSnapshot, Table, WriteBatch,
+    Direction, Prefetch, ReadError, ReadLimiter, ReadMode, StateStore, StorageError, StoreSnapshot, Table,
+    WriteBatch, perform_file_read,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -169,4 +171,37 @@ fn failed_reads_change_no_result_during_writes_flushes_and_restarts() {
         }
     }
     assert!(started_count > 100, "started_count is {started_count}, expected many failed reads");
+}
+
+#[test]
+fn cold_scan_waits_for_the_read_window() {
+    let (directory, _) = create_store();
+    let store = RocksStore::open(directory.path(), RocksOptions::default()).unwrap();
+    evict_files(directory.path());
+    let limiter = Arc::new(ReadLimiter::default());
+    let count_rows = || {
+        let mut row_count = 0;
+        let visitor = &mut |_: &[u8], _: &[u8]| {
+            row_count += 1;
+            ControlFlow::Continue(())
+        };
+        let snapshot = store.take_snapshot();
+        snapshot
+            .scan_range(Table::Data, &[0], &[1], Direction::Forward, ReadMode::Blocking, visitor)
+            .unwrap();
+        row_count
+    };
+    std::thread::scope(|scope| {
+        let start_scan_with_full_window = || {
+            let scan = scope.spawn(|| limiter.run_limited(count_rows));
+            while !scan.is_finished() && limiter.update_window(|window| window.get_waiting_read_count()) == 0
+            {
+                std::thread::yield_now();
+            }
+            assert!(!scan.is_finished());
+            scan
+        };
+        let scan = limiter.run_limited(|| perform_file_read(-1, 0, 1 << 30, start_scan_with_full_window));
+        assert_eq!(scan.join().unwrap(), ROW_COUNT);
+    });
 }

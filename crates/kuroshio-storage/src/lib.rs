@@ -8,6 +8,8 @@ mod log;
 mod log_writer;
 mod memory_store;
 mod prefetch;
+mod read_limiter;
+mod read_window;
 mod state_store;
 mod write_pacer;
 
@@ -19,5 +21,7 @@ pub use log::*;
 pub use log_writer::*;
 pub use memory_store::*;
 pub use prefetch::Prefetch;
+pub use read_limiter::*;
+pub use read_window::*;
 pub use state_store::*;
 pub use write_pacer::*;

@@ -12,6 +12,8 @@
 mod overlap;
 
 use std::collections::VecDeque;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -19,7 +21,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::overlap::{MAX_OVERLAP, SyncOverlap};
-use crate::{Log, LogReader, LogRecord, StorageError};
+use crate::{Log, LogReader, LogRecord, StorageError, SyncTotals};
 
 /// The shortest interval between the starts of overlapped syncs. Syncs on a faster disk are serial, because
 /// overlapping them would cost much CPU and gain little latency.
@@ -111,6 +113,8 @@ struct PendingCallbacks {
 /// Locks are acquired in the order `log`, `callbacks`, `queue`.
 struct Shared {
     log: Mutex<Log>,
+    /// The `schedstat` file of each thread, if the kernel has them.
+    scheduler_files: Mutex<Vec<File>>,
     callbacks: Mutex<PendingCallbacks>,
     queue: Mutex<Queue>,
     group_ready: Condvar,
@@ -147,6 +151,7 @@ impl LogWriter {
         };
         let shared = Arc::new(Shared {
             log: Mutex::new(log),
+            scheduler_files: Mutex::default(),
             callbacks: Mutex::default(),
             queue: Mutex::new(queue),
             group_ready: Condvar::new(),
@@ -202,6 +207,19 @@ impl LogWriter {
         let mut queue = self.shared.queue.lock();
         queue.is_held = is_held;
         self.shared.wake_thread(queue);
+    }
+
+    /// Returns the counters that a [`ReadWindow`](crate::ReadWindow) follows. It does not wait for a disk.
+    pub fn read_sync_totals(&self) -> SyncTotals {
+        let LogWriterStatistics { sync_count, sync_time, .. } = self.get_statistics();
+        let read_wait_time = |file: &File| {
+            let mut buffer = [0; 64];
+            let size_bytes = file.read_at(&mut buffer, 0).ok()?;
+            let field = str::from_utf8(&buffer[..size_bytes]).ok()?.split(' ').nth(1)?;
+            field.parse().ok().map(Duration::from_nanos)
+        };
+        let cpu_wait_time = self.shared.scheduler_files.lock().iter().filter_map(read_wait_time).sum();
+        SyncTotals { sync_count, sync_time, cpu_wait_time }
     }
 
     /// Returns the mean duration of a sync, or `None` if none has started within `max_idle_time`.
@@ -284,6 +302,7 @@ impl Shared {
     }
 
     fn write_groups(&self, handle_index: usize) -> Result<(), StorageError> {
+        self.scheduler_files.lock().extend(File::open("/proc/thread-self/schedstat"));
         while self.claim_group() {
             let mut log = self.log.lock();
             let Group { records, frame_starts, size_bytes, callbacks, .. } = {

@@ -3,7 +3,8 @@ use std::sync::{Barrier, mpsc};
 use bytes::Bytes;
 use kuroshio_proto::DatabaseId;
 use kuroshio_storage::{
-    Direction, LiveScan, LookupStep, ReadError, ReadMode, ScanEnd, ScanVisitor, StoreSnapshot, Table,
+    Direction, FileSystem, LiveScan, LookupStep, OsFileSystem, ReadError, ReadMode, ScanEnd, ScanVisitor,
+    StoreSnapshot, Table, perform_file_read,
 };
 
 use super::*;
@@ -121,4 +122,34 @@ fn large_job_obeys_the_window_and_lets_another_database_pass() {
     let runs: Vec<_> = events.iter().filter(|event| event.starts_with("Run")).collect();
     assert_eq!(runs, ["Run small", "Run large"]);
     assert_eq!(events.len(), 2 * 101 + 2);
+}
+
+#[test]
+fn scans_wait_for_a_full_window_unless_the_page_cache_serves_them() {
+    let (pool, runtime) =
+        (JobPool::new(1, SyncTotals::default).unwrap(), Builder::new_current_thread().build().unwrap());
+    let _context = runtime.enter();
+    let directory = tempfile::tempdir().unwrap();
+    let file = OsFileSystem::open(directory.path()).unwrap().create_file("sparse").unwrap();
+    file.write_range(0, b"cached").unwrap();
+    file.set_size_bytes(1 << 30).unwrap();
+    let limiter = pool.state.lock().limiter.clone();
+    // No adjustment raises the limit.
+    pool.state.lock().period_start += Duration::from_secs(3600);
+    let (sender, receiver) = mpsc::channel();
+    let submit_read = |offset: u64| {
+        let (file, sender) = (file.clone(), sender.clone());
+        pool.submit_job(READS, None, move || sender.send(file.read_range(offset, 6).unwrap()).unwrap());
+    };
+    let read_with_full_window = || {
+        submit_read(1 << 29);
+        while limiter.update_window(|window| window.get_waiting_read_count()) == 0 {
+            assert!(receiver.recv_timeout(Duration::from_millis(1)).is_err(), "the read did not wait");
+        }
+        submit_read(0);
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(60)).unwrap(), b"cached");
+        assert!(receiver.try_recv().is_err());
+    };
+    limiter.run_limited(|| perform_file_read(-1, 0, 1 << 30, read_with_full_window));
+    assert_eq!(receiver.recv().unwrap(), [0; 6]);
 }

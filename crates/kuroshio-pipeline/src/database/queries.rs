@@ -157,7 +157,15 @@ impl Database {
         let is_small_only = matches!(query.kind, QueryKind::Changes { is_small_only: true, .. });
         let limit =
             context.budget.node.build_result_limit(context.gate.get_requester(&query.waiter), is_small_only);
-        let read = FeedRead { after, last_sequence, selection, applied_sequence, unapplied_records, limit };
+        let read = FeedRead {
+            after,
+            last_sequence,
+            selection,
+            applied_sequence,
+            unapplied_records,
+            limit,
+            suspended: None,
+        };
         self.dispatch_task(Task::ReadFeed { query, read, reply: Bytes::new() }, Some(read_count), context)
     }
 

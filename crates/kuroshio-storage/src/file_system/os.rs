@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::{File, FileSystem};
-use crate::{PACED_WRITE_BYTES, StorageError, WritePacer};
+use crate::{PACED_WRITE_BYTES, StorageError, WritePacer, perform_file_read};
 
 /// Returns a function that adds `operation` and `path` to an error.
 fn describe_error<'a>(operation: &'a str, path: &'a Path) -> impl FnOnce(io::Error) -> StorageError + 'a {
@@ -132,7 +132,10 @@ impl File for OsFile {
 
     fn read_range(&self, offset: u64, size_bytes: usize) -> Result<Vec<u8>, StorageError> {
         let mut data = vec![0; size_bytes];
-        self.file.read_exact_at(&mut data, offset).map_err(describe_error("read", &self.path))?;
+        perform_file_read(self.file.as_raw_fd(), offset, size_bytes, || {
+            self.file.read_exact_at(&mut data, offset)
+        })
+        .map_err(describe_error("read", &self.path))?;
         Ok(data)
     }
 
