@@ -15,7 +15,12 @@ from dev_cluster import DevCluster, Json, read_machine_cpu_s, run_dev_cluster
 
 LARGE_TENANT = "documents"
 LATENCIES = ["remote_commit_excess_ms", "local_commit_ms", "remote_read_excess_ms", "local_read_ms"]
-STORE_THREADS = {"rocksdb:high": "flush", "history-seal": "flush", "history-reclaim": "flush", "rocksdb:low": "compaction"}
+STORE_THREADS = {
+    "rocksdb:high": "flush",
+    "history-seal": "flush",
+    "history-reclaim": "flush",
+    "rocksdb:low": "compaction",
+}
 
 
 def read_counters(cluster: DevCluster) -> dict[str, float]:
@@ -23,7 +28,9 @@ def read_counters(cluster: DevCluster) -> dict[str, float]:
     counters: dict[str, float] = collections.defaultdict(float, read_machine_cpu_s(), time_s=time.monotonic())
     device = cluster.directory.stat().st_dev
     with contextlib.suppress(FileNotFoundError):
-        counters["device"] = 512 * int(Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[6])
+        counters["device"] = 512 * int(
+            Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[6]
+        )
     for node in cluster.nodes:
         for name, value in cluster.read_metrics(node).items():
             counters[name] += value
@@ -41,7 +48,9 @@ def compute_document_bytes(tenant: Json) -> float:
     low, high = tenant["value_bytes"]
     mean_bytes = (high - low) / math.log(high / low) if high > low else low
     weights = [transaction["weight"] for transaction in tenant["transaction"]]
-    set_counts = [sum(step.startswith("set") for step in transaction.get("commit", [])) for transaction in tenant["transaction"]]
+    set_counts = [
+        sum(step.startswith("set") for step in transaction.get("commit", [])) for transaction in tenant["transaction"]
+    ]
     return mean_bytes * sum(weight * count for weight, count in zip(weights, set_counts)) / sum(weights)
 
 
@@ -49,7 +58,9 @@ def measure_workload(cluster: DevCluster, name: str, text: str, rate: int, durat
     """Prints the latencies, and returns the increase of each counter per second."""
     path = cluster.directory / f"{name}.toml"
     path.write_text(text)
-    with cluster.run_bench(name, "--workload", path, "--rate", rate, "--duration-s", duration_s, "--threads", 2) as bench:
+    with cluster.run_bench(
+        name, "--workload", path, "--rate", rate, "--duration-s", duration_s, "--threads", 2
+    ) as bench:
         bench.wait_for_warmup()
         start = read_counters(cluster)
         time.sleep(duration_s - 1)
@@ -78,13 +89,26 @@ def main() -> None:
     tenants = {tenant["name"]: tenant for tenant in tomllib.loads(text)["tenant"]}
     large_rate = arguments.rate * tenants[LARGE_TENANT]["weight"] / sum(tenant["weight"] for tenant in tenants.values())
     header, *sections = text.split("[[tenant]]")
-    small_text = "[[tenant]]".join([header, *(section for name, section in zip(tenants, sections) if name != LARGE_TENANT)])
-    flags = ["--regions", arguments.regions, "--base-port", arguments.base_port, "--loss-percent", 1, "--fsync-delay-ms", 8]
+    small_text = "[[tenant]]".join(
+        [header, *(section for name, section in zip(tenants, sections) if name != LARGE_TENANT)]
+    )
+    flags = [
+        "--regions",
+        arguments.regions,
+        "--base-port",
+        arguments.base_port,
+        "--loss-percent",
+        1,
+        "--fsync-delay-ms",
+        8,
+    ]
     flags += [f"--set={setting}" for setting in arguments.set]
     print("p50/p99 of", ", ".join(LATENCIES))
     with run_dev_cluster(arguments.program, *flags) as cluster:
         if arguments.baseline_duration_s > 0:
-            measure_workload(cluster, "alone", small_text, round(arguments.rate - large_rate), arguments.baseline_duration_s)
+            measure_workload(
+                cluster, "alone", small_text, round(arguments.rate - large_rate), arguments.baseline_duration_s
+            )
         rates = measure_workload(cluster, "mixed", text, arguments.rate, arguments.duration_s)
     replicated_bytes_per_s = 3 * large_rate * compute_document_bytes(tenants[LARGE_TENANT])
     parts = {"log": "log_written_bytes_total", "history": "history_written_bytes_total"}
