@@ -84,6 +84,7 @@ impl Node {
                 Some(IDLE_POLL_MARGIN_BYTES..) if is_idle => IDLE_DISK_POLL_INTERVAL,
                 _ => DISK_POLL_INTERVAL,
             };
+            let _suspension = disk.is_full().then(|| self.store.rocksdb.suspend_compaction_pacing());
             tokio::time::sleep(interval).await;
         }
     }

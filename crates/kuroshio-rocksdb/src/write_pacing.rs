@@ -3,7 +3,7 @@
 use std::ffi::c_void;
 use std::sync::Arc;
 
-use kuroshio_storage::{PACED_WRITE_BYTES, StorageError, Table, WritePacer};
+use kuroshio_storage::{PACED_WRITE_BYTES, PacingSuspension, StorageError, Table, WritePacer};
 use librocksdb_sys::rocksdb_options_t;
 use rocksdb::{AsRawPtr, Options, properties};
 
@@ -59,6 +59,11 @@ unsafe extern "C" fn release_pacers(pacers: *const c_void) {
 }
 
 impl RocksStore {
+    /// Lets compactions run at full speed until the result is dropped, because their space is needed.
+    pub fn suspend_compaction_pacing(&self) -> PacingSuspension<'_> {
+        self.pacers.compaction.suspend_pacing()
+    }
+
     /// Reports a write batch of `size_bytes`, and the current backlogs, to the pacers.
     pub(crate) fn update_pacers(&self, size_bytes: usize) -> Result<(), StorageError> {
         let (mut memtable_count, mut file_count) = (0, 0);
