@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kuroshio_rocksdb::RocksStore;
 use kuroshio_storage::{SegmentedStore, StorageError};
 
 use crate::node::Node;
@@ -55,12 +56,16 @@ impl Node {
     }
 
     pub(crate) async fn reclaim_disk_space(&self) {
-        loop {
-            tokio::time::sleep(RECLAMATION_INTERVAL).await;
+        let run_step = async |step: fn(&RocksStore) -> Result<(), StorageError>| {
             let store = self.store.rocksdb.clone();
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || store.reclaim_garbage()).await {
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || step(&store)).await {
                 self.stop_on_storage_error(&error);
             }
+        };
+        run_step(RocksStore::finish_upgrade).await;
+        loop {
+            tokio::time::sleep(RECLAMATION_INTERVAL).await;
+            run_step(RocksStore::reclaim_garbage).await;
         }
     }
 

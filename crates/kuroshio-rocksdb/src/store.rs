@@ -1,5 +1,7 @@
 //! Opens the database, writes to it and flushes it.
 
+mod format_version;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,12 +22,6 @@ use crate::options::get_family_name;
 use crate::reclamation::Reclamation;
 use crate::snapshot::RocksSnapshot;
 use crate::write_pacing::StorePacers;
-
-/// The key, in the default column family, of the version of the layout of all tables.
-const FORMAT_VERSION_KEY: &str = "format_version";
-const FORMAT_VERSION: &str = "2";
-/// The version whose tables held the history itself. Opening upgrades it, so that its programs then refuse the store.
-const UNSEGMENTED_VERSION: &str = "1";
 
 pub(crate) fn get_family(database: &DB, table: Table) -> &ColumnFamily {
     database.cf_handle(get_family_name(table)).expect("the store opens the column family of every table")
@@ -82,22 +78,6 @@ impl RocksStore {
         };
         store.check_format_version()?;
         Ok(store)
-    }
-
-    /// Verifies the format version, or durably records it in a new or an upgraded store.
-    fn check_format_version(&self) -> Result<(), StorageError> {
-        match self.database.get(FORMAT_VERSION_KEY).map_err(convert_error)? {
-            Some(version) if version == FORMAT_VERSION.as_bytes() => Ok(()),
-            Some(version) if version != UNSEGMENTED_VERSION.as_bytes() => {
-                Err(StorageError::UnsupportedFormat(format!(
-                    "the state store has format version {}, expected {UNSEGMENTED_VERSION} or {FORMAT_VERSION}",
-                    version.escape_ascii()
-                )))
-            }
-            _ => (self.database.put_opt(FORMAT_VERSION_KEY, FORMAT_VERSION, &build_write_options(false)))
-                .and_then(|()| self.database.flush())
-                .map_err(convert_error),
-        }
     }
 }
 
