@@ -18,7 +18,13 @@ use crate::tick::record_requests;
 /// Runs `shard_loop` until its replica is removed.
 pub(crate) async fn run_shard_task(node: Arc<Node>, mut shard_loop: ShardLoop) {
     while run_turns(&node, &mut shard_loop, None).await.is_continue() {
-        let (sender, output_task) = spawn_output_task(node.clone(), shard_loop.get_handle().clone());
+        let (output_node, handle) = (node.clone(), shard_loop.get_handle().clone());
+        let (sender, output_task) = spawn_output_task(move |mut replica_outputs| {
+            let flow = output_node.update_core(|core, now, outputs| {
+                core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
+            });
+            assert!(flow.is_continue(), "the removal of shard {} must not be offloaded", handle.shard);
+        });
         let node = node.clone();
         let run_dedicated =
             move || (Handle::current().block_on(run_turns(&node, &mut shard_loop, Some(sender))), shard_loop);

@@ -6,13 +6,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use kuroshio_core::ShardHandle;
 use kuroshio_proto::ShardReply;
 use kuroshio_replica::{MessagePriority, ReplicaOutput};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
-
-use crate::node::Node;
 
 /// Routing this many replies, or sending entries of this size, costs more than waking another thread.
 const MIN_OFFLOADED_REPLY_COUNT: usize = 64;
@@ -49,16 +46,15 @@ impl OutputSender {
 }
 
 /// Starts a task that ends once the sender is dropped and all its outputs are performed.
-pub(crate) fn spawn_output_task(node: Arc<Node>, handle: Arc<ShardHandle>) -> (OutputSender, JoinHandle<()>) {
+pub(crate) fn spawn_output_task(
+    perform_outputs: impl Fn(Vec<ReplicaOutput>) + Send + 'static,
+) -> (OutputSender, JoinHandle<()>) {
     let ((sender, mut receiver), queued_append_count) = (unbounded_channel(), Arc::new(AtomicUsize::new(0)));
     let sender = OutputSender { sender, queued_append_count: queued_append_count.clone() };
     let task = tokio::spawn(async move {
-        while let Some(mut replica_outputs) = receiver.recv().await {
+        while let Some(replica_outputs) = receiver.recv().await {
             let append_count = count_appends(&replica_outputs);
-            let flow = node.update_core(|core, now, outputs| {
-                core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
-            });
-            assert!(flow.is_continue(), "the removal of shard {} must not be offloaded", handle.shard);
+            perform_outputs(replica_outputs);
             queued_append_count.fetch_sub(append_count, Ordering::Release);
             // The tasks that write these outputs to their sockets are queued on this thread.
             tokio::task::yield_now().await;
@@ -73,4 +69,100 @@ fn is_append(output: &ReplicaOutput) -> bool {
 
 fn count_appends(outputs: &[ReplicaOutput]) -> usize {
     outputs.iter().filter(|output| is_append(output)).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_pipeline::NodeBudget;
+    use kuroshio_proto::{DiskId, NodeId, Now, ReplyAddress, ShardId};
+    use kuroshio_replica::{Replica, ReplicaConfig};
+    use kuroshio_storage::{LogOptions, LogRecord, MemoryFileSystem, MemoryStore};
+
+    use super::*;
+
+    const SHARD: ShardId = ShardId(1);
+
+    /// Returns a message to node `number`. Only a replica creates messages, so it is the first one of a new replica.
+    fn build_message(priority: MessagePriority, number: u32) -> ReplicaOutput {
+        let (store, founders) =
+            (Arc::new(MemoryStore::new()), [0, 1].map(|id| (NodeId(id), DiskId(id.into()))));
+        let file_system = Arc::new(MemoryFileSystem::new(0));
+        let (log, _) = Replica::open_log(file_system, LogOptions::default(), &*store).unwrap();
+        let (config, budget) = (ReplicaConfig::new(SHARD, NodeId(0), DiskId(0), 0), NodeBudget::new(1 << 20));
+        let (now, mut outputs) = (Now::default(), Vec::new());
+        let replica = Replica::open(config, &founders, &[], None, store, log.get_reader(), budget, now);
+        replica.unwrap().poll_outputs(now, &mut outputs).unwrap();
+        let message = outputs.into_iter().find_map(|output| match output {
+            ReplicaOutput::Send { message, .. } => Some(message),
+            _ => None,
+        });
+        ReplicaOutput::Send { to: NodeId(number), priority, message: message.unwrap() }
+    }
+
+    fn build_append(number: u32) -> ReplicaOutput {
+        build_message(MessagePriority::Replication, number)
+    }
+
+    fn build_large_write() -> ReplicaOutput {
+        let record =
+            LogRecord::Entry { shard: SHARD, index: 1, payload: vec![0; MIN_OFFLOADED_ENTRY_BYTES].into() };
+        ReplicaOutput::AppendLog { write_id: 1, records: vec![record], needs_sync: true }
+    }
+
+    fn build_replies(result_count: usize, last_reply: Option<ShardReply>) -> ReplicaOutput {
+        let replies = (0..result_count).map(|_| ShardReply::Done(Default::default())).chain(last_reply);
+        ReplicaOutput::Replies(
+            replies.map(|reply| (ReplyAddress { node: NodeId(0), token: 0 }, reply)).collect(),
+        )
+    }
+
+    fn describe_output(output: ReplicaOutput) -> String {
+        match output {
+            ReplicaOutput::Send { to, .. } => format!("message {}", to.0),
+            ReplicaOutput::Replies(replies) => format!("{} replies", replies.len()),
+            ReplicaOutput::AppendLog { .. } => "write".into(),
+            output => format!("{output:?}"),
+        }
+    }
+
+    /// Returns the outputs that the shard's thread keeps.
+    fn run_turn(sender: &OutputSender, mut outputs: Vec<ReplicaOutput>) -> Vec<String> {
+        sender.offload_outputs(&mut outputs);
+        outputs.into_iter().map(describe_output).collect()
+    }
+
+    /// Also returns the outputs that the task has performed. It runs only while the test awaits.
+    fn start_task() -> (OutputSender, JoinHandle<()>, std::sync::mpsc::Receiver<String>) {
+        let (recorder, performed) = std::sync::mpsc::channel();
+        let (sender, task) = spawn_output_task(move |outputs| {
+            outputs.into_iter().for_each(|output| recorder.send(describe_output(output)).unwrap());
+        });
+        (sender, task, performed)
+    }
+
+    #[tokio::test]
+    async fn control_messages_overtake_a_queued_append_and_later_appends_do_not() {
+        let (sender, _task, performed) = start_task();
+        assert_eq!(run_turn(&sender, vec![build_append(1)]), ["message 1"]);
+        assert_eq!(run_turn(&sender, vec![build_append(2), build_large_write()]), ["write"]);
+        let heartbeat = build_message(MessagePriority::Control, 4);
+        assert_eq!(run_turn(&sender, vec![build_append(3), heartbeat]), ["message 4"]);
+        for _ in 0..10 {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(Vec::from_iter(performed.try_iter()), ["message 2", "message 3"]);
+        assert_eq!(run_turn(&sender, vec![build_append(5)]), ["message 5"]);
+    }
+
+    #[tokio::test]
+    async fn results_are_delivered_after_a_removal_and_redirects_are_never_offloaded() {
+        let (sender, task, performed) = start_task();
+        let redirects = build_replies(100, Some(ShardReply::NotLeader(None)));
+        let outputs =
+            vec![build_replies(64, None), build_replies(63, None), redirects, ReplicaOutput::Removed];
+        assert_eq!(run_turn(&sender, outputs), ["63 replies", "101 replies", "Removed"]);
+        drop(sender);
+        task.await.unwrap();
+        assert_eq!(Vec::from_iter(performed), ["64 replies"]);
+    }
 }
