@@ -25,7 +25,7 @@ const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The limits of the moves whose source a node leads.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MoveConfig {
-    /// The most that their snapshots together take of the node's bulk rate.
+    /// The most that their snapshots together take of the node's bulk rate, which does not see a queue between regions.
     pub max_snapshot_bytes_per_s: u64,
     /// The number of them that transfer data at the same time.
     pub max_transfer_count: usize,
@@ -40,7 +40,7 @@ pub struct MoveConfig {
 impl Default for MoveConfig {
     fn default() -> Self {
         Self {
-            max_snapshot_bytes_per_s: u64::MAX,
+            max_snapshot_bytes_per_s: 24 << 20,
             max_transfer_count: 8,
             chunk_bytes: 512 << 10,
             stall_timeout: Duration::from_secs(60),

@@ -72,8 +72,11 @@ impl Node {
                 self.log_writer.submit_records(records, waiter.map(build_callback));
             }
             NodeOutput::RunJob(handle, job) => {
-                let is_awaited = matches!(job.get_kind(), JobKind::Evaluate | JobKind::Read);
-                let pool = if is_awaited { &Handle::current() } else { self.background_pool.handle() };
+                let pool = match job.get_kind() {
+                    JobKind::Evaluate | JobKind::Read => &Handle::current(),
+                    JobKind::ReadSnapshot => self.snapshot_pool.handle(),
+                    _ => self.background_pool.handle(),
+                };
                 let node = self.share_node();
                 let is_counted = self.ticker.handle_job_start(job.get_kind());
                 let (kind, flow, prefetch) = (job.get_kind(), job.get_flow(), job.get_prefetch());

@@ -50,6 +50,8 @@ pub(crate) struct Node {
     pub ticker: Arc<Ticker>,
     /// Runs the jobs for which no request waits. Only its blocking pool is used.
     pub background_pool: tokio::runtime::Runtime,
+    /// The same for the reads of snapshots, at a lower priority.
+    pub snapshot_pool: tokio::runtime::Runtime,
     pub job_pool: JobPool,
     pub memory: MemoryShares,
     pub budget: Arc<NodeBudget>,
@@ -120,10 +122,14 @@ impl Node {
         let observed_writer = log_writer.clone();
         let job_pool =
             JobPool::new(config.worker_thread_count.get(), move || observed_writer.read_sync_totals())?;
-        let background_pool = tokio::runtime::Builder::new_current_thread()
-            .thread_name("background")
-            .on_thread_start(|| set_thread_class(ThreadClass::Throughput))
-            .build()?;
+        let build_pool = |name: &str, class| {
+            tokio::runtime::Builder::new_current_thread()
+                .thread_name(name)
+                .on_thread_start(move || set_thread_class(class))
+                .build()
+        };
+        let background_pool = build_pool("background", ThreadClass::Throughput)?;
+        let snapshot_pool = build_pool("snapshot", ThreadClass::Demoted)?;
         let node = Arc::new_cyclic(|self_reference| Self {
             id,
             spec,
@@ -133,6 +139,7 @@ impl Node {
             log_writer,
             ticker,
             background_pool,
+            snapshot_pool,
             job_pool,
             budget,
             gateway_memory: GatewayMemory::new(memory.gateway_in_flight_bytes),

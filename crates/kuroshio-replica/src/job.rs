@@ -27,7 +27,9 @@ pub enum JobKind {
     ReadLog,
     /// Makes the store durable. It may take seconds.
     Flush,
-    /// Reads or writes part of a snapshot, or deletes the shard's data.
+    /// Reads part of a snapshot. No other job waits for it.
+    ReadSnapshot,
+    /// Writes part of a snapshot, or deletes the shard's data.
     Snapshot,
     /// Frees the caches and the speculative state of a former leader.
     Discard,
@@ -86,7 +88,7 @@ pub(crate) enum Completion {
     ReadsServed(Vec<(ReplyAddress, Option<ShardReply>)>),
     LogRead { term: u64, peer: ReplicaId, entries: Vec<(u64, Bytes)> },
     ChunkRead { peer: ReplicaId, transfer: TransferId, number: u64, chunk: Chunk },
-    ChunksWritten { installed: Option<AppliedState> },
+    ChunksWritten { installed: Option<AppliedState>, has_backlog: bool },
     DataDeleted,
     Discarded,
 }

@@ -44,8 +44,6 @@ pub(crate) struct Leader {
     /// The log indexes of the pipeline's entries, at first with the time of their proposal.
     uncommitted_indexes: VecDeque<(u64, u64)>,
     unapplied_indexes: VecDeque<u64>,
-    /// The longest time from a proposal to its commit since the last heartbeat, without the round trip.
-    max_commit_latency_us: u64,
     /// The result of `is_quorum_lagging` at the last heartbeat.
     was_quorum_lagging: bool,
     /// The start times of the pipeline's running jobs, by their number.
@@ -78,7 +76,6 @@ impl Leader {
             pipeline: None,
             uncommitted_indexes: VecDeque::new(),
             unapplied_indexes: VecDeque::new(),
-            max_commit_latency_us: 0,
             was_quorum_lagging: false,
             running_jobs: BTreeMap::new(),
             job_count: 0,
@@ -150,7 +147,6 @@ impl Leader {
         {
             let latency_us =
                 (context.clock.time_us - proposed_us).saturating_sub(context.config.timing.round_trip_us);
-            self.max_commit_latency_us = self.max_commit_latency_us.max(latency_us);
             context.report_latency(latency_us);
             let entry_term = context.raft.store().get_position(index).map(|position| position.term);
             assert_eq!(entry_term, Some(self.term), "the committed entry {index} must be of this epoch");

@@ -106,8 +106,6 @@ pub(crate) struct Heartbeat {
     pub permits_stop: bool,
     /// Whether the next commit needs a follower that lacks committed entries.
     pub is_quorum_lagging: bool,
-    /// The highest commit latency since the previous heartbeat if every commit waits for the recipient, and otherwise 0.
-    pub commit_latency_us: u32,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -220,7 +220,9 @@ impl Replica {
             Completion::ChunkRead { peer, transfer, number, chunk } => {
                 self.context.handle_chunk_read(peer, transfer, number, chunk);
             }
-            Completion::ChunksWritten { installed } => self.handle_chunks_written(installed),
+            Completion::ChunksWritten { installed, has_backlog } => {
+                self.handle_chunks_written(installed, has_backlog)
+            }
             Completion::DataDeleted => self.handle_data_deleted(),
             Completion::Discarded => {}
         }

@@ -4,6 +4,7 @@
 //! supply any range. Only a leader begins a transfer. No later term changes committed state, so the sources continue in
 //! any role, and the next leader only waits for the result.
 
+use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
 
 use kuroshio_proto::{ShardId, codec};
@@ -76,27 +77,41 @@ impl ChunkReader<'_> {
         let (mut items, mut remainder_starts) = (Vec::with_capacity(max_bytes + max_bytes / 8), Vec::new());
         for table_index in range.start.table_index..REPLICATED_TABLES.len() {
             let start = range.start.clone().max(Cursor::from_table(table_index));
-            let mut next_cursor = None;
+            let mut last_item = None;
             self.scan_table(&start, &range.end, &mut |key, value| {
-                if items.len() >= max_bytes.max(1) {
-                    next_cursor = Some(Cursor { table_index, key: key.to_vec() });
-                    return ControlFlow::Break(());
-                }
                 codec::encode_into(&table_index, &mut items);
                 for bytes in [key, value] {
                     // The encoding of a byte string, without serde's call per byte.
                     codec::encode_into(&bytes.len(), &mut items);
                     items.extend_from_slice(bytes);
                 }
-                ControlFlow::Continue(())
+                if items.len() < max_bytes {
+                    return ControlFlow::Continue(());
+                }
+                last_item = Some(Cursor { table_index, key: key.to_vec() });
+                ControlFlow::Break(())
             })?;
-            if let Some(next_cursor) = next_cursor {
-                let split = if should_split { self.find_split(&next_cursor, &range.end)? } else { None };
-                remainder_starts.extend([next_cursor].into_iter().chain(split));
+            // The scan stops before the next item, whose value may be larger than a chunk. So the remainder may be empty.
+            if let Some(last_item) = last_item {
+                let split = if should_split { self.find_split(&last_item, &range.end)? } else { None };
+                let successor = Cursor { table_index, key: [&last_item.key[..], &[0]].concat() };
+                remainder_starts
+                    .extend([successor].into_iter().chain(split).filter(|start| *start < range.end));
                 break;
             }
         }
         Ok(Chunk { range, items: items.into(), remainder_starts })
+    }
+
+    /// Returns the table of `start`, and its keys in `start..end` with the shard's prefix.
+    fn build_key_range(&self, start: &Cursor, end: &Cursor) -> (Table, Range<Vec<u8>>) {
+        let add_prefix = |key: &[u8]| [&records::get_key_prefix(self.shard)[..], key].concat();
+        let end_key = match end.table_index.cmp(&start.table_index) {
+            Ordering::Less => add_prefix(&start.key),
+            Ordering::Equal => add_prefix(&end.key),
+            Ordering::Greater => records::get_key_limit(self.shard).to_vec(),
+        };
+        (REPLICATED_TABLES[start.table_index], add_prefix(&start.key)..end_key)
     }
 
     /// Visits the items of the table of `start` that are in `start..end`, without the shard's prefix.
@@ -106,20 +121,28 @@ impl ChunkReader<'_> {
         end: &Cursor,
         visitor: &mut ScanVisitor<'_>,
     ) -> Result<(), StorageError> {
-        if start >= end {
-            return Ok(());
-        }
-        let prefix = records::get_key_prefix(self.shard);
-        let end_key = if end.table_index == start.table_index {
-            [&prefix[..], &end.key].concat()
-        } else {
-            records::get_key_limit(self.shard).to_vec()
-        };
-        let (table, start_key) = (REPLICATED_TABLES[start.table_index], [&prefix[..], &start.key].concat());
+        let ((table, keys), prefix) = (self.build_key_range(start, end), records::get_key_prefix(self.shard));
         let mut visit_item = |key: &[u8], value: &[u8]| visitor(&key[prefix.len()..], value);
         self.view
-            .scan_range(table, &start_key, &end_key, Direction::Forward, ReadMode::Bulk, &mut visit_item)
+            .scan_range(table, &keys.start, &keys.end, Direction::Forward, ReadMode::Bulk, &mut visit_item)
             .map_err(records::convert_read_error)
+    }
+
+    /// Returns whether `scan_table` would visit no item.
+    fn is_range_empty(&self, start: &Cursor, end: &Cursor) -> Result<bool, StorageError> {
+        let mut is_empty = true;
+        let mut record_item = || {
+            is_empty = false;
+            ControlFlow::Break(())
+        };
+        match self.build_key_range(start, end) {
+            // The index answers without a read of a segment.
+            (Table::History, keys) => (self.view)
+                .scan_summaries(&keys.start, &keys.end, ReadMode::Bulk, |_, _| 0, &mut |_, _| record_item())
+                .map_err(records::convert_read_error)?,
+            _ => self.scan_table(start, end, &mut |_, _| record_item())?,
+        }
+        Ok(is_empty)
     }
 
     /// Returns a bound between the item `first` and `end`, unless that is the only item. Within a table, it is the middle
@@ -133,14 +156,7 @@ impl ChunkReader<'_> {
             table_index,
             key: [&key[..offset], &[byte as u8]].concat(),
         };
-        let is_empty_from = |start: Cursor| {
-            let mut is_empty = true;
-            self.scan_table(&start, end, &mut |_, _| {
-                is_empty = false;
-                ControlFlow::Break(())
-            })?;
-            Ok(is_empty)
-        };
+        let is_empty_from = |start: Cursor| self.is_range_empty(&start, end);
         let offsets: Vec<_> = (0..key.len()).filter(|&offset| key[offset] < u8::MAX).collect();
         let get_next_byte = |offset: usize| usize::from(key[offset]) + 1;
         let shared_count = find_partition_point(0..offsets.len(), |index| {

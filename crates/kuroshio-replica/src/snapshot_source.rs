@@ -77,7 +77,7 @@ impl OutgoingSnapshot {
         {
             let applied =
                 AppliedState { position: store.applied, membership: context.history.committed.clone() };
-            self.view = Some((store.handle.take_snapshot(), applied));
+            self.view = Some((store.handle.take_shard_snapshot(context.config.shard), applied));
         }
         let Some((view, applied)) = &self.view else { return true };
         let (shard, max_bytes) = (context.config.shard, context.config.snapshot_chunk_bytes);
@@ -88,7 +88,7 @@ impl OutgoingSnapshot {
             let (view, peer, transfer, number) =
                 (view.clone(), self.recipient.id, self.transfer, request.number);
             self.running_numbers.insert(number);
-            context.outbox.start_job(JobKind::Snapshot, move || {
+            context.outbox.start_job(JobKind::ReadSnapshot, move || {
                 let chunk = ChunkReader { view: &*view, shard }.read_chunk(request, max_bytes)?;
                 Ok(Completion::ChunkRead { peer, transfer, number, chunk })
             });
@@ -139,6 +139,7 @@ impl Context {
     }
 
     pub fn handle_chunk_read(&mut self, id: ReplicaId, transfer: TransferId, number: u64, chunk: Chunk) {
+        self.record_chunk_size(chunk.items.len());
         let snapshot = self.outgoing_snapshots.0.get_mut(&id);
         let Some(snapshot) = snapshot.filter(|snapshot| snapshot.transfer == transfer) else { return };
         snapshot.running_numbers.remove(&number);

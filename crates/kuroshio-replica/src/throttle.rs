@@ -14,6 +14,8 @@ pub(crate) struct Throttle {
     pub is_bypassed: bool,
     /// The time at which the last reservation of the node's rate ends.
     reserved_until_us: u64,
+    /// The bytes by which earlier chunks exceeded their charge. The next message is charged for them.
+    excess_bytes: u64,
     /// The bytes that the growth of the log permits in addition, and the last index that they include.
     credit_bytes: u64,
     credited_index: Option<u64>,
@@ -44,6 +46,7 @@ impl Context {
     /// Charges a message that `permits_bulk_message` has permitted.
     pub fn record_bulk_message(&mut self, size_bytes: u64) {
         let (throttle, time_us) = (&mut self.throttle, self.clock.time_us);
+        let size_bytes = size_bytes + std::mem::take(&mut throttle.excess_bytes);
         if time_us < throttle.reserved_until_us {
             throttle.credit_bytes = throttle.credit_bytes.saturating_sub(size_bytes);
             return;
@@ -51,6 +54,11 @@ impl Context {
         let delay_us = self.budget.get_bulk_rate().reserve_bytes(self.clock.now.monotonic_us, size_bytes);
         throttle.reserved_until_us =
             time_us + delay_us.max(size_bytes * 1_000_000 / self.config.max_snapshot_bytes_per_s);
+    }
+
+    /// Records the size of a chunk that was charged at the configured size, which its last item exceeds.
+    pub fn record_chunk_size(&mut self, size_bytes: usize) {
+        self.throttle.excess_bytes += size_bytes.saturating_sub(self.config.snapshot_chunk_bytes) as u64;
     }
 
     /// Tells the node's bulk rate the latency of a commit or a sync.

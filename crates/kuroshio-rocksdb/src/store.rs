@@ -109,6 +109,20 @@ impl StateStore for RocksStore {
         self.progress.lock().snapshot.get_or_insert_with(create_snapshot).clone()
     }
 
+    fn has_write_backlog(&self) -> Result<bool, StorageError> {
+        for table in [Table::Data, Table::Requests] {
+            // A table stalls at 48 files in level 0, or at 3 memtables that wait for a flush.
+            for (name, limit) in [("rocksdb.num-files-at-level0", 36), ("rocksdb.num-immutable-mem-table", 2)]
+            {
+                let value = self.database.property_value_cf(get_family(&self.database, table), name);
+                if value.map_err(convert_error)?.and_then(|text| text.parse::<u64>().ok()) >= Some(limit) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
         if batch.is_empty() {
             return Ok(());

@@ -41,3 +41,27 @@ fn no_write_becomes_durable_before_a_hook_that_began_after_it() {
         read_durable_counter(&RocksStore::open(&directory, OPTIONS).unwrap()) <= covered_counter.load(SeqCst)
     );
 }
+
+#[test]
+fn backlog_is_reported_before_a_blocked_flush_stalls_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(&directory, RocksOptions { memory_bytes: 64 << 20, ..OPTIONS }).unwrap();
+    let flush_lock = Arc::new(parking_lot::Mutex::new(()));
+    let (guard, hook_lock) = (flush_lock.lock(), flush_lock.clone());
+    store.set_flush_hook(Box::new(move || {
+        drop(hook_lock.lock());
+        Ok(())
+    }));
+    for counter in 0u64.. {
+        assert!(!store.get_statistics().unwrap().is_write_stalled, "no backlog after {counter} writes");
+        if store.has_write_backlog().unwrap() {
+            break;
+        }
+        let mut batch = WriteBatch::default();
+        batch.put_key(Table::Data, &counter.to_be_bytes(), &[7; 20_000]);
+        store.write_batch(&batch).unwrap();
+    }
+    drop(guard);
+    store.flush_writes().unwrap();
+    assert!(!store.has_write_backlog().unwrap());
+}

@@ -1,7 +1,7 @@
 //! The rate at which one node sends and receives snapshots, old entries and moves, all together.
 //!
 //! The node's replicas report the latency of their commits and syncs. The rate grows in each period in which it is the
-//! limit, and falls in each period whose highest latency exceeds the baseline. The two factors balance when a fifth of the
+//! limit, and falls in each period whose highest latency exceeds the baseline. The two factors balance when a quarter of the
 //! periods are slow, so the baseline is the same quantile of the periods without a transfer. A latency that stays high at
 //! the lowest rate has another cause, and becomes the new baseline.
 
@@ -14,14 +14,15 @@ use parking_lot::Mutex;
 const PERIOD_US: u64 = 100_000;
 /// The floor, by which every transfer ends.
 const MIN_BYTES_PER_S: u64 = 4 << 20;
-const INITIAL_BYTES_PER_S: u64 = 16 << 20;
+const INITIAL_BYTES_PER_S: u64 = 32 << 20;
 const MAX_BYTES_PER_S: u64 = 1 << 30;
-const INCREASE_PERCENT: u64 = 6;
-const DECREASE_PERCENT: u64 = 20;
-const BASELINE_PERCENTILE: usize = 80;
+const INCREASE_PERCENT: u64 = 5;
+const DECREASE_PERCENT: u64 = 15;
+const BASELINE_PERCENTILE: usize = 75;
 const BASELINE_PERIOD_COUNT: usize = 50;
-/// A period is slow if its latency exceeds the baseline by both of these together.
-const TOLERANCE_PERCENT: u64 = 20;
+/// A period is slow if its latency exceeds the baseline by both of these together. That latency is about two thirds of
+/// a local client's.
+const TOLERANCE_PERCENT: u64 = 35;
 const TOLERANCE_US: u64 = 500;
 /// The unused time that a late sender may still use.
 const MAX_BURST_US: u64 = 10_000;

@@ -41,7 +41,7 @@ impl Node {
 fn senders_share_the_rate_at_which_latency_begins_to_rise() {
     for spare_mib_per_s in [9, 60, 300] {
         let rates: [_; 3] = Node::with_baseline(10_000)
-            .measure_rates(|mib_per_s| if mib_per_s > spare_mib_per_s { 13_000 } else { 10_000 });
+            .measure_rates(|mib_per_s| if mib_per_s > spare_mib_per_s { 14_500 } else { 10_000 });
         let expected = spare_mib_per_s / 4..=spare_mib_per_s / 3;
         assert!(
             rates.iter().all(|rate| expected.contains(rate)),
@@ -55,7 +55,7 @@ fn latency_of_the_transfer_does_not_become_the_baseline() {
     let mut node = Node::with_baseline(10_000);
     for _ in 0..4 {
         let [rate] = node.measure_rates(|mib_per_s| 10_000 + 50 * mib_per_s);
-        assert!((35..=50).contains(&rate), "rate is {rate}, expected at most 25% more latency");
+        assert!((60..=80).contains(&rate), "rate is {rate}, expected at most 40% more latency");
     }
 }
 

@@ -260,6 +260,11 @@ pub trait StateStore: Send + Sync {
         self.take_snapshot()
     }
 
+    /// Returns whether flushes or compactions are so far behind that further writes would soon stall.
+    fn has_write_backlog(&self) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
     /// Applies `batch` atomically. It may block.
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError>;
 

@@ -40,11 +40,7 @@ impl Leader {
         // Every quorum lags until the first acknowledgments of a term.
         let is_lagging = self.is_quorum_lagging(context);
         let is_quorum_lagging = std::mem::replace(&mut self.was_quorum_lagging, is_lagging) && is_lagging;
-        let commit_latency_us =
-            std::mem::take(&mut self.max_commit_latency_us).try_into().unwrap_or(u32::MAX);
         for peer in self.peers.values() {
-            let is_required =
-                context.membership.voters.len() == 2 && context.membership.has_voter(peer.address.id);
             let heartbeat = Heartbeat {
                 round: self.round,
                 commit_index: commit_index.min(context.get_matched_index(peer.address.id)),
@@ -54,7 +50,6 @@ impl Leader {
                 is_quiescent,
                 permits_stop: peer.stop_round.is_some_and(|round| self.permits_stop(context, round)),
                 is_quorum_lagging,
-                commit_latency_us: if is_required { commit_latency_us } else { 0 },
             };
             context.outbox.send_message(peer.address, self.term, &Body::Heartbeat(heartbeat));
         }

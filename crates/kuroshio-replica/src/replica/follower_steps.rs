@@ -94,7 +94,6 @@ impl Replica {
         let (follower, context) = self.get_follower();
         follower.record_heartbeat(context, &heartbeat);
         self.context.throttle.is_bypassed = heartbeat.is_quorum_lagging;
-        self.context.report_latency(heartbeat.commit_latency_us.into());
         if let Some(handover) = &mut self.handover {
             handover.is_permitted = heartbeat.permits_stop;
         }

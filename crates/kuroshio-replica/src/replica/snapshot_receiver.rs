@@ -109,6 +109,7 @@ impl Replica {
                 incoming.log_bytes = incoming.log_bytes.max(log_bytes);
             }
             SnapshotMessage::Chunk(chunk) => {
+                context.record_chunk_size(chunk.items.len());
                 if incoming.download.accept_chunk(sender, &chunk, context.clock.time_us) {
                     context.metrics.received_snapshot_bytes += chunk.items.len() as u64;
                     incoming.received_chunks.push(chunk.items);
@@ -177,6 +178,7 @@ impl Replica {
         let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
         self.context.outbox.start_job(JobKind::Snapshot, move || {
             let mut batch = WriteBatch::default();
+            batch.reserve_capacity(0, chunks.iter().map(|items| items.len() * 9 / 8).sum());
             if is_first {
                 records::delete_replicated_tables(&mut batch, shard);
             }
@@ -196,11 +198,14 @@ impl Replica {
             if installed.is_some() {
                 store.flush_writes()?;
             }
-            Ok(Completion::ChunksWritten { installed })
+            Ok(Completion::ChunksWritten { installed, has_backlog: store.has_write_backlog()? })
         });
     }
 
-    pub(super) fn handle_chunks_written(&mut self, installed: Option<AppliedState>) {
+    pub(super) fn handle_chunks_written(&mut self, installed: Option<AppliedState>, has_backlog: bool) {
+        if has_backlog {
+            self.context.budget.get_bulk_rate().record_backlog(self.context.clock.now.monotonic_us);
+        }
         self.context.store.write_started_us = None;
         let Some(AppliedState { position, membership }) = installed else { return };
         let Some(incoming) = self.incoming_snapshot.take_if(|_| !self.role.is_removing()) else { return };

@@ -85,7 +85,7 @@ fn every_voter_serves_a_part_of_a_snapshot_under_load_and_the_leader_serves_leas
 #[test]
 fn failed_source_does_not_restart_a_snapshot() {
     let stall_reads: fn(&mut Cluster, usize) = |cluster, index| {
-        cluster.nodes[index].job_durations_us.insert(JobKind::Snapshot, 3_600 * SECOND);
+        cluster.nodes[index].job_durations_us.insert(JobKind::ReadSnapshot, 3_600 * SECOND);
     };
     for inject_fault in [Cluster::isolate_node, Cluster::kill_node, Cluster::restart_node, stall_reads] {
         for source in 0..3 {

@@ -245,6 +245,10 @@ impl StateStore for SegmentedStore {
         Arc::new(snapshot)
     }
 
+    fn has_write_backlog(&self) -> Result<bool, StorageError> {
+        self.base.has_write_backlog()
+    }
+
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
         let (runs, base_batch) = self.split_batch(batch)?;
         self.write_runs(runs, base_batch)

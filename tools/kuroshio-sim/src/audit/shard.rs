@@ -211,9 +211,8 @@ impl ShardAudit {
     pub fn check_state(&self, node: NodeId, applied_index: u64, state: &dyn StoreSnapshot) {
         let shard = self.shard;
 
-        assert_eq!(
-            compute_checksum(shard, state),
-            self.committed_entries[applied_index as usize].checksum,
+        assert!(
+            compute_checksum(shard, state) == self.committed_entries[applied_index as usize].checksum,
             "equal state: shard {shard} on node {node} differs from the reference at index {applied_index}"
         );
         for (database, request_bytes, stored_bytes) in

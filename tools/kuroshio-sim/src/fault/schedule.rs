@@ -455,7 +455,13 @@ impl Simulation {
             FaultKind::EvaluatorFailure => self.inject_job_fault(node, JobKind::Evaluate, JobFault::DropNext),
             FaultKind::ApplyPause => self.inject_job_fault(node, JobKind::Apply, stall),
             _ => {
-                let job_kinds = [JobKind::Read, JobKind::ReadLog, JobKind::Flush, JobKind::Snapshot];
+                let job_kinds = [
+                    JobKind::Read,
+                    JobKind::ReadLog,
+                    JobKind::Flush,
+                    JobKind::ReadSnapshot,
+                    JobKind::Snapshot,
+                ];
                 let job_kind = self.get_random().choose_value(&job_kinds);
                 self.inject_job_fault(node, job_kind, stall);
             }
