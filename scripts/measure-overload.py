@@ -47,7 +47,7 @@ def run_scenario(arguments: argparse.Namespace, name: str, rate: int) -> str:
     overload = format_workload(SCENARIOS[name], 1, rate, duration_s + RECOVERY_S)
     overload += f"[[phase]]\nstart_s = {duration_s}\nrate_multiplier = 0.1\n"
     flags = ["--base-port", arguments.base_port]
-    flags += ["--regions", 1, "--fsync-delay-ms", 8, "--set", f"worker_thread_count = {core_count}"]
+    flags += ["--regions", 1, "--fsync-delay-ms", 8]
     flags += ["--set", f"memory_mib = {512 if name == 'cold-reads' else 4096}"]
     with run_dev_cluster(arguments.program, *flags, cpus=get_available_cpus()[: 3 * core_count]) as cluster:
         cluster.pin_nodes(core_count)
@@ -69,7 +69,7 @@ def run_scenario(arguments: argparse.Namespace, name: str, rate: int) -> str:
     latencies = overloaded["local_commit_ms" if name == "commits" else "local_read_ms"]
     return (
         f"{name} {rate}/s: others' p99 {alone_ms:.1f} -> {beside_ms:.1f} ms,"
-        f" {beside['unknown_count']} refused; thousands per s"
+        f" send delay {beside['send_delay_ms']['p99']:.1f} ms, {beside['unknown_count']} refused; thousands per s"
         f" {' '.join(f'{count / 1000:.0f}' for count in counts)};"
         f" answered p99 {latencies.get('answered_p99', latencies['p99']):.0f} ms;"
         f" unknown after {overloaded.get('unknown_delay_ms', {}).get('max', '-')} ms;"

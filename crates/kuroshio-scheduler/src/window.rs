@@ -152,6 +152,11 @@ impl RequestWindow {
         })
     }
 
+    /// Returns the number of permits that were not returned.
+    pub fn count_permits(&self) -> usize {
+        self.in_flight_count as usize
+    }
+
     /// Returns whether the window has neither a limit nor a request.
     pub fn is_idle(&self, now_us: u64) -> bool {
         self.in_flight_count == 0 && !self.is_limited(now_us)

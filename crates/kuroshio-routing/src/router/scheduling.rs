@@ -82,10 +82,15 @@ impl Stages {
         self.get_stage(key)
     }
 
-    fn remove_idle_stages(&mut self, now_us: u64) {
+    fn remove_idle_stages(&mut self, now_us: u64, pending_count: usize) {
         if now_us >= self.next_cleanup_us {
             self.next_cleanup_us = now_us + CLEANUP_INTERVAL_US;
             self.stages.retain(|key, stage| {
+                let permit_count = stage.window.count_permits();
+                assert!(
+                    permit_count <= pending_count,
+                    "credits: permit_count {permit_count} exceeds pending_count {pending_count}"
+                );
                 matches!(key, StageKey::Region(_))
                     || !stage.window.is_idle(now_us)
                     || self.backlogged_keys.contains(key)
@@ -141,7 +146,7 @@ fn classify_result(result: &[u8]) -> ResultKind {
 impl<C> Router<C> {
     /// Passes the new request `token` through its stages.
     pub(super) fn schedule_request(&mut self, now_us: u64, token: u64) {
-        self.stages.remove_idle_stages(now_us);
+        self.stages.remove_idle_stages(now_us, self.pending.len());
         let Pending { ref request, target, .. } = self.pending[&token];
         let flow_key = StageKey::Flow(request.get_flow());
         let heavy_bytes =
