@@ -15,6 +15,9 @@ use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
 use crate::tick::record_requests;
 
+/// With fewer event loops, a dedicated thread takes the core of the loops that perform its outputs.
+const MIN_DEDICATED_LOOP_COUNT: usize = 3;
+
 /// Runs `shard_loop` until its replica is removed.
 pub(crate) async fn run_shard_task(node: Arc<Node>, mut shard_loop: ShardLoop) {
     while run_turns(&node, &mut shard_loop, None).await.is_continue() {
@@ -68,8 +71,9 @@ async fn run_turns(
         node.update_core(|core, now, outputs| {
             core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
         })?;
-        // A node with one thread has no core to spare, and would count its preemption as load.
-        if node.config.worker_thread_count.get() > 1 && meter.choose_mode(now.monotonic_us) != mode {
+        if node.config.worker_thread_count.get() >= MIN_DEDICATED_LOOP_COUNT
+            && meter.choose_mode(now.monotonic_us) != mode
+        {
             return ControlFlow::Continue(());
         }
         let deadline_us = shard_loop.get_next_deadline_us();
