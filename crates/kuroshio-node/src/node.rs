@@ -118,7 +118,7 @@ impl Node {
         let budget = NodeBudget::new(memory.pipeline_bytes);
         let core_config = build_core_config(id, directory.get_disk(), &config, &memory);
         let core =
-            NodeCore::new(core_config, store.get_state_store(), log_writer.get_reader(), budget.clone());
+            NodeCore::new(core_config, store.segmented.clone(), log_writer.get_reader(), budget.clone());
         let observed_writer = log_writer.clone();
         let job_pool =
             JobPool::new(config.worker_thread_count.get(), move || observed_writer.read_sync_totals())?;

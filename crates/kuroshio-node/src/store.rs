@@ -42,13 +42,6 @@ impl NodeStore {
         Ok(Self { rocksdb, segmented, apply_queue, snapshot_queue })
     }
 
-    pub fn get_state_store(&self) -> Arc<dyn kuroshio_storage::StateStore> {
-        match *kuroshio_rocksdb::FIFO_HISTORY_TTL_S {
-            Some(_) => self.rocksdb.clone(),
-            None => self.segmented.clone(),
-        }
-    }
-
     /// Estimates the disk space of the replica of `shard`.
     pub fn estimate_shard_bytes(&self, ShardId(shard): ShardId) -> u64 {
         self.rocksdb.estimate_range_bytes(&shard.to_be_bytes(), &(shard + 1).to_be_bytes())

@@ -6,7 +6,6 @@
 
 mod blob_files;
 mod error;
-mod fifo;
 mod file_format;
 mod file_reads;
 mod flush_listener;
@@ -18,7 +17,6 @@ mod statistics;
 mod store;
 mod write_pacing;
 
-pub use fifo::FIFO_HISTORY_TTL_S;
 pub use options::RocksOptions;
 pub use statistics::RocksStatistics;
 pub use store::RocksStore;

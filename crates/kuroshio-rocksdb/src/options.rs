@@ -120,8 +120,7 @@ impl RocksOptions {
         options.set_compaction_readahead_size(512 << 10);
         // Gradual writeback keeps a flush or a compaction from delaying the log's syncs.
         options.set_bytes_per_sync(1 << 20);
-        // RocksDB refuses FIFO compaction with a bound on open files.
-        options.set_max_open_files(if crate::FIFO_HISTORY_TTL_S.is_some() { -1 } else { MAX_OPEN_FILES });
+        options.set_max_open_files(MAX_OPEN_FILES);
         options.set_table_cache_num_shard_bits(2);
         options.set_max_file_opening_threads(1);
         options.set_max_manifest_file_size(16 << 20);
@@ -176,9 +175,6 @@ impl RocksOptions {
                     12
                 });
             }
-        }
-        if let (Table::History, Some(ttl_s)) = (table, *crate::FIFO_HISTORY_TTL_S) {
-            options = crate::fifo::select_fifo_compaction(&mut options, ttl_s).map_err(convert_error)?;
         }
         let settings = [
             // Each read after a range deletion sorts all range deletions of the memtable again.

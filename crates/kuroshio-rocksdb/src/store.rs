@@ -136,8 +136,6 @@ impl StateStore for RocksStore {
             match operation {
                 WriteOperation::Put(key, value) => encoded.put_cf(family, key, value),
                 WriteOperation::Delete(key) => encoded.delete_cf(family, key),
-                WriteOperation::DeleteRange(start, _)
-                    if table == Table::History && crate::fifo::is_omitted_trim(start) => {}
                 WriteOperation::DeleteRange(start, end) if start < end => {
                     self.record_deleted_range(table, start, end);
                     has_range_deletion = true;
