@@ -72,7 +72,7 @@ The restart's own elections account for about 50 ms, so only the first pair show
 ## What limits the time to full replication
 
 The 17 MiB/s measured on VMs was the throttle of 16 MiB/s, since a node receives one snapshot at a time. At 64 MiB/s the same copy took 16 to 18 s
-instead of 42, and the p99 rose by 11 to 14% instead of 7 to 12% ([figures](../docs/replication.md#log-truncation-and-snapshots)). The default stays 16:
+instead of 42, and the p99 rose by 11 to 14% instead of 7 to 12%. The default stayed 16 until the [adaptive rate](repair.md) replaced it:
 these nodes had fast links and no disk, and an [earlier run](placement.md#latency-during-repair) under more load missed the target of 25% at 32 MiB/s.
 
 ## A snapshot after a restart of seconds
