@@ -24,7 +24,8 @@ Steal was 0 to 72 s per run, and at most 1 s in the third pair. Times are in ms.
 | Slowest refusal | 1,046, 950, 902 | 757, 959, 708 | 948, 957, 908 | 729, 714, 714 |
 | Thousands completed per s | 103, 137, 135 | 150, 115, 155 | 8, 13, 11 | 10, 12, 9 |
 
-The cause of the higher p99 beside scans is unknown; on one core per node it was 26 ms in both versions.
+On one core per node, the p99 beside scans was 26 ms in both versions. These runs had two event loops per node, which is not the default:
+see [shared-path.md](shared-path.md).
 
 **The neighbors' target needs more than admission.** Beside 50,000 commits/s, under half of the capacity, their p99 already rose from 16
 to 23 ms. At saturation the leader's runtime threads waited for a core as long as they ran.
