@@ -67,7 +67,43 @@ behind at these rates, so runs of 10 s overstate what a node sustains.
   of 1.5 ms gave 33,000 to 39,000/s at 1.4 to 1.7 ms. The hosts had also become quieter by then.
 
 A VM's cap of 6,000 operations per second did not delay the syncs of either version noticeably, and the reads alone reached it, so it seems to count reads and writes
-separately. The window is therefore untested on a real disk whose queue is the bottleneck.
+separately.
+
+## Round 4: disk or CPU
+
+On three saturated 4-vCPU VMs, a sync took 0.65 ms against 0.35 with cached keys. The log threads' wait for a CPU (`schedstat`) rose from 0.08 to 0.4 ms per sync,
+and a disk write only from 0.12 to 0.16 ms. So the cause there is the CPU, which no read limit helps. **That delay remains.**
+
+A loop device has one queue for reads and writes. One node on it (8 vCPUs, `--key-count 5000`, the backing file evicted too) was offered 12,000 purchases/s:
+
+| Window | Sync ms (0.5 to 0.9 with cached keys) | Purchases/s | Steal, cores |
+|---|---|---|---|
+| None (the previous release) | 26 | 6,800 | 0.1 |
+| From 32 reads, tolerance 1.5 ms | 7.3, 8.1, 7.7 | 6,200, 5,400, 5,500 | 0.02 to 0.13 |
+| **From 4 reads, tolerance 0.5 ms without the wait for a CPU** | 2.2, 3.4, 2.6 | 4,600, 3,200, 4,300 | 0.2 to 0.6 |
+
+We accept the lower rate, because every commit of every database waits for syncs. Under a cap of 6,000 operations/s, syncs took 0.8 ms against the release's 2.0 (one run each).
+
+Scans now wait for the same window at each file read, rather than once per job, so that a job which only uses CPU time holds none of it. If the window is full,
+`mincore` tells whether the read needs the disk; `RWF_NOWAIT` would start it. Tests cover scans, but their effect on syncs was not measured.
+
+## Round 5: the sustained rate
+
+On the three VMs, a node's lookups fell from about 27,000 to 14,000/s within a minute, as level 0 filled. The job threads took 48% of a node: 38% of that in the kernel,
+where a third notifies the virtual disk of single reads, and most of the rest in filters, indexes and the block cache. Each change ran once, for about a minute, on the
+data of the previous run. Nodes differed by up to a factor of two, so a gain of 20% would be invisible.
+
+| Change | Thousands of lookups per node and second, after 30 s |
+|---|---|
+| None, one event loop | 12 to 21 |
+| No filters in new files of the last level | 13 to 31 |
+| Also pinned partitions in level 0, and its compaction at 4 files | 15 to 19; pending compaction kept growing |
+| Also compaction at normal priority | 9 to 27 |
+| Only compaction without pacing, four event loops | 12 to 23 |
+
+None was adopted, and **the target is missed by a factor of three.** A miss now reads 6.4 KB instead of 4.5, so filter and index partitions miss the cache. The probable
+cause is that the history's tail takes a third of the store's memory. Untried: returning that memory, one unpartitioned filter per file of level 0 alone, and one
+notification of the disk per round through io_uring.
 
 ## Keys that cannot exist yet
 
