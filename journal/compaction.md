@@ -1,0 +1,94 @@
+# Compaction, tombstones and sustained load
+
+## Problem
+
+In six minutes of `arcade.toml` at 80,000/s, the released build's p99 rose from 51 to 243 ms, and a replica wrote 1,607 bytes per
+transaction. 629 were compactions of rows, mostly started by a file with 8,192 dense tombstones, whether or not a scan met them.
+The targets are 20 ms, at most 1.25 times the first minute's, and 700 bytes. The log, the history and the first flush need about 550.
+
+All runs used 8-vCPU AMD EPYC VMs, with three nodes on 6 vCPUs and the load on 2, without LTO or added disk delay. The mix keeps
+4.5 of those 6 busy, so **steal time strongly affects its latency**. No run had a violation. "Before" has the history segments and
+a trigger of 131,072 tombstones. "After" also has paced background writes, and the last builds another allocator.
+
+## Tombstones
+
+| Option | Assessment |
+|---|---|
+| A density trigger | It ignores the cost, which for a file of level 0 is the whole base level, and runs that are too short for a gap |
+| RocksDB's `read_triggered_compaction_threshold` | Not built. It compares reads with the size of one file, and counts point reads too |
+| RocksDB's conversion of tombstones to range tombstones | Not built. The gap index does that, and each read sorts a memtable's range tombstones again |
+| Followers scan deleted runs, to fill their gap index | Not built. It does nothing for a restart or for space |
+| One comparison of benefit and cost, for scans, stored tombstones and deleted ranges | [Chosen](../docs/storage.md#deleted-data) |
+
+`queues.toml` at 20,000/s for 120 s, alternating. Commit p99 in ms, and steal time in s:
+
+| Build | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Released | 105 (3) | 88 (76) | 97 (4) | |
+| Before | 43 (5) | 27 (19) | 34 (18) | |
+| After | 20 (2), without pacing | 63 (106) | 18 (7) | 31 (20) |
+
+`scripts/measure-queue-failover.py` moves 3 million entries through two queues beside 900 MB of rows. One run each, in ms:
+
+| Build | Slowest pop with `into` | First pop after a failover | After a restart |
+|---|---|---|---|
+| Released | 521 | 15 | 16 |
+| Before | 76 | 16 | 48 |
+| After, without pacing | 80 | 51 | 46 |
+| After | 66 | **324** | 90 |
+
+**`churn.toml`, which we had not tuned to, is worse than with the released build.** Of 1.8 million requests in 90 s, that refused none
+(p99 116 ms, 6 s of steal time), "before" 28,632 (24 s) and "after" 12,071 (p99 377 ms, 5 s). A paced compaction of its 700 MB takes
+about 50 s, during which scans pass 15 tombstones per transaction. Valuing a passed tombstone at 256 bytes in place of 32 started it
+earlier, and changed neither figure. Also lifting its pacing halved the passed tombstones, but 30,473 were refused (32 s of steal time).
+Neither is kept. Only the busy tenant was refused in that run, and the cause is not isolated.
+
+`subscribers.toml` saturated this machine at 8,000/s. Its profile is the delivery of events; the store's threads took 14 of 651 µs.
+
+## The mix
+
+40,000/s with a retention of 90 s, which trims four times as often per transaction as the target's set-up. One run each.
+
+| Bottleneck and evidence | Change | Before | After |
+|---|---|---|---|
+| The log's threads wrote more than its frames: half of the freed segments were removed, and filled with zeros again | 40 spare segments | 100 to 170 bytes | 0 |
+| Each compaction of level 0 rewrites the base level | 16 files in place of 10 | 3 in 210 s | 2 |
+| A trim decoded a small database's whole feed, and searched a tree per record | Skip later extents; search once per bound | 10 to 11 µs | 7 to 8 |
+| All databases trimmed their preload in the same second | A phase per database | p99 of that second: 285, 238, 231 ms | Under 100 |
+| Each shard that held the log flushed again | Rely on any flush since the last truncation. Measured together with pacing | 5 to 8 flushes in 30 s | 3 |
+| A deletion sealed the tail after 5 s, and each seal passes most of the index | 20 s while the tail is large | 6 to 8 µs | 5 |
+
+What failed:
+
+- The history's threads at nice +5 gained nothing measurable, and event loops take their locks.
+- Letting obsolete segments wait twice as long for a flush saves flushes, but exceeded the tested bound on the history's size.
+- The phases cost CPU: each trim now wakes a thread, and the runtime's threads went from 85 to 94 µs while trimming.
+
+Half of the target's set-up: 40,000/s, an 18th of the databases, `memory_mib = 2144`, a retention of 180 s, for 540 s. p99 is the
+median of a minute's seconds.
+
+| Build | Bytes: mean, last 3 minutes | p99 by minute, ms | Steal time by minute, s | Refused |
+|---|---|---|---|---|
+| Before | 845, 929 | 48 43 40 70 64 87 91 96 115 | 27 17 9 3 2 3 4 10 3 | 29,201 |
+| After, with nice +5 | 672, 715 | 35 32 46 32 46 51 63 42 40 | 48 24 18 4 4 14 12 10 8 | 0 |
+| After | 652, 681 | 13 15 18 24 34 84 130 150 198 | 2 2 2 2 3 16 20 25 26 | 147,986 |
+
+**The latency target is missed.** The last run's p99 rose 2.7 times before the steal time began. What remains:
+
+- Trimming and indexing take about 10 µs per transaction. Indexing passes every extent of a trimmed stream's window, so it grows with
+  the retention. An hour's retention was not run.
+- The removal of a segment waits for a flush after its indexing, which doubles the flushes, and so the compactions of level 0.
+- The leader's entries fell from 1,820 to 240 per second. The tick grows with the busy time, which probably amplifies each addition.
+
+## 24 GB per node
+
+A store alone, with uniform overwrites of 560 MB and every size divided by 40. Bytes written per byte of rows, with the flush:
+
+| Levels | Amplification | Files, MiB |
+|---|---|---|
+| 10 files in level 0 | 9.1 | 624 |
+| **16 files** | 8.0 | 645 |
+| 16 files, a level ratio of 7 in place of 10 | 7.5 | 668 |
+| 16 files, a ratio of 5 | 7.2 | 700 |
+
+A smaller ratio trades writes for about as much space, so it stays. Slow writers amplify more, because their flushes are small.
