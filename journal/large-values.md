@@ -94,12 +94,14 @@ pacing at an estimated path rate. At saturation the gateway's queue holds small 
 
 | Workload | Before | After |
 |---|---|---|
-| Not tuned to: scans, queues, TTLs, deletes and subscribers on values of 4 to 64 KiB, capped disk | 107 (previous release) | 21.9; 29.4 with 0.56 cores of steal |
+| Not tuned to: scans, queues, TTLs, deletes and subscribers on values of 4 to 64 KiB, capped disk | 107, 110 (previous release) | 21.9; 29.4 with 0.56 cores of steal |
+| 27 nodes at 13,000/s on 32 cores and a fast disk, 20 s | 32.2, 30.0, 36.0 (previous release) | 23.0, 22.8, 24.0 |
 | `arcade.toml`, 40,000/s on three 2-core nodes: CPU µs / local p99 | 109 / 16, 111 / 14, 110 / 18 | 110 / 11, 111 / 15, 112 / 20 |
 | `purchase.toml`, 60,000/s on the same, pacing alone | 52 / 56, 52 / 110, 53 / 197 | 51 / 78, 52 / 63, 52 / 92 |
 
 ## What remains
 
+- The p99 of 461 to 1,400 ms was not reproduced; the previous release's worst here was 164. That workload may saturate its disk, which pacing cannot remedy.
 - A value is still written three times: to the log, the feed and the rows.
 - Background reads are not paced.
 - The simulator has its own store, disk and network, so it runs none of these mechanisms. Their tests use real files and sockets, and failed with the pacer's sleep, the
