@@ -102,7 +102,7 @@ impl Replica {
             can_lead: self.can_campaign() && self.handover.is_none() && !self.context.is_storage_stalled(),
             storage_delay_us: self.context.get_recent_storage_delay_us(),
             install: self.get_install_state(),
-            is_disk_full: self.context.budget.is_disk_full(),
+            is_disk_full: self.context.budget.is_disk_full() && !self.is_install_paused(),
             is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
             is_stopping: self.handover.is_some() && self.context.is_voter(),
         };

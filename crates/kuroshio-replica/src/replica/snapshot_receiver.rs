@@ -145,13 +145,25 @@ impl Replica {
         self.request_chunks();
     }
 
+    /// Returns whether the install waits for disk space. Its first write never waits, because it deletes the replica's
+    /// old data. Neither does a voter, because the commits that free space may need it.
+    pub(super) fn is_install_paused(&self) -> bool {
+        self.context.budget.is_disk_full()
+            && self.incoming_snapshot.as_ref().is_some_and(|incoming| {
+                incoming.submitted_bytes.is_some()
+                    && !incoming.applied.membership.has_voter(self.context.raft.id)
+            })
+    }
+
     fn request_chunks(&mut self) {
+        let is_paused = self.is_install_paused();
         let (Some(incoming), context) = (&mut self.incoming_snapshot, &mut self.context) else { return };
         let (download, time_us) = (&mut incoming.download, context.clock.time_us);
         let overdue_us = time_us.saturating_sub(OVERDUE_TIMEOUT_COUNT * context.detector.timeout_us);
         context.metrics.replaced_source_count +=
             u64::from(download.withdraw_overdue_requests(overdue_us) > 0);
-        while download.can_request()
+        while !is_paused
+            && download.can_request()
             && download.count_requests() + incoming.received_chunks.len() < WINDOW_CHUNK_COUNT
             && context.permits_bulk_message()
         {

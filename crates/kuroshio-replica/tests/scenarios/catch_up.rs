@@ -108,6 +108,22 @@ fn failed_source_does_not_restart_a_snapshot() {
 }
 
 #[test]
+fn full_disk_pauses_the_snapshot_of_a_learner_and_no_commit() {
+    let mut cluster = start_with_partial_snapshot();
+    cluster.nodes[3].budget.set_disk_full(true);
+    cluster.run_for(3 * SECOND);
+    let received_bytes = cluster.get_metrics(3).received_snapshot_bytes;
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.get_status(3).is_installing_snapshot);
+    assert_eq!(cluster.get_metrics(3).received_snapshot_bytes, received_bytes);
+    cluster.commit_once();
+
+    cluster.nodes[3].budget.set_disk_full(false);
+    cluster.assert_convergence(&[0, 1, 2, 3]);
+    assert_eq!(count_sent_snapshots(&cluster), 1);
+}
+
+#[test]
 fn next_leader_replaces_the_snapshot_of_silent_sources() {
     let mut cluster = start_with_partial_snapshot();
     for follower in [1, 2] {
