@@ -45,6 +45,8 @@ one release and one small allocation. We did not time that separately.
 
 ## The allocator
 
+[One arena](#one-arena-for-all-threads) has replaced this design.
+
 `heaptrack`, on a build with the system allocator, gave a peak of 276 MiB of live heap in the run in which mimalloc's nodes had 450 to 480
 MiB resident: 132 MiB of memtables, 70 MiB of values in the row cache and in flight, 20 MiB of write batches and 8 MiB of parity tables.
 No unaccounted consumer was hiding there. The difference is the program (30 MiB), pages that belong to threads, and huge pages.
@@ -87,3 +89,56 @@ we also stopped one load of 51 GB by mistake during its final scan.
 of 16 KiB all over the heap, so the cache's size stays constant while its old pages cannot be freed. With snapshots and feed scans outside the cache, two
 senders with `memory_mib = 1500` on one machine grew by 8 and 1 MiB, against 219 and 166 before (one run each). Any other change of the
 cache's block sizes can have this effect in part, and the 13% of slack is all that covers it.
+
+## One arena for all threads
+
+`scripts/measure-memory.py` took nodes of 26ebd78 with `memory_mib = 512` to 822 MiB with cold scans, and to 1,220 with feed readers.
+With 2400, an HTTP load reached 2,628. We expected memtables and uncounted buffers. But at a peak of 963 MiB the gauges added up to 130,
+and the memory stayed resident after the load.
+
+mimalloc gives each thread its own pages per size, of up to 4 MiB, and `mi_collect` releases only those of its caller. A node under scans has
+about 70 threads. The earlier comparison with `heaptrack` had shown this difference, but we had taken it for a constant.
+One program with preloaded allocators, one run each, gave these peaks for a load of 200 MB, scans, and tiny rows over HTTP:
+
+| Allocator | MiB |
+|---|---|
+| mimalloc, purged above 75% | 692 |
+| Without its pages of 4 MiB; without huge pages; without both | 476; 481; 418 |
+| jemalloc with 2 arenas and its default purging | 332 |
+| **jemalloc with 1 arena and huge pages, never purged** | 340 |
+
+We expected one arena's locks to cost CPU, but it was cheaper. Three alternating runs of 8 s on an otherwise idle 8-vCPU VM, without LTO,
+with 0.6 to 6.7 s of steal time each:
+
+| Workload | Allocator | Server µs each | Commit p99, ms | Highest peak, MiB |
+|---|---|---|---|---|
+| `purchase.toml` at 120,000/s, 3 nodes of 2 cores | mimalloc | 26.6, 27.5, 27.4 | 32, 29, 26 | 1,543 |
+| | 1 arena | 26.2, 26.2, 25.7 | 24, 24, 18 | 1,088 |
+| | 4 arenas | 26.4, 26.0, 26.3 | 29, 23, 27 | 1,338 |
+| The same at 250,000/s, 1 node with 4 loops | mimalloc | 12.9, 13.1, 13.4 | 45, 33, 39 | 1,476 |
+| | 1 arena | 12.2, 12.3, 12.6 | 29, 46, 54 | 1,200 |
+| `arcade.toml` at 12,000/s, a tenth of the databases, 6 nodes of 1 core; latency minus the RTT | mimalloc | 234, 224, 231 | 25, 24, 27 | 734 |
+| | 1 arena | 222, 206, 227 | 23, 23, 25 | 296 |
+
+Bulk loads of 1 KB rows for 5 s with `memory_mib = 2400` did not change: 137, 164 and 164 MB/s against 154, 157 and 161 over HTTP, and
+108, 99 and 107 against 105, 126 and 105 through the SDK. CPU was not compared with more than 4 loops. The purge above 75% remains for fragmentation.
+
+### Many replicas
+
+With 19 replicas, a node of 512 MiB still reached 584. jemalloc's heap profile showed 89 MiB of memtables against a budget of 27, and about 105 in
+the history's tail and in write batches. Each replica's write holds four copies of an entry, and all of them pass the store's limits together.
+
+| Change | HTTP load of 64 KiB values | Repair under load: sources | Its recipient | That HTTP load, MB/s |
+|---|---|---|---|---|
+| 26ebd78 | 1,211 | 1,515 | 1,117 | 85 |
+| One arena | 528, 582 | 613, 533 | 677, 723 | 94, 90 |
+| 4 applies at a time; a source's view retains only its own shard's tail | 460, 483 | 462, 455 | 525, 583 | 69, 75 |
+| 4 applies and 4 snapshot jobs, without that view | 465, 474, 468 | 498, 467, 537 | 469, 482, 466 | 69, 68, 66 |
+| **All three** | 474, 475 | 475, 471 | 188, 212 | 49, 54 |
+
+The last row is a later build with further changes. Its repair took 68 s in place of about 30, and we did not isolate that or its lower rate.
+The limit costs such a node about a quarter of its rate in loads of 5 s. It does not bind while the replicas fit their share of `memory_mib`.
+We did not try RocksDB's stall at the memtables' budget, because it would make leaders step down and leave the write batches unbounded.
+
+The gateway still polls its budget every 2 ms while a large read waits. A notification would put work on every commit's release, and
+the polling was no cause of any peak.
