@@ -259,6 +259,7 @@ impl<C> Router<C> {
                 class,
                 timeout_ms,
                 allows_follower,
+                is_limited,
                 wait_ms,
             } => {
                 let request = ShardRequest {
@@ -267,6 +268,7 @@ impl<C> Router<C> {
                     class,
                     timeout_ms,
                     allows_follower,
+                    is_limited,
                     wait_ms,
                     operation: payload,
                 };
