@@ -11,7 +11,6 @@ use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
 use crate::gate::Gate;
 use crate::job::{PipelineJob, Task};
-use crate::log_window::LogWindow;
 use crate::maintenance::Schedule;
 use crate::overlay::Overlay;
 use crate::writer::Writer;
@@ -33,7 +32,6 @@ pub(crate) struct Context {
     pub budget: BudgetShare,
     pub gate: Gate,
     pub writer: Writer,
-    pub log_window: LogWindow,
     /// The values of applied writes, which the next call of `advance_stages` frees or passes to a job.
     pub released_values: Vec<Value>,
     /// Likewise, the overlays of deleted and moved databases.

@@ -33,7 +33,6 @@ mod id_hash;
 mod inspection;
 mod job;
 mod key_map;
-mod log_window;
 mod maintenance;
 mod metrics;
 mod overlay;

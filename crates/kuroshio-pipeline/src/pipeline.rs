@@ -73,7 +73,6 @@ impl Pipeline {
             budget: BudgetShare::new(budget),
             gate: Gate::default(),
             writer: Writer::new(term, config.max_entry_bytes),
-            log_window: Default::default(),
             released_values: Vec::new(),
             released_overlays: Vec::new(),
             schedule: Schedule::default(),
@@ -138,18 +137,6 @@ impl Pipeline {
     /// Returns whether `database` would evaluate another bundle soon. Otherwise the host should hold its bundles back.
     pub fn has_bundle_capacity(&self, database: DatabaseId) -> bool {
         self.databases.get(&database).is_none_or(|database| database.has_bundle_capacity(&self.context))
-    }
-
-    /// Reports that a gateway limits the commits of `database`, which then yields to its neighbors.
-    pub fn record_overload(&mut self, now: Now, database: DatabaseId) {
-        if let Some(database) = self.databases.get_mut(&database) {
-            database.record_overload(now.monotonic_us);
-        }
-    }
-
-    /// Returns whether an overloaded database commits beside others.
-    pub fn is_contended(&self) -> bool {
-        self.context.log_window.is_active()
     }
 
     /// Sets the highest Unix time that the clocks of a quorum have reached. A decrease is ignored.

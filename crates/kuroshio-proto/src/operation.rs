@@ -246,8 +246,6 @@ pub struct ShardRequest {
     pub timeout_ms: u32,
     /// Whether a follower may answer.
     pub allows_follower: bool,
-    /// Whether its gateway limits its flow, because that is overloaded.
-    pub is_limited: bool,
     /// The time for which the shard may hold the request by design, which delays retransmission.
     pub wait_ms: u32,
     /// The encoded [`Operation`].
@@ -267,16 +265,7 @@ impl ShardRequest {
         };
         let (class, operation) =
             (RequestClass::from_operation(route.database, operation), codec::encode(operation));
-        Self {
-            route,
-            max_revision,
-            class,
-            timeout_ms: u32::MAX,
-            allows_follower,
-            is_limited: false,
-            wait_ms,
-            operation,
-        }
+        Self { route, max_revision, class, timeout_ms: u32::MAX, allows_follower, wait_ms, operation }
     }
 
     /// Returns the memory that the request occupies in a router or a queue.

@@ -41,7 +41,6 @@ pub(crate) enum Header {
         class: RequestClass,
         timeout_ms: u32,
         allows_follower: bool,
-        is_limited: bool,
         wait_ms: u32,
     },
     /// The payload is the result. An ingress names the `leader` that produced it.
@@ -141,28 +140,10 @@ pub fn decode_message(mut message: Bytes) -> Result<Message, DecodeError> {
 }
 
 pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRequest) -> Bytes {
-    let ShardRequest {
-        route,
-        max_revision,
-        class,
-        timeout_ms,
-        allows_follower,
-        is_limited,
-        wait_ms,
-        ref operation,
-    } = *request;
-    Header::Request {
-        token,
-        relay,
-        route,
-        max_revision,
-        class,
-        timeout_ms,
-        allows_follower,
-        is_limited,
-        wait_ms,
-    }
-    .encode_message(operation)
+    let ShardRequest { route, max_revision, class, timeout_ms, allows_follower, wait_ms, ref operation } =
+        *request;
+    Header::Request { token, relay, route, max_revision, class, timeout_ms, allows_follower, wait_ms }
+        .encode_message(operation)
 }
 
 fn announce_large_result(token: u64, result: &[u8]) -> Option<Bytes> {

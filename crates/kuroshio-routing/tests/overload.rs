@@ -41,8 +41,6 @@ struct Model {
     fair_queue: Option<FairQueue<Flow, ReplyAddress>>,
     /// The requests that `fair_queue` refused.
     leader_refusal_count: u64,
-    /// The times at which limited requests reached the server.
-    limited_times_ms: Vec<u64>,
     queue: VecDeque<ReplyAddress>,
     replies: VecDeque<(u64, ReplyAddress, Verdict)>,
     completions: Vec<Completion>,
@@ -70,7 +68,6 @@ impl Model {
             latency_ms,
             fair_queue: None,
             leader_refusal_count: 0,
-            limited_times_ms: Vec::new(),
             queue: VecDeque::new(),
             replies: VecDeque::new(),
             completions: Vec::new(),
@@ -133,12 +130,6 @@ impl Model {
         }
         self.router.handle_timeout(self.get_now());
         for output in self.router.take_outputs() {
-            if let RouterOutput::Request(_, request) = &output
-                && request.is_limited
-            {
-                assert_eq!(request.route.database, HEAVY_DATABASE);
-                self.limited_times_ms.push(self.time_ms);
-            }
             match output {
                 RouterOutput::Request(address, request) => match &mut self.fair_queue {
                     Some(queue) => {
@@ -177,7 +168,6 @@ impl Model {
 
     #[track_caller]
     fn assert_unlimited(&self, interval_ms: &Range<u64>) {
-        assert_eq!(self.limited_times_ms.iter().find(|time_ms| interval_ms.contains(time_ms)), None);
         let limited = self.iter_completions(interval_ms).find(|completion| completion.credit_count.is_some());
         assert_eq!(
             limited.map(|completion| completion.end_ms),
@@ -283,7 +273,6 @@ fn credits_keep_the_excess_of_a_refused_database_from_its_leader() {
         let overload_ms = model.run_load(5000, 3 * CAPACITY_PER_MS);
         let (delay_ms, goodput_percent) =
             (model.find_max_delay_ms(&overload_ms), model.compute_goodput_percent(&overload_ms));
-        assert!(model.limited_times_ms.last().is_some_and(|time_ms| overload_ms.contains(time_ms)));
         let refusal_percent = 100 * model.leader_refusal_count / (5000 * CAPACITY_PER_MS);
         assert!(
             delay_ms < 40 && goodput_percent >= 95 && refusal_percent <= 5,

@@ -9,9 +9,9 @@
 //! Backpressure: requests are read only while replies can be sent and the [`ReplyQueue`] has capacity.
 
 use std::collections::BTreeMap;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::stream::BoxStream;
@@ -23,7 +23,7 @@ use kuroshio_proto::{
     RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
 };
 use kuroshio_routing::{Delivery, ResultSink, Submission};
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, Sleep, interval, sleep};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
@@ -378,8 +378,8 @@ impl<C: EncodedCall> Stream for Exchange<C> {
         let (replies, reservation) = loop {
             if this.work_count >= YIELD_WORK_COUNT {
                 this.work_count = 0;
-                // Unlike a task that wakes itself, this lets the runtime poll the sockets first.
-                ready!(pin!(yield_now()).poll(context));
+                context.waker().wake_by_ref();
+                return Poll::Pending;
             }
             this.service.refresh_session(&mut this.session).map_err(C::convert_refusal)?;
             let has_read_batch = this.read_batch(context)?;

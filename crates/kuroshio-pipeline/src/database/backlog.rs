@@ -3,11 +3,8 @@
 //! The cost of a bundle depends on cold rows, ranges and the disk, so its size does not predict it. A database instead takes
 //! as many unevaluated bundles as it has recently evaluated. The rest waits in the replica's queue.
 
-use kuroshio_proto::DatabaseId;
-
 use super::Database;
 use crate::context::Context;
-use crate::log_window::{CommitSample, measure_work};
 
 /// A database's unevaluated bundles are the work of one to two of these periods.
 const PERIOD_US: u64 = 10_000;
@@ -20,8 +17,6 @@ const MAX_FETCH_DELAY_US: u64 = PERIOD_US;
 const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
 /// The time without a commit after which the log is stalled, not saturated. Evaluation then continues speculatively.
 const LOG_STALL_US: u64 = 200_000;
-/// The time after a limited request for which its database counts as overloaded.
-const OVERLOAD_US: u64 = 500_000;
 
 /// The recent progress of a database's bundles.
 #[derive(Default)]
@@ -31,9 +26,6 @@ pub(super) struct ProgressMeter {
     /// The bundles that were evaluated in that period and in the one before.
     bundle_counts: [u64; 2],
     uncommitted_bytes: usize,
-    uncommitted_work: u64,
-    /// The time until which the database counts as overloaded.
-    overload_end_us: u64,
     /// The time from which the log counts as stalled.
     log_stall_us: u64,
     /// The bundles whose request id is being looked up in the store.
@@ -42,33 +34,13 @@ pub(super) struct ProgressMeter {
 
 impl ProgressMeter {
     pub fn record_evaluation(&mut self, now_us: u64, bundle_count: u64, size_bytes: usize) {
-        self.uncommitted_work += measure_work(bundle_count, size_bytes);
         self.bundle_counts = self.get_bundle_counts(now_us);
         self.period_number = now_us / PERIOD_US;
         self.bundle_counts[0] += bundle_count;
         self.uncommitted_bytes += size_bytes;
     }
 
-    pub fn record_commit(
-        &mut self,
-        database: DatabaseId,
-        bundle_count: u64,
-        size_bytes: usize,
-        evaluation_us: u64,
-        context: &mut Context,
-    ) {
-        let (now_us, work) = (context.now.monotonic_us, measure_work(bundle_count, size_bytes));
-        if bundle_count > 0 && !database.is_system() {
-            let sample = CommitSample {
-                database,
-                work,
-                database_work: self.uncommitted_work,
-                latency_us: now_us.saturating_sub(evaluation_us),
-                is_overloaded: now_us < self.overload_end_us,
-            };
-            context.log_window.record_commit(now_us, sample);
-        }
-        self.uncommitted_work -= work;
+    pub fn record_commit(&mut self, now_us: u64, size_bytes: usize) {
         self.uncommitted_bytes -= size_bytes;
         self.log_stall_us = now_us + LOG_STALL_US;
     }
@@ -83,10 +55,6 @@ impl ProgressMeter {
 }
 
 impl Database {
-    pub fn record_overload(&mut self, now_us: u64) {
-        self.progress.overload_end_us = now_us + OVERLOAD_US;
-    }
-
     /// See the module documentation.
     pub fn has_bundle_capacity(&self, context: &Context) -> bool {
         let (now_us, progress) = (context.now.monotonic_us, &self.progress);
@@ -95,11 +63,8 @@ impl Database {
         let stamped_sequence = self.unresolved_batches.back().map_or(0, |batch| batch.header.sequence);
         let unevaluated_count =
             unstamped_count as u64 + stamped_sequence.saturating_sub(self.evaluated.header.sequence);
-        let has_log_capacity = progress.uncommitted_bytes < MAX_UNCOMMITTED_BYTES
-            && (now_us >= progress.overload_end_us
-                || context.log_window.has_capacity(unevaluated_count + progress.uncommitted_work));
         unevaluated_count < SPARE_BUNDLE_COUNT + progress.get_bundle_counts(now_us).iter().sum::<u64>()
             && self.tasks.get_fetch_delay_us(now_us) < MAX_FETCH_DELAY_US
-            && (has_log_capacity || now_us >= progress.log_stall_us)
+            && (progress.uncommitted_bytes < MAX_UNCOMMITTED_BYTES || now_us >= progress.log_stall_us)
     }
 }

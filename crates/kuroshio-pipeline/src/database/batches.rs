@@ -67,7 +67,6 @@ pub(super) struct EvaluatedBatch {
     pub logged_batch: Option<Box<LoggedBatch>>,
     bundle_count: u64,
     size_bytes: usize,
-    evaluation_us: u64,
     fetched_bytes: usize,
     /// Moved to the request table at commit.
     records: Vec<(RequestIndex, RequestRecord)>,
@@ -447,7 +446,6 @@ impl Database {
         self.evaluated_batches.push_back(EvaluatedBatch {
             descriptor: self.evaluated.clone(),
             feed_record: Bytes::new(),
-            evaluation_us: context.now.monotonic_us,
             floors,
             bundle_count,
             size_bytes,
@@ -488,13 +486,7 @@ impl Database {
             );
         }
         self.committed_batch_count += 1;
-        self.progress.record_commit(
-            self.id,
-            batch.bundle_count,
-            batch.size_bytes,
-            batch.evaluation_us,
-            context,
-        );
+        self.progress.record_commit(context.now.monotonic_us, batch.size_bytes);
         self.committed = batch.descriptor.clone();
         context.metrics.speculated_bundle_count -= batch.bundle_count;
         context.metrics.durable_bundle_count += batch.bundle_count;

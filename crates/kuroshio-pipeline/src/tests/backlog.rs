@@ -3,7 +3,7 @@
 use kuroshio_proto::*;
 
 use super::host::Host;
-use super::scenarios::{DATABASE, OTHER_DATABASE, build_add, start_host};
+use super::scenarios::{DATABASE, build_add, start_host};
 use crate::PipelineConfig;
 
 fn start_default_host() -> Host {
@@ -80,33 +80,6 @@ fn saturated_log_holds_bundles_back_but_a_stalled_one_does_not() {
     assert!(host.pipeline.has_bundle_capacity(DATABASE));
     host.run_until_idle();
     assert!(host.pipeline.has_bundle_capacity(DATABASE));
-}
-
-#[test]
-fn only_an_overloaded_database_with_a_neighbor_waits_for_its_uncommitted_bundles() {
-    for (is_overloaded, has_neighbor) in [(true, true), (true, false), (false, true)] {
-        let mut host = start_default_host();
-        host.advance_time(1000);
-        for _ in 0..3 {
-            if is_overloaded {
-                host.pipeline.record_overload(host.now, DATABASE);
-            }
-            if has_neighbor {
-                host.send_mutations(OTHER_DATABASE, vec![build_add()]);
-            }
-            host.send_mutations(DATABASE, vec![build_add()]);
-            host.run_until_idle();
-            host.advance_time(10);
-        }
-        for database in [DATABASE, OTHER_DATABASE] {
-            (0..300).for_each(|_| _ = host.send_mutations(database, vec![build_add()]));
-        }
-        host.run_evaluation();
-        assert_eq!(host.pipeline.has_bundle_capacity(DATABASE), !(is_overloaded && has_neighbor));
-        assert!(host.pipeline.has_bundle_capacity(OTHER_DATABASE));
-        host.run_until_idle();
-        assert!(host.pipeline.has_bundle_capacity(DATABASE));
-    }
 }
 
 #[test]

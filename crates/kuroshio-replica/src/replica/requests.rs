@@ -2,7 +2,6 @@
 
 use std::sync::LazyLock;
 
-use kuroshio_pipeline::Pipeline;
 use kuroshio_proto::{
     Flow, IncomingRequest, NodeId, Now, Operation, ReplyAddress, RequestClass, ShardReply, ShardRequest,
     UnknownReason,
@@ -16,8 +15,6 @@ use crate::outbox::build_unknown_reply;
 /// The cost of the requests that enter the pipeline between two calls of `poll_outputs`. It keeps a backlog from delaying
 /// acknowledgments, heartbeats and replies.
 const MAX_TURN_COST_US: u32 = 1000;
-/// The factor on the cost of an overloaded database while it has neighbors, whose commits each wait for several turns.
-const CONTENDED_COST_FACTOR: u32 = 3;
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 /// The size of the requests that the event loop serves in a microsecond.
 const BYTES_PER_US: usize = 128;
@@ -86,19 +83,14 @@ impl Replica {
 
     fn serve_request(&mut self, address: ReplyAddress, request: IncomingRequest) {
         let leader = self.role.as_leader_mut().expect("only a leader serves requests");
-        let is_contended = request.is_limited && leader.get_pipeline().is_some_and(Pipeline::is_contended);
-        let cost_factor = if is_contended { CONTENDED_COST_FACTOR } else { 1 };
-        self.requests.turn_cost_us += cost_factor * estimate_cost_us(&request);
-        let ShardRequest { route, max_revision, class, timeout_ms, is_limited, .. } = *request;
+        self.requests.turn_cost_us += estimate_cost_us(&request);
+        let ShardRequest { route, max_revision, timeout_ms, .. } = *request;
         match request.into_operation() {
             Ok(Operation::Shard(operation)) => {
                 leader.handle_shard_operation(&mut self.context, address, operation)
             }
             Ok(operation) => {
                 let pipeline = leader.get_pipeline_mut().expect("a serving replica has a pipeline");
-                if is_limited && class == RequestClass::Commit {
-                    pipeline.record_overload(self.context.clock.now, route.database);
-                }
                 pipeline.handle_fenced_request(
                     self.context.clock.now,
                     address,

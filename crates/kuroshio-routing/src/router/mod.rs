@@ -259,7 +259,6 @@ impl<C> Router<C> {
                 class,
                 timeout_ms,
                 allows_follower,
-                is_limited,
                 wait_ms,
             } => {
                 let request = ShardRequest {
@@ -268,7 +267,6 @@ impl<C> Router<C> {
                     class,
                     timeout_ms,
                     allows_follower,
-                    is_limited,
                     wait_ms,
                     operation: payload,
                 };

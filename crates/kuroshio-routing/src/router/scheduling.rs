@@ -187,7 +187,6 @@ impl<C> Router<C> {
         match key {
             StageKey::Flow(flow) => {
                 pending.permits.flow = Some((flow, permit));
-                pending.request.is_limited = self.stages.get_stage(key).window.is_limited(now_us);
                 let region = pending.request.route.shard.get_region();
                 self.enter_stage(now_us, StageKey::Region(region), token, target);
             }
