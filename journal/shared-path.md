@@ -40,6 +40,7 @@ admitted work faster than the event loops could send it.
 
 ## A window at the leader: rejected
 
+Commit `6c09cdc` has the code, and the next one removes it.
 A gateway marked the requests of a flow that it limited. While other databases of the shard committed, the leader bounded that database's
 uncommitted bundles, so that the time from evaluation to commit stayed 2.5 ms or 20% above its unloaded value. Its turns were a third as long,
 and the stream change was included. In a model with a FIFO path, this met both targets. On the 8-vCPU VMs it gave 25 to 26 ms against 17 alone.
