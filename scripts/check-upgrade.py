@@ -96,7 +96,9 @@ def main() -> None:
             assert hash_databases(cluster) == digests
             assert not list(data_directory.rglob("corrupt-*"))
         event_count = sum(count for count, _ in digests.values())
-        print(f"{event_count} events and {len(outcomes)} outcomes are equal after {interrupted_count} killed migrations")
+        print(
+            f"{event_count} events and {len(outcomes)} outcomes are equal after {interrupted_count} killed migrations"
+        )
 
 
 if __name__ == "__main__":

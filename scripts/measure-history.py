@@ -11,7 +11,10 @@ from pathlib import Path
 from dev_cluster import DevCluster, read_process_cpu_s, read_steal_s, run_dev_cluster, send_request
 
 SAMPLES_PER_PERIOD = 3
-REFUSALS = [f"{name}_total" for name in ("replica_shed_requests", "pipeline_refusals", "router_refusals", "router_shed_requests")]
+REFUSALS = [
+    f"{name}_total"
+    for name in ("replica_shed_requests", "pipeline_refusals", "router_refusals", "router_shed_requests")
+]
 
 
 def scale_workload(text: str, retention_s: int, region_count: int) -> str:
@@ -33,7 +36,9 @@ def read_counters(cluster: DevCluster) -> dict[str, float]:
     metrics = send_request(f"{cluster.nodes[0]['url']}/metrics", cluster.token)
     counters["table_bytes"] = sum(map(float, re.findall(r'table="(?:history|feed|requests)"} (\S+)', metrics)))
     counters["cpu_s"], counters["steal_s"] = sum(map(read_process_cpu_s, cluster.pids)), read_steal_s()
-    counters["refused"] = sum(metrics[name] for metrics in map(cluster.read_metrics, cluster.nodes) for name in REFUSALS)
+    counters["refused"] = sum(
+        metrics[name] for metrics in map(cluster.read_metrics, cluster.nodes) for name in REFUSALS
+    )
     return counters
 
 
