@@ -29,3 +29,41 @@ All figures are in virtual time, on cores 10 times slower than nominal.
   Our estimate is that the refusals alone need 3.5 cores of each gateway. The scenarios therefore check their histories at nominal speed.
 - **A check that was too narrow.** It allowed a fast clock to advance the commit time by 2 s, although the documented limit is 2.6 s. A paused leader
   reached 2.14 s. The check now computes the bound from that limit and the clock's rate.
+
+## Open: a retry storm of refusals
+
+Seeds 920000641 and 920005281 fail the liveness check at `9246e057`. Each has one node with one core, 100 times slower than nominal.
+About 800 closing cancellations retry after 0 to 400 ms and ignore credits. Each refusal costs a system call of 500 µs, and each step of
+an admitted request waits behind all that are ready. From second 100 to 120:
+
+| Seed | Refusals per s | Cost of the gateway's slices, s | Their duration, s | Cost of all jobs, s |
+|---|---|---|---|---|
+| 920000641 | 1,420 | 14.7 | 18.6 | 0.4 |
+| 920005281 | 740 | 8.1 | 19.6 | 0.2 |
+
+**The system has a limit.** The server also has one task per connection in a FIFO run queue, and one write per reply to a unary request. That is
+from its source; no real node was measured. The storm needs no fault. These are the times until such callers of one node, with one cancellation each,
+have their results:
+
+| Slowdown | `max_pending_bytes` | 1,000 callers | 3,000 | 10,000 |
+|---|---|---|---|---|
+| 100 | 8 KiB | 11 s | 2,260 done in 120 s | None done in 120 s |
+| 100 | 256 MiB | 2 s | 4 s | 2,560 done in 120 s |
+| 10 | 8 KiB | 1 s | 2 s | 79 s |
+| 1 | 8 KiB | 1 s | 2 s | 5 s |
+
+The options were emulated in the simulator's host, and in the seeds only from second 30, so that the storm was the same. None is built.
+
+| Option | The two seeds end at | 3,000 callers of the first row |
+|---|---|---|
+| Refusals arrive 30 ms later | Both fail | 119 s |
+| One system call for all refusals of a slice, which requires a shared connection | 34 s, 36 s | 8 s |
+| At most 128 new requests per pass over the run queue | 118 s, 62 s | 22 s |
+| At most 16 | 34 s, 36 s | 6 s |
+
+The remedy is a bound on the intake of all connections per pass. It belongs in the server first: in the model alone, it would hide the limit.
+
+**The model has an error.** It multiplies a whole slice by the number of threads at its start, so a job of 1 ms doubles a slice of 200 ms.
+With that delay bounded by the jobs' own cost, seed 920005281 passes, and of 1,500 seeds only 920000641 fails. The correction is not applied, because
+`overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways` then fails: 7 of the neighbor's 1,001 commits are refused, for a reason
+that is not known yet.
