@@ -14,7 +14,8 @@ pub struct PipelineConfig {
     pub max_unresolved_batch_count: usize,
     /// The size of a database's evaluated, unapplied batches at which its evaluation pauses.
     pub max_unapplied_bytes: usize,
-    /// The jobs of one database that run at the same time, so that it cannot occupy every worker thread.
+    /// The jobs of one database that run at the same time, so that it cannot occupy every worker thread. It applies
+    /// to reads and to the other jobs separately.
     pub max_database_job_count: usize,
     /// The store reads in a typical job. Work of at most this size is first tried on the event loop.
     pub job_read_count: usize,

@@ -14,7 +14,7 @@
 //! unfinished fetch uses a snapshot at or after `n`. Point fetches pin their keys; range fetches hold back
 //! `evictable_sequence`. Therefore a key that is not in the map has its current row in every such snapshot.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 
 use itertools::Either;
@@ -75,7 +75,8 @@ pub(crate) struct Overlay {
     undo_log: VecDeque<UndoRecord>,
     first_undo_position: u64,
     /// The keys of the undo log in order. Built on demand, because point workloads do not need it.
-    written_keys: Option<BTreeSet<Key>>,
+    /// A value is the bundle that deleted the key, if that is its newest version. `None` implies nothing.
+    written_keys: Option<BTreeMap<Key, Option<u64>>>,
     /// The undo records before this position are not in `written_keys` yet.
     indexed_undo_position: u64,
     unused_index_write_count: usize,
@@ -169,7 +170,7 @@ impl Overlay {
         slice_row_count: usize,
     ) -> usize {
         let mut written_keys: Vec<Key> =
-            self.iter_written_keys(&range).take(slice_row_count + 1).cloned().collect();
+            self.iter_written_keys(&range).take(slice_row_count + 1).map(|(key, _)| key.clone()).collect();
         if written_keys.len() > slice_row_count {
             range.end = written_keys.swap_remove(slice_row_count);
         }
@@ -231,6 +232,7 @@ impl Overlay {
         if row.is_some() != previous.row.is_some() || previous_deadline_ms.is_some() {
             self.coverage.update_key(key, row.is_some());
         }
+        let deletion_sequence = row.is_none().then_some(sequence);
         let mut undo_position = previous.undo_position;
         if previous.sequence < batch_sequence {
             self.undo_log.back().into_iter().for_each(prefetch_later_element);
@@ -242,11 +244,14 @@ impl Overlay {
                 written_row,
             });
             if let Some(written_keys) = &mut self.written_keys {
-                written_keys.insert(Key::copy_from_slice(key));
+                written_keys.insert(Key::copy_from_slice(key), deletion_sequence);
                 self.unused_index_write_count += 1;
             }
         } else {
             self.undo_log[(undo_position - self.first_undo_position) as usize].written_row = written_row;
+            if let Some(indexed_sequence) = self.written_keys.as_mut().and_then(|keys| keys.get_mut(key)) {
+                *indexed_sequence = deletion_sequence;
+            }
         }
         slot.version = Some(Version { row, sequence, undo_position });
         previous_deadline_ms
@@ -274,14 +279,24 @@ impl Overlay {
         if read.range.is_empty() || committed.sequence <= self.evictable_sequence {
             return Some(rows);
         }
-        cost.passed_row_count += self.index_written_keys(cost.slice_row_count);
+        let indexed_key_count = self.index_written_keys(cost.slice_row_count);
+        cost.passed_row_count += indexed_key_count;
+        cost.indexed_key_count += indexed_key_count;
         if !self.are_written_keys_indexed() {
             return None;
         }
         let keys = self.iter_written_keys(&read.range);
         let max_live_row_count = cost.live_row_count + read.limit as usize;
-        for key in if read.reverse { Either::Left(keys.rev()) } else { Either::Right(keys) } {
-            let row = self.get_committed_row(key, committed.sequence);
+        for (key, deletion_sequence) in
+            if read.reverse { Either::Left(keys.rev()) } else { Either::Right(keys) }
+        {
+            // A read of a queue's head passes every unapplied pop, and a lookup in `slots` misses the CPU cache.
+            let row = if deletion_sequence.is_some_and(|sequence| sequence <= committed.sequence) {
+                debug_assert!(matches!(self.get_committed_row(key, committed.sequence), Some(None)));
+                Some(None)
+            } else {
+                self.get_committed_row(key, committed.sequence)
+            };
             rows.extend(row.map(|row| (key.clone(), row.cloned())));
             if row.flatten().is_some_and(|row| row.is_live_at(committed.time_ms)) {
                 cost.live_row_count += 1;
@@ -394,12 +409,12 @@ impl Overlay {
         self.unused_index_write_count = 0;
         let written_keys = self.written_keys.get_or_insert_with(|| {
             self.indexed_undo_position = self.first_undo_position + self.undo_log.len() as u64;
-            BTreeSet::new()
+            BTreeMap::new()
         });
         let end_index = self.indexed_undo_position.saturating_sub(self.first_undo_position) as usize;
         let key_count = end_index.min(max_key_count);
         let records = self.undo_log.range(end_index - key_count..end_index);
-        written_keys.extend(records.map(|record| Key::copy_from_slice(&record.key)));
+        written_keys.extend(records.map(|record| (Key::copy_from_slice(&record.key), None)));
         self.indexed_undo_position -= key_count as u64;
         key_count
     }
@@ -408,7 +423,7 @@ impl Overlay {
         self.written_keys.is_some() && self.indexed_undo_position <= self.first_undo_position
     }
 
-    fn iter_written_keys(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &Key> {
+    fn iter_written_keys(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = (&Key, &Option<u64>)> {
         let keys = self.written_keys.as_ref().filter(|_| self.are_written_keys_indexed());
         keys.expect("the written keys are indexed")
             .range::<Key, _>((Included(&range.start), Excluded(&range.end)))

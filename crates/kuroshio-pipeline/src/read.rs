@@ -89,6 +89,8 @@ pub(crate) struct CaptureCost {
     pub live_row_count: usize,
     /// The deleted, expired and uncommitted rows, and the keys that were indexed.
     pub passed_row_count: usize,
+    /// The part of `passed_row_count` that later reads do not repeat.
+    pub indexed_key_count: usize,
 }
 
 /// What a read keeps between its attempts on the leader.
@@ -177,10 +179,13 @@ impl CapturedRead {
         request.ranges.is_empty().then(|| keys.map(|(key, _)| key))
     }
 
-    /// Estimates the cost in point reads.
+    /// Estimates the cost in point reads. A range also passes the stored rows that its overlay replaces.
     pub fn count_reads(&self, request: &ReadRequest) -> usize {
-        let range_read_count =
-            request.ranges.iter().map(|read| (read.limit as usize).div_ceil(ROWS_PER_READ));
+        let range_read_count = request
+            .ranges
+            .iter()
+            .zip(&self.range_overlays)
+            .map(|(read, overlay)| overlay.len().max(read.limit as usize).div_ceil(ROWS_PER_READ));
         let stored_key_count = self.key_rows.iter().filter(|row| row.is_none()).count();
         stored_key_count + self.key_rows.len() / ROWS_PER_READ + range_read_count.sum::<usize>()
     }

@@ -159,7 +159,7 @@ impl Database {
         }
         let awaits_apply = !self.evaluated_batches.is_empty()
             && (!is_served
-                || self.has_read_awaiting_apply()
+                || self.do_reads_need_apply(context)
                 || self.has_expiry_backlog
                 // Bundles count against admission until they are applied. This is half of that limit.
                 || (self.committed_batch_count > 0 && !context.budget.can_admit(4 * self.in_flight_bytes))

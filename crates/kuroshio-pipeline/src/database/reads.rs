@@ -18,6 +18,10 @@ use crate::gate::{Query, QueryKind, encode_unknown};
 use crate::job::Task;
 use crate::read::{CaptureCost, CapturedRead, ReadAttempt, ReadOutput};
 
+/// The slices of unapplied writes that reads pass in total before the apply becomes urgent. Each read of a queue's head
+/// passes every unapplied pop, in the overlay and again in the store, which soon costs more than an early apply.
+const MAX_PASSED_SLICE_COUNT: usize = 4;
+
 #[derive(Default)]
 pub(super) struct WaitingReads {
     /// The reads that have not started. Most databases never need it.
@@ -27,6 +31,9 @@ pub(super) struct WaitingReads {
     interrupted: VecDeque<(Query, ReadAttempt)>,
     /// The running attempts that follow an interruption.
     resumed_count: usize,
+    /// The rows of the overlay that reads passed while the applied `batch_count` was `passed_batch_count`.
+    passed_row_count: usize,
+    passed_batch_count: u64,
 }
 
 impl WaitingReads {
@@ -36,6 +43,15 @@ impl WaitingReads {
 
     fn has_queued_read(&self) -> bool {
         self.queued.as_ref().is_some_and(|queue| !queue.is_empty())
+    }
+
+    fn get_passed_row_count(&self, applied_batch_count: u64) -> usize {
+        if self.passed_batch_count == applied_batch_count { self.passed_row_count } else { 0 }
+    }
+
+    fn record_passed_rows(&mut self, applied_batch_count: u64, row_count: usize) {
+        self.passed_row_count = self.get_passed_row_count(applied_batch_count) + row_count;
+        self.passed_batch_count = applied_batch_count;
     }
 
     /// Returns the next read that can continue.
@@ -136,6 +152,8 @@ impl Database {
                 CaptureCost { slice_row_count: context.config.slice_row_count, ..CaptureCost::default() };
             read = read.and_then(|read| read.capture_overlay(&request, &mut self.overlay, header, &mut cost));
             context.metrics.scanned_row_count += (cost.live_row_count + cost.passed_row_count) as u64;
+            let unapplied_row_count = cost.passed_row_count - cost.indexed_key_count;
+            self.waiting_reads.record_passed_rows(self.applied.batch_count, unapplied_row_count);
         }
         let Some(mut read) = read else {
             self.waiting_reads.unapplied.push_back((self.committed.batch_count, query, attempt));
@@ -174,7 +192,9 @@ impl Database {
         }
     }
 
-    pub(super) fn has_read_awaiting_apply(&self) -> bool {
+    pub(super) fn do_reads_need_apply(&self, context: &Context) -> bool {
         !self.waiting_reads.unapplied.is_empty()
+            || self.waiting_reads.get_passed_row_count(self.applied.batch_count)
+                >= MAX_PASSED_SLICE_COUNT * context.config.slice_row_count
     }
 }

@@ -15,10 +15,16 @@ const TURN_INLINE_TASK_COUNT: usize = 2;
 const COLD_TASK_COUNT: usize = 8;
 
 #[derive(Default)]
-pub(super) struct TaskState {
+struct JobQueue {
     /// The jobs beyond `max_database_job_count`.
     waiting_jobs: VecDeque<PipelineJob>,
     running_job_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct TaskState {
+    /// By `is_read`. Reads may run at a low priority, so a fetch must not wait behind them.
+    job_queues: [JobQueue; 2],
     /// The waiting and running jobs that are reads.
     pub read_job_count: usize,
     /// The waiting and running jobs that are fetches, and the time since which none of them has finished.
@@ -44,7 +50,7 @@ impl TaskState {
     }
 
     pub fn has_jobs(&self) -> bool {
-        self.running_job_count > 0
+        self.job_queues.iter().any(|queue| queue.running_job_count > 0)
     }
 }
 
@@ -127,12 +133,13 @@ impl Database {
             }
             self.tasks.fetch_job_count += 1;
         }
+        let queue = &mut self.tasks.job_queues[usize::from(is_read(&task))];
         let job = context.build_job(self.id, task);
-        if self.tasks.running_job_count < context.config.max_database_job_count {
-            self.tasks.running_job_count += 1;
+        if queue.running_job_count < context.config.max_database_job_count {
+            queue.running_job_count += 1;
             context.start_job(job);
         } else {
-            self.tasks.waiting_jobs.push_back(job);
+            queue.waiting_jobs.push_back(job);
         }
     }
 
@@ -142,9 +149,10 @@ impl Database {
             self.tasks.fetch_job_count -= 1;
             self.tasks.fetch_progress_us = context.now.monotonic_us;
         }
-        match self.tasks.waiting_jobs.pop_front() {
+        let queue = &mut self.tasks.job_queues[usize::from(is_read(&task))];
+        match queue.waiting_jobs.pop_front() {
             Some(job) => context.start_job(job),
-            None => self.tasks.running_job_count -= 1,
+            None => queue.running_job_count -= 1,
         }
         self.complete_task(task, false, context)
     }

@@ -70,6 +70,20 @@ fn database_takes_no_bundle_while_its_fetch_is_late() {
 }
 
 #[test]
+fn fetch_does_not_wait_for_the_jobs_of_reads() {
+    let mut host = start_default_host();
+    let job_count = PipelineConfig::default().max_database_job_count;
+    (0..2 * job_count).for_each(|_| _ = host.send_request(DATABASE, build_large_read()));
+    host.advance_pipeline();
+    let read_jobs = std::mem::take(&mut host.jobs);
+    assert_eq!(read_jobs.len(), job_count);
+    host.replica.store.set_not_cached_probability(1.0);
+    host.send_mutations(DATABASE, vec![build_add()]);
+    host.run_evaluation();
+    assert_eq!(host.proposed.len(), 1);
+}
+
+#[test]
 fn saturated_log_holds_bundles_back_but_a_stalled_one_does_not() {
     let mut host = start_default_host();
     (0..200_u32).for_each(|index| _ = host.send_mutations(DATABASE, vec![build_set(key![index], 50_000)]));

@@ -179,6 +179,43 @@ fn reads_and_fetches_pass_unapplied_deletions_in_slices() {
 }
 
 #[test]
+fn apply_becomes_urgent_when_reads_repeatedly_pass_unapplied_pops() {
+    let mut host = start_default_host();
+    host.push_rows(2000, None);
+    // The second round checks that an apply resets the count.
+    for _ in 0..2 {
+        host.send_mutations(DATABASE, vec![build_pop(key!["queue"], 5); 100]);
+        host.run_evaluation();
+        while host.commit_entry().is_some() {}
+        let urgent_read_count = (1..100).find(|_| {
+            let request = ReadRequest { consistency: Consistency::Eventual, ..build_head_read() };
+            let token = host.send_request(DATABASE, Operation::Read(request));
+            host.run_evaluation();
+            assert!(matches!(host.replies[&token], Ok(Response::Read(_))));
+            host.pipeline.is_apply_urgent()
+        });
+        assert_eq!(urgent_read_count, Some(8192_u32.div_ceil(500)));
+        host.run_until_idle();
+        assert!(!host.pipeline.is_apply_urgent());
+    }
+}
+
+#[test]
+fn read_behind_many_unapplied_pops_runs_in_a_job() {
+    for (pop_count, expected_job_count) in [(10, 0), (100, 1)] {
+        let mut host = start_default_host();
+        host.push_rows(1000, None);
+        host.send_mutations(DATABASE, vec![build_pop(key!["queue"], 5); pop_count]);
+        host.run_evaluation();
+        while host.commit_entry().is_some() {}
+        let request = ReadRequest { consistency: Consistency::Eventual, ..build_head_read() };
+        host.send_request(DATABASE, Operation::Read(request));
+        host.advance_pipeline();
+        assert_eq!(host.jobs.len(), expected_job_count);
+    }
+}
+
+#[test]
 fn work_of_a_bundle_is_linear_in_its_range_operations() {
     let move_rows =
         Mutation::Pop { prefix: key!["queue"], count: 5, min_count: 5, into: Some(key!["taken"]) };
