@@ -41,9 +41,46 @@ a trigger of 131,072 tombstones. "After" also has paced background writes, and t
 (p99 116 ms, 6 s of steal time), "before" 28,632 (24 s) and "after" 12,071 (p99 377 ms, 5 s). A paced compaction of its 700 MB takes
 about 50 s, during which scans pass 15 tombstones per transaction. Valuing a passed tombstone at 256 bytes in place of 32 started it
 earlier, and changed neither figure. Also lifting its pacing halved the passed tombstones, but 30,473 were refused (32 s of steal time).
-Neither is kept. Only the busy tenant was refused in that run, and the cause is not isolated.
+Neither is kept. Only the busy tenant was refused in that run. [The main cause](#reads-behind-unapplied-pops) is not compaction.
 
 `subscribers.toml` saturated this machine at 8,000/s. Its profile is the delivery of events; the store's threads took 14 of 651 µs.
+
+## Reads behind unapplied pops
+
+These runs of `churn.toml` took 30 s, side by side on a shared 32-core VM with a load average of 28 to 58, with 2 pinned cores per node.
+Steal time was not recorded. The figures above were not measured again.
+
+The busy leader's event loop ran for 24 to 25 of 29 s, in the released build too. That queues the excess (commit p99 599 ms), whereas
+the scheduler refuses it: in the database's read queue (`pipeline_refusals_total`), and commits too. In the released build, 23% of the loop
+was the lookup and capture of overlay rows, and 17% RocksDB; that lookup was still the top symbol. A busy shard applies every 500 ms, and each read of
+a queue's head passes all pops since then, in the overlay and again in the store. Its estimated cost counted only its limit, so it ran on the loop.
+Expiry kept pace, and the gap index took 0.2% of the loop in an intermediate build.
+
+| Change | Reason |
+|---|---|
+| A: the ordered index marks deletions | It saves a hash lookup per passed pop |
+| B: reads have their own 8 jobs | A fetch could wait behind demoted reads, and a late fetch stops the admission of bundles |
+| C: a read's cost counts its captured rows | Expensive reads leave the loop |
+| D: the apply is urgent after 8,192 passed rows | Fewer pops are unapplied. The node's applies doubled |
+
+Each group ran at the same time. The loop's wait for a core shows the machine's other load. "Overloaded" is of 600,000 requests.
+
+| Group | Build | Loop: run, wait, s | Overloaded | Commit p99 of the busy and the other tenant, ms |
+|---|---|---|---|---|
+| 1 | Unchanged | 25.5, 2 | 17,500 | -, 60 |
+| 1 | A, B | 25.2, 2 | 10,962 | -, 52 |
+| 1 | A, B, C at twice the weight | 22.3, 5 | 0 | 177, 47 |
+| 1 | The same without demotion | 21.0, 5 | 0 | 206, 201 |
+| 2 | Unchanged | 19.3, 9 | 43,437 | -, 181 |
+| 2 | D, twice | 18.2, 11; 18.2, 10 | 74,794; 55,453 | -, 187; -, 162 |
+| 3 | Unchanged, twice | 18.4, 10; 20.5, 8 | 92,638; 26,054 | -, 296; -, 243 |
+| 3 | **All**, twice | 16.4, 12; 15.9, 12 | 31,509; 35,727 | -, **505**; -, **538** |
+| 4 | Unchanged, twice | 25.5, 1; 25.5, 1 | 0; 701 | 234, 44; 243, 46 |
+| 4 | **All**, twice | 22.4, 3; 22.0, 3 | 0; 0 | 106, 41; 163, **100** |
+
+All four are kept: the loop runs 13% less, and in group 4 the read queue refused 279 and 174 copies in place of 985 and 1,159.
+D alone did not help, and the other tenant's p99 was higher in three of four runs, which needs a quiet machine to judge. Where other processes
+take the cores, demoted reads wait for one about 15 times as long as they run, and requests are still refused. Scans still pass 12 million tombstones.
 
 ## The mix
 
