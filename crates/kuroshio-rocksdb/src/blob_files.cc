@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
-#include <ranges>
 
 #include "rocksdb/db.h"
 #include "rocksdb/table_properties.h"
@@ -29,8 +28,8 @@ namespace {
 
 using namespace rocksdb;
 
-// This table property has one key prefix for every `kSampleIntervalBytes` of blobs that the table refers to, in key order.
-// The three constants are part of the file format.
+// This table property has one key prefix for every `kSampleIntervalBytes` of blobs that the table refers to, in key
+// order. The three constants are part of the file format.
 constexpr char kSamplesProperty[] = "kuroshio.blob_samples.1";
 constexpr uint64_t kSampleIntervalBytes = 256 << 10;
 constexpr size_t kSampleBytes = 16;
@@ -44,7 +43,8 @@ std::string BuildSample(const Slice& key) {
 // A reference is a type byte, then the file number, the offset and the size as varints (`db/blob/blob_index.h`).
 uint64_t DecodeBlobSize(const Slice& reference) {
   uint64_t size_bytes = 0;
-  for (size_t offset = 1, field_index = 0, shift = 0; offset < reference.size() && field_index < 3 && shift < 64; ++offset) {
+  for (size_t offset = 1, field_index = 0, shift = 0; offset < reference.size() && field_index < 3 && shift < 64;
+       ++offset) {
     const uint64_t byte = static_cast<uint8_t>(reference[offset]);
     if (field_index == 2) {
       size_bytes |= (byte & 0x7f) << shift;
@@ -61,7 +61,8 @@ class BlobSampler final : public TablePropertiesCollector {
 
   Status AddUserKey(const Slice& key, const Slice& value, EntryType type, SequenceNumber, uint64_t) override {
     if (type == kEntryBlobIndex) unsampled_bytes_ += DecodeBlobSize(value);
-    for (; unsampled_bytes_ >= kSampleIntervalBytes; unsampled_bytes_ -= kSampleIntervalBytes) samples_ += BuildSample(key);
+    for (; unsampled_bytes_ >= kSampleIntervalBytes; unsampled_bytes_ -= kSampleIntervalBytes)
+      samples_ += BuildSample(key);
     return Status::OK();
   }
 
@@ -84,9 +85,16 @@ class BlobSamplerFactory final : public TablePropertiesCollectorFactory {
 };
 
 size_t CountSamplesBefore(const std::string& samples, const std::string& bound) {
-  const auto indexes = std::views::iota(size_t{0}, samples.size() / kSampleBytes);
-  const auto is_before = [&](size_t index) { return samples.compare(index * kSampleBytes, kSampleBytes, bound) < 0; };
-  return static_cast<size_t>(std::ranges::partition_point(indexes, is_before) - indexes.begin());
+  size_t start_index = 0, end_index = samples.size() / kSampleBytes;
+  while (start_index < end_index) {
+    const size_t index = start_index + (end_index - start_index) / 2;
+    if (samples.compare(index * kSampleBytes, kSampleBytes, bound) < 0) {
+      start_index = index + 1;
+    } else {
+      end_index = index;
+    }
+  }
+  return start_index;
 }
 
 }  // namespace
@@ -96,8 +104,9 @@ extern "C" void kuroshio_add_blob_sampler(rocksdb_options_t* options) {
 }
 
 // Like RocksDB's own estimates of sizes, it omits the tables that it cannot read.
-extern "C" uint64_t kuroshio_estimate_blob_bytes(rocksdb_t* database, rocksdb_column_family_handle_t* family, const char* start,
-                                                 size_t start_bytes, const char* end, size_t end_bytes) {
+extern "C" uint64_t kuroshio_estimate_blob_bytes(rocksdb_t* database, rocksdb_column_family_handle_t* family,
+                                                 const char* start, size_t start_bytes, const char* end,
+                                                 size_t end_bytes) {
   const Range range({start, start_bytes}, {end, end_bytes});
   const std::string start_sample = BuildSample(range.start), end_sample = BuildSample(range.limit);
   if (start_sample >= end_sample) return 0;
@@ -123,9 +132,10 @@ extern "C" size_t kuroshio_list_blob_files(rocksdb_t* database, rocksdb_column_f
   return metadata.blob_files.size();
 }
 
-// Compacts all tables of `family`, and moves the live blobs of the oldest `file_fraction` of its blob files to new ones.
-// After a failure RocksDB refuses writes, which report it.
-extern "C" void kuroshio_rewrite_blob_files(rocksdb_t* database, rocksdb_column_family_handle_t* family, double file_fraction) {
+// Compacts all tables of `family`, and moves the live blobs of the oldest `file_fraction` of its blob files to new
+// ones. After a failure RocksDB refuses writes, which report it.
+extern "C" void kuroshio_rewrite_blob_files(rocksdb_t* database, rocksdb_column_family_handle_t* family,
+                                            double file_fraction) {
   CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = BottommostLevelCompaction::kForceOptimized;

@@ -1,4 +1,5 @@
-// A RocksDB environment that passes the reads of table and blob files to `file_reads.rs`. The C API has no such extension point.
+// A RocksDB environment that passes the reads of table and blob files to `file_reads.rs`. The C API has no such
+// extension point.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -43,7 +44,8 @@ class TableFile final : public FSRandomAccessFile {
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& options, Slice* result, char* buffer,
                 IODebugContext*) const override {
     if (path_.ends_with(".blob")) {
-      callbacks_.handle_blob_read(descriptor_, offset, offset + size_bytes, options.io_activity == Env::IOActivity::kCompaction);
+      callbacks_.handle_blob_read(descriptor_, offset, offset + size_bytes,
+                                  options.io_activity == Env::IOActivity::kCompaction);
     }
     const ssize_t read_bytes = callbacks_.read_file(descriptor_, buffer, size_bytes, offset);
     *result = Slice(buffer, read_bytes < 0 ? 0 : read_bytes);

@@ -1,5 +1,5 @@
-// A RocksDB rate limiter that passes the writes of flushes and compactions to `write_pacing.rs`. The C API can only create
-// limiters with a fixed maximum.
+// A RocksDB rate limiter that passes the writes of flushes and compactions to `write_pacing.rs`. The C API can only
+// create limiters with a fixed maximum.
 
 #include <cstdint>
 #include <memory>
