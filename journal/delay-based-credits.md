@@ -37,6 +37,19 @@ to 23 ms. At saturation the leader's runtime threads waited for a core as long a
 | Background threads at nice +7; demoted reads under `SCHED_IDLE` | Within the noise |
 | A window for every flow with 32 pending requests | In the simulator, a neighbor was limited by another's queue, and 54 of its requests were refused |
 
+## A start delay of 300 ms
+
+On [VM-81 at 250,000/s](tick.md#vm-81-with-50-s-at-the-peak), the classes of the hottest databases had refusals in every run. We suspected a needless limit,
+and raised the flow's start delay from 50 to 300 ms. These runs followed the others on the same VMs, and did not alternate with them.
+
+| Start delay | Transactions without an outcome | Requests shed by leaders | By gateways |
+|---|---|---|---|
+| 50 ms | 249,975; 47,698; 49,927 | Not recorded | Not recorded |
+| 300 ms | 96,498; 62,879 | 51,043; 43,332 | 31,330; 21,251 |
+
+**It was rejected.** One or two leaders had over 98% of the leaders' refusals, and a refusal starts the limit at any start delay. Their event loops ran for 50 to 54% of the
+time and waited for a core for 37 to 45%. The pipelines refused nothing. Clients of all nine regions were refused.
+
 ## The earlier 27 mechanisms
 
 | Mechanism | Fate |

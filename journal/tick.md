@@ -163,10 +163,37 @@ core for a third, because the VM's network tunnel takes 0.8 cores at a higher pr
 None is a clear gain. A periodic flush took a fifth of the loop's CPU time for 2 s, so the flush thread now has the priority of compaction. That
 change was not measured by itself.
 
-These runs preceded the credits that follow the queue delay. The [final runs](../docs/performance.md#small-machines) have them, and at 250,000/s their
-remote p99 is 2.6 to 4 times the local one, against 1.3 times here. Two of the three also had a VM that lost half of its time. We suspect that
-a remote flow's window drains the client's backlog too slowly, and did not isolate it. That window now starts later, which
-VM-81 has not measured.
+These runs preceded the credits that follow the queue delay. Three later runs had them, and in 13 s at 250,000/s their
+remote p99 was 198, 426 and 305 ms: 2.6 to 4 times the local one, against 1.3 times here. Two of the three also had a VM that lost half of its time. We suspect that
+a remote flow's window drains the client's backlog too slowly, and did not isolate it. That window now starts later, as in the runs below.
+
+## VM-81 with 50 s at the peak
+
+`e867c73a` alternated with the release `26ebd78` on the same VMs, each from its own `kuroshio init`: one event loop against two. A run had 60,000 databases,
+8 s of warm-up, and then 10, 10 and 50 s at the three rates, with a request timeout of 5 s. The flush at 60 s was due about 17 s into the last rate.
+Cells are the median of the per-second remote p99 at 25,000 / 100,000 / 250,000/s, without each rate's first 2 s. R means that over 1% had no outcome
+in at least half of the seconds. CPU and packets are at 100,000/s. Each run verified 46 to 51 million answers, with no violation.
+
+| Run | `inventory` | `season_counter` | `leaderboard` | `matchmaking` | `rate_limiter` | No outcome | CPU, µs | Packets | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|
+| New 1 | 41/58/100 | 44/58/R | 39/50/76 | 43/55/101 | 45/64/89 | 249,975 | 353 | 3.18 | 4.9/4.9/4.4 |
+| Release 1 | 47/71/567 | 32/54/107 | 47/74/470 | 47/73/178 | 41/59/113 | 254,401 | 393 | 4.23 | 4.6/4.6/7.3 |
+| New 2 | 38/54/R | 40/59/106 | 38/51/82 | 37/53/101 | 37/50/82 | 47,698 | 350 | 3.24 | 4.5/4.0/3.8 |
+| Release 2 | 38/63/143 | 31/51/94 | 38/67/438 | 39/62/122 | 39/60/133 | 37,475 | 391 | 4.21 | 3.5/4.3/7.4 |
+| New 3 | 37/58/R | 30/48/77 | 37/53/87 | 36/51/78 | 37/53/89 | 49,927 | 349 | 3.23 | 4.5/4.3/4.0 |
+| Release 3 | 40/57/116 | 40/58/124 | 36/51/109 | 37/57/113 | 38/55/104 | 0 | 391 | 4.24 | 4.5/4.2/6.9 |
+
+- **One class had over 99% of each new run's refusals.** They began 9 to 17 s into the peak, so twice before the flush. In the home region of that class's hottest
+  database, one event loop ran for 51% of the time and waited for a core for 43 to 45%. The release's refusals came mostly in the last 25 s.
+- **A later start of the flow's limit** [does not help](delay-based-credits.md#a-start-delay-of-300-ms).
+- **Three or four of 100 subscribers lagged** after each new run, and none in the release. We did not find the cause, or try the new version with two event loops.
+
+### Power loss
+
+One run of the new version offered 50,000/s for 110 s, with a request timeout of 60 s. One zone of india lost its unsynced writes, and 23 s later so did all 18 nodes
+of us-east and singapore, the homes of most hot databases. They restarted on the same data after about 5 s, with 1 to 4 history segments each, and were
+ready in 1.1 to 2.9 s. All 81 nodes were ready at the end. Of 21 million verified answers none was wrong, and every database was verified to the end.
+Of 5.5 million transactions, 6,693 ended as `overloaded`. Only one node had a segment 67 s after the start, so the first flush ends later than that.
 
 ## What remains
 
