@@ -12,7 +12,7 @@ Unless stated, figures are single runs on an 8-core VM whose host withheld up to
 | Credits began only with a leader's refusal, after 450 ms | 102,000 refusals at the leader, and half the goodput for 2 s | A window per flow that starts on a rising delay | 136 to 255 ms |
 | A refusal emptied a remote window, which regrew by 1/32 per round trip | Goodput of 62 to 83% in a virtual-time model | A short queue restores the sustained rate | 90 to 93% |
 | A short loss of capacity counted as an overload | Refusals at 55,000/s, with a capacity of about 80,000/s | The backlog must also need `overload_timeout` to drain | No refusal in the next 8 runs, then one; its rate is now a decaying peak |
-| A start at 50 ms limited a busy leader that was not overloaded | On 81 VMs at 250,000/s, its remote p99 rose from about 110 to 198 to 426 ms, with refusals | Remote flows start at 3 baselines, with a target of about 30 ms + RTT / 6 | Not measured on those VMs. In the model, a remote client's first refusal now takes 1.1 to 1.3 s |
+| A start at 50 ms limited a busy leader that was not overloaded | On 81 VMs at 250,000/s, its remote p99 rose from about 110 to 198 to 426 ms, with refusals | Remote flows start at 3 baselines, with a target of about 30 ms + RTT / 6 | Those VMs [still have refusals](tick.md#vm-81-with-50-s-at-the-peak). In the model, a remote client's first refusal now takes 1.1 to 1.3 s |
 
 Three alternating runs of `scripts/measure-overload.py` on a 32-core host, before the last round, which does not change local flows, with three nodes of two cores.
 Steal was 0 to 72 s per run, and at most 1 s in the third pair. Times are in ms.
@@ -39,7 +39,7 @@ to 23 ms. At saturation the leader's runtime threads waited for a core as long a
 
 ## A start delay of 300 ms
 
-On [VM-81 at 250,000/s](tick.md#vm-81-with-50-s-at-the-peak), the classes of the hottest databases had refusals in every run. We suspected a needless limit,
+On [VM-81 at 250,000/s](tick.md#vm-81-with-50-s-at-the-peak), the classes of the hottest databases had refusals in every run with credits. We suspected a needless limit,
 and raised the flow's start delay from 50 to 300 ms. These runs followed the others on the same VMs, and did not alternate with them.
 
 | Start delay | Transactions without an outcome | Requests shed by leaders | By gateways |
