@@ -117,6 +117,25 @@ median of a minute's seconds.
 - The removal of a segment waits for a flush after its indexing, which doubles the flushes, and so the compactions of level 0.
 - The leader's entries fell from 1,820 to 240 per second. The tick grows with the busy time, which probably amplifies each addition.
 
+## The mix at the target's rate
+
+One run of `1f34b9c` at 80,000/s on 12 cores ([method](../docs/performance.md#three-retention-periods)). Trimming of the measured load began in minute 4.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|
+| Median p99, ms | 24 | 36 | 17 | 37 | 82 | 120 | 58 | 81 | 102 |
+| Refusals, thousands | 0 | 0 | 0 | 8 | 162 | 46 | 34 | 131 | 71 |
+| Bytes per transaction and replica | 549 | 701 | 594 | 705 | 703 | 656 | 661 | 753 | 754 |
+| CPU per transaction, µs | 113 | 114 | 110 | 119 | 118 | 120 | 120 | 120 | 121 |
+| Of that, RocksDB's and the history's threads | 2.9 | 5.4 | 3.7 | 15.4 | 18.0 | 18.9 | 18.5 | 20.5 | 18.6 |
+| Live history, MB | 1,024 | 1,985 | 2,876 | 2,873 | 2,856 | 2,857 | 2,892 | 2,900 | 2,889 |
+| Segments, MB | 1,076 | 2,223 | 3,211 | 3,465 | 3,488 | 3,614 | 3,490 | 3,447 | 3,504 |
+| The history's table, MB | 59 | 103 | 144 | 172 | 223 | 270 | 299 | 147 | 192 |
+| Steal time, s | 1.3 | 0.6 | 0.4 | 0.4 | 0.3 | 0.3 | 0.2 | 0.3 | 0.9 |
+
+Steal time does not explain the rise: it and the refusals begin with trimming. The run was not profiled. Verification was incomplete
+for 171 databases, probably because bundles without an outcome were older than the retention when the benchmark cancelled them.
+
 ## 24 GB per node
 
 A store alone, with uniform overwrites of 560 MB and every size divided by 40. Bytes written per byte of rows, with the flush:
