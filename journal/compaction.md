@@ -82,6 +82,10 @@ All four are kept: the loop runs 13% less, and in group 4 the read queue refused
 D alone did not help, and the other tenant's p99 was higher in three of four runs, which needs a quiet machine to judge. Where other processes
 take the cores, demoted reads wait for one about 15 times as long as they run, and requests are still refused. Scans still pass 12 million tombstones.
 
+On a quiet host, with at most 3 s of steal time, alternating runs of 16 s refused nothing. The busy tenant's commit p99 was 80 and 141 ms
+before this change, 38 and 52 after it, and 223 in one run of the release. The other tenant's was 22 and 29, 21 and 27, and 66. CPU per
+transaction rose from 134 to 147 µs; the release took 187. The change stays.
+
 ## The mix
 
 40,000/s with a retention of 90 s, which trims four times as often per transaction as the target's set-up. One run each.

@@ -11,6 +11,7 @@ from pathlib import Path
 from dev_cluster import DevCluster, read_process_cpu_s, read_steal_s, run_dev_cluster, send_request
 
 SAMPLES_PER_PERIOD = 3
+FAILURE_FIELDS = ("violation_count", "unknown_count", "incomplete_database_count")
 REFUSALS = [
     f"{name}_total"
     for name in ("replica_shed_requests", "pipeline_refusals", "router_refusals", "router_shed_requests")
@@ -97,7 +98,10 @@ def main() -> None:
             for index in range(duration_s // interval_s)
         )
         print("median of the p99 per second and tenant, ms:", *(f"{median:.1f}" for median in medians))
-        print("violations:", len(report["violations"]))
+        failure_counts = {name: report[name] for name in FAILURE_FIELDS}
+        print(", ".join(f"{name} {count}" for name, count in failure_counts.items()))
+        if any(failure_counts.values()):
+            raise SystemExit(1)
 
 
 if __name__ == "__main__":
