@@ -87,6 +87,7 @@ def main() -> None:
                 log = node.log_path.read_text()
                 assert "corrupt" not in log, log
                 interrupted_count += "moving the history" in log and "serving clients" not in log
+        assert interrupted_count > 0, "interrupted_count is 0, expected a kill during a migration"
 
         cluster.cluster_path.unlink()
         command = [arguments.new_program, "dev", "--data-dir", data_directory, *flags]
