@@ -81,3 +81,7 @@ The leader peaked at 1.6 GiB, and the three nodes used 13 GiB of disk.
 
 One region of `arcade.toml` with a tenth of the databases, at 40,000/s in set-up A, took 107 and 112 µs after the third change to the loop,
 against 118 and 123 before. That build also has a faster follower feed.
+
+With link-time optimization on 12 cores, one run of 5 minutes at 320,000/s completed 319,765/s at 27.4 µs, with p50/p99/p99.9 of 18/202/753 ms and
+no violation. 83,250 purchases had no outcome, and there were 3 elections without an injected fault; their cause was not examined. Steal time was
+129 s, which includes the verification, during which the machine also compiled.
