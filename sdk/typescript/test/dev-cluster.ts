@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer, type Server } from "node:net";
@@ -11,8 +12,10 @@ import { setTimeout as sleepFor } from "node:timers/promises";
 
 /** Generous, because tests share the machine. */
 export const WAIT_TIMEOUT_MS = 120_000;
-/** The client ports of one cluster. Its peer ports are 1,000 higher. */
+/** The client ports of one cluster. */
 const PORT_BLOCK_SIZE = 50;
+/** The distance from a node's client port to its peer port. */
+const PEER_PORT_OFFSET = 1000;
 
 export interface DevCluster {
   admin_token: string;
@@ -36,14 +39,33 @@ function listenOnPort(port: number): Promise<Server | undefined> {
   });
 }
 
+async function isTcpPortFree(port: number): Promise<boolean> {
+  const server = await listenOnPort(port);
+  if (server) await once(server.close(), "close");
+  return server !== undefined;
+}
+
+function isUdpPortFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const socket = createSocket("udp4").on("error", () => socket.close(() => resolve(false)));
+    socket.bind(port, "127.0.0.1", () => socket.close(() => resolve(true)));
+  });
+}
+
+async function areNodePortsFree(basePort: number): Promise<boolean> {
+  for (let port = basePort; port < basePort + PORT_BLOCK_SIZE - 1; port++) {
+    const peerPort = port + PEER_PORT_OFFSET;
+    const isFree = (await isTcpPortFree(port)) && (await isTcpPortFree(peerPort)) && (await isUdpPortFree(peerPort));
+    if (!isFree) return false;
+  }
+  return true;
+}
+
 /** Reserves a block of ports for the life of this process, by listening on its last port. */
 export async function reserveBasePort(): Promise<number> {
   for (let basePort = 23_000; basePort < 24_000; basePort += PORT_BLOCK_SIZE) {
     if (!(await listenOnPort(basePort + PORT_BLOCK_SIZE - 1))) continue;
-    const server = await listenOnPort(basePort);
-    if (!server) continue;
-    await once(server.close(), "close");
-    return basePort;
+    if (await areNodePortsFree(basePort)) return basePort;
   }
   throw new Error("no block of ports from 23000 to 23999 is free");
 }

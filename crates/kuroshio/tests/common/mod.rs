@@ -4,7 +4,7 @@
 #![allow(dead_code)]
 
 use std::fs::File;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::Once;
@@ -18,16 +18,25 @@ use serde_json::Value as Json;
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kuroshio");
-/// The client ports of one test cluster. Its peer ports are 1,000 higher.
+/// The client ports of one test cluster.
 const PORT_BLOCK_SIZE: u16 = 50;
+/// The distance from a node's client port to its peer port.
+pub const PEER_PORT_OFFSET: u16 = 1000;
+
+/// Returns whether a node could listen on `client_port` and on its peer port.
+fn are_node_ports_free(client_port: u16) -> bool {
+    let peer_address = ("127.0.0.1", client_port + PEER_PORT_OFFSET);
+    TcpListener::bind(("127.0.0.1", client_port)).is_ok()
+        && TcpListener::bind(peer_address).is_ok()
+        && UdpSocket::bind(peer_address).is_ok()
+}
 
 /// Reserves a block of ports below the ephemeral range, for as long as the returned listener is open.
 pub fn reserve_base_port() -> (u16, TcpListener) {
     let base_ports = (10_000..20_000).step_by(PORT_BLOCK_SIZE.into()).filter(|port| port % 2000 < 1000);
-    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut reservations = base_ports.filter_map(|port| {
         let listener = TcpListener::bind(("127.0.0.1", port + PORT_BLOCK_SIZE - 1)).ok()?;
-        (port..port + PORT_BLOCK_SIZE - 1).all(is_free).then_some((port, listener))
+        (port..port + PORT_BLOCK_SIZE - 1).all(are_node_ports_free).then_some((port, listener))
     });
     reservations.next().expect("a block of ports is free")
 }
