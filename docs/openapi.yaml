@@ -354,6 +354,26 @@ paths:
         "200": {$ref: "#/components/responses/Topology"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster/regions/{region}/databases:
+    get:
+      operationId: listRegionDatabases
+      summary: Names the databases that the retirement of a region affects. It requires the admin token.
+      parameters: [{name: region, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Those with all replicas there, those that move from or to such a shard, and the region-survivable ones.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [lost, moving, surviving]
+                properties:
+                  lost: {type: array, items: {$ref: "#/components/schemas/DatabaseName"}}
+                  moving: {type: array, items: {$ref: "#/components/schemas/DatabaseName"}}
+                  surviving: {type: array, items: {$ref: "#/components/schemas/DatabaseName"}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/cluster/status:
     get:
       operationId: getClusterStatus

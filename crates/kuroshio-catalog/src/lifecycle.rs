@@ -22,6 +22,7 @@ use kuroshio_proto::{
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, Stored, build_response_type_error};
 use crate::database::PlannedChange;
+use crate::moves::MoveSide;
 use crate::record::{Record, Table, build_placement_key};
 use crate::shard_probe::select_available_shards;
 use crate::{DatabaseRecord, DatabaseState, Survive};
@@ -288,16 +289,26 @@ impl Lifecycle {
     }
 
     /// Performs steps 2 and 3.
-    async fn confirm_pending_records(&self, progress: &mut [Progress]) -> Result<(), Unknown> {
+    async fn confirm_pending_records(&self, progress: &mut [Progress]) -> Result<(), RequestError> {
         let pending: Vec<(usize, DatabaseRecord)> = progress
             .iter()
             .enumerate()
             .filter_map(|(index, name)| Some((index, name.get_pending_record()?.clone())))
             .collect();
-        // A lost shard never answers, and has no state that could contradict the record.
         let topology = self.cache.get_topology();
-        let (mut confirmed, pending): (Vec<_>, Vec<_>) =
+        let (lost, pending): (Vec<_>, Vec<_>) =
             pending.into_iter().partition(|(_, record)| topology.is_shard_lost(record.route.shard));
+        let mut confirmed = Vec::new();
+        for (index, record) in lost {
+            if record.move_target.is_some() {
+                // The target may be active, and must then get the change.
+                self.advance_move(&record.name, MoveSide::Target).await?;
+                progress[index].is_fresh = false;
+            } else {
+                // A lost shard never answers, and has no state that could contradict the record.
+                confirmed.push((index, record));
+            }
+        }
         let requests: Vec<_> = pending
             .iter()
             .map(|(_, record)| ShardRequest::new(record.route, &record.build_shard_operation()))
@@ -324,7 +335,7 @@ impl Lifecycle {
         }
         confirmed.iter_mut().for_each(|(_, record)| record.state = record.state.get_confirmed_state());
         self.swap_records(progress, confirmed).await?;
-        first_error.map_or(Ok(()), Err)
+        first_error.map_or(Ok(()), |error| Err(error.into()))
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! 1. A compare-and-swap writes the next `move_count` and the `move_target`.
 //! 2. `BeginExport` hands the move to the source, whose leader drives it (see `kuroshio-moves`).
-//! 3. Once the source reports that the move has ended, a compare-and-swap writes the resulting route.
+//! 3. Once the source reports that the move has ended, or the target that it is active, a compare-and-swap writes the
+//!    resulting route.
 //!
 //! Any node can repeat steps 2 and 3 from the record alone. Changes of settings and deletions are independent of
 //! moves: the source records them in the move log, or forwards them once it is sealed.
@@ -10,7 +11,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future, stream};
 use kuroshio_proto::{
     InvalidRequest, MoveStatus, MoveStep, Operation, RegionId, RequestError, Response, Route, ShardId,
     ShardRequest, Unknown, UnknownReason,
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::build_not_found_error;
 use crate::catalog_client::{CatalogClient, Stored};
 use crate::database::require_same_database;
-use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
+use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::record::{Record, Table};
 use crate::shard_probe::select_available_shards;
@@ -41,6 +42,13 @@ pub struct MoveTarget {
     pub shard: ShardId,
     /// The failure that the shard tolerates.
     pub survive: Survive,
+}
+
+/// The shard that is asked for the result of a move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MoveSide {
+    Source,
+    Target,
 }
 
 /// What a request requires of a database's shard.
@@ -107,7 +115,7 @@ impl Catalog {
         source: ShardId,
         target: ShardId,
     ) -> Result<bool, RequestError> {
-        let stored = self.read_database(name).await?;
+        let stored = self.lifecycle.read_database(name).await?;
         let DatabaseRecord { route, state, move_target, .. } = *stored.record;
         let is_at_rest = route.shard == source && state == DatabaseState::Active && move_target.is_none();
         Ok(is_at_rest && self.begin_move(&stored, Destination::Shard(target)).await?)
@@ -116,7 +124,7 @@ impl Catalog {
     /// Waits until `name` has no unfinished move, and returns its record, which after an abort has the old route.
     pub async fn wait_for_move(&self, name: &str) -> Result<Arc<DatabaseRecord>, RequestError> {
         loop {
-            let record = self.advance_move(name).await?.record;
+            let record = self.lifecycle.advance_move(name, MoveSide::Source).await?.record;
             if record.move_target.is_none() {
                 return Ok(record);
             }
@@ -134,7 +142,7 @@ impl Catalog {
     ) -> Result<(), RequestError> {
         let destination = Destination::Placement(home_region, Some(survive));
         for _ in 0..RECREATION_POLL_COUNT {
-            let stored = self.advance_move(name).await?;
+            let stored = self.lifecycle.advance_move(name, MoveSide::Source).await?;
             let record = &stored.record;
             if record.state != DatabaseState::Deleted || record.is_settled_at(home_region, survive) {
                 return Ok(());
@@ -155,24 +163,28 @@ impl Catalog {
             if let Some(record) = self.cache.get_moving_database(route.database)
                 && record.move_count >= generation
             {
-                return self.reconcile_moves(vec![record.name.clone()]).await;
+                return self.reconcile_moves(vec![record.name.clone()], MoveSide::Source).await;
             }
             self.client.cluster.sleep_for(MOVE_POLL_INTERVAL).await;
         }
     }
 
-    /// Repeats steps 2 and 3 for all unfinished moves, whose gateway or driver may have crashed.
+    /// Repeats steps 2 and 3 for all unfinished moves, whose gateway, driver or source may have failed. Each side has
+    /// its own loop, so that the timeouts of an unavailable source do not delay the routes to active targets.
     pub(crate) async fn run_move_reconciliation(&self) {
-        loop {
-            if self.lifecycle.wait_for_reconciliation().await {
-                self.reconcile_moves(self.cache.list_moving_names()).await;
+        let run_loop = |side| async move {
+            loop {
+                if self.lifecycle.wait_for_reconciliation().await {
+                    self.reconcile_moves(self.cache.list_moving_names(), side).await;
+                }
             }
-        }
+        };
+        future::join(run_loop(MoveSide::Source), run_loop(MoveSide::Target)).await;
     }
 
-    async fn reconcile_moves(&self, names: Vec<String>) {
+    async fn reconcile_moves(&self, names: Vec<String>, side: MoveSide) {
         let reconcile_move = |name: String| async move {
-            if let Err(error) = self.advance_move(&name).await {
+            if let Err(error) = self.lifecycle.advance_move(&name, side).await {
                 tracing::warn!(%error, name, "cannot record the progress of a move");
             }
         };
@@ -186,9 +198,9 @@ impl Catalog {
         check_record: impl Fn(&DatabaseRecord) -> Result<(), RequestError>,
     ) -> Result<(), RequestError> {
         for round_index in 0..MAX_ROUND_COUNT {
-            let mut stored = self.read_database(name).await?;
+            let mut stored = self.lifecycle.read_database(name).await?;
             if stored.record.move_target.is_some_and(|target| !destination.is_satisfied_by(target)) {
-                stored = self.advance_move(name).await?;
+                stored = self.lifecycle.advance_move(name, MoveSide::Source).await?;
             }
             let record = &stored.record;
             if record.state.is_pending() {
@@ -276,15 +288,23 @@ impl Catalog {
         };
         let moving =
             DatabaseRecord { move_count: record.move_count + 1, move_target: Some(target), ..record.clone() };
-        Ok(self.swap_database(stored, moving).await?)
+        Ok(self.lifecycle.swap_database(stored, moving).await?)
     }
+}
 
+impl Lifecycle {
     /// Performs steps 2 and 3 if `name` has an unfinished move, and returns its current record.
-    async fn advance_move(&self, name: &str) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {
+    pub(crate) async fn advance_move(
+        &self,
+        name: &str,
+        side: MoveSide,
+    ) -> Result<Stored<Arc<DatabaseRecord>>, RequestError> {
         let stored = self.read_database(name).await?;
         let record = &*stored.record;
         let Some(target) = record.move_target else { return Ok(stored) };
-        let Some(is_activated) = self.fetch_move_result(record, target).await? else { return Ok(stored) };
+        let Some(is_activated) = self.fetch_move_result(record, target, side).await? else {
+            return Ok(stored);
+        };
         let mut ended = DatabaseRecord { move_target: None, ..record.clone() };
         if is_activated {
             (ended.route.shard, ended.home_region) = (target.shard, target.shard.get_region());
@@ -294,23 +314,25 @@ impl Catalog {
         self.read_database(name).await
     }
 
-    /// Performs step 2. Once the move has ended, it returns whether the target was activated.
+    /// Returns whether the target was activated, once `side` shows that this is decided. Asking the source is step 2.
     async fn fetch_move_result(
         &self,
         record: &DatabaseRecord,
         target: MoveTarget,
+        side: MoveSide,
     ) -> Result<Option<bool>, RequestError> {
-        let (topology, generation) = (self.get_topology(), record.move_count);
-        if !topology.is_shard_lost(record.route.shard) {
+        let (topology, generation) = (self.cache.get_topology(), record.move_count);
+        let is_source_lost = topology.is_shard_lost(record.route.shard);
+        if side == MoveSide::Source && !is_source_lost {
             let status = self.client.call_step(build_export_request(record, target)).await?;
             return Ok(status.has_export_ended(generation).then_some(status.generation == generation));
         }
-        let request =
-            build_step_request(Route { shard: target.shard, ..record.route }, generation, MoveStep::Describe);
-        Ok(Some(
-            !topology.is_shard_lost(target.shard)
-                && self.client.call_step(request).await?.generation == generation,
-        ))
+        // After `Discard`, no delayed chunk of a lost source can activate the target. An active target ignores it.
+        let step = if is_source_lost { MoveStep::Discard } else { MoveStep::Describe };
+        let request = build_step_request(Route { shard: target.shard, ..record.route }, generation, step);
+        let is_activated = !topology.is_shard_lost(target.shard)
+            && self.client.call_step(request).await?.generation == generation;
+        Ok((is_activated || is_source_lost).then_some(is_activated))
     }
 
     pub(crate) async fn read_database(

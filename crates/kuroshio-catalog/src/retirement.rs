@@ -3,21 +3,33 @@
 //! Its nodes are removed and its zone-survivable shards become lost, both for ever. The id of the region stays in
 //! use, and its region-survivable shards stay with the controllers that have adopted them.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use kuroshio_proto::{
-    DatabaseId, InvalidRequest, Operation, RegionId, RequestError, Route, ShardId, ShardOperation,
-};
+use kuroshio_proto::{InvalidRequest, RegionId, RequestError, ShardId};
+use serde::{Deserialize, Serialize};
 
 use crate::membership::build_conflict;
 use crate::plan::list_nearest_regions;
 use crate::record::Record;
-use crate::{Catalog, ShardRecord, ShardState, Topology, get_control_shard};
+use crate::{
+    Catalog, DatabaseState, MoveTarget, ShardRecord, ShardState, Survive, Topology, get_control_shard,
+};
 
 /// The records of one write. They fit in one bundle, and the next write plans the others.
 const MAX_RECORD_COUNT: usize = 512;
-/// The time within which a running region answers.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The probes, of 1 s each, that every node of a destroyed region must miss.
+const PROBE_COUNT: usize = 3;
+
+/// The names of the databases that the retirement of a region affects.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RegionDatabases {
+    /// Those whose only replicas are in the region.
+    pub lost: BTreeSet<String>,
+    /// Those that are moving from or to a shard whose only replicas are in the region.
+    pub moving: BTreeSet<String>,
+    /// The region-survivable ones that have their home there, or are moving there.
+    pub surviving: BTreeSet<String>,
+}
 
 impl Topology {
     /// Returns whether `shard` had all its replicas in a region that is now retired.
@@ -50,13 +62,17 @@ impl Topology {
     }
 }
 
-/// Returns the next records to write. The nodes come last, because the shards' records name them.
-pub(crate) fn plan_retirement(topology: &Topology, name: &str) -> Result<Vec<Record>, RequestError> {
+fn parse_founded_region(topology: &Topology, name: &str) -> Result<RegionId, InvalidRequest> {
     let region =
         topology.find_region(name).filter(|&id| topology.shards.contains_key(&get_control_shard(id)));
-    let region = region.ok_or_else(|| {
+    region.ok_or_else(|| {
         InvalidRequest::new(format!("name is {name:?}, expected the name of a region that has had a node"))
-    })?;
+    })
+}
+
+/// Returns the next records to write. The nodes come last, because the shards' records name them.
+pub(crate) fn plan_retirement(topology: &Topology, name: &str) -> Result<Vec<Record>, RequestError> {
+    let region = parse_founded_region(topology, name)?;
     let mut records = Vec::new();
     for shard in topology.shards.values() {
         if shard.iter_nodes().all(|node| node.get_region() != region) {
@@ -87,20 +103,47 @@ pub(crate) fn plan_retirement(topology: &Topology, name: &str) -> Result<Vec<Rec
 }
 
 impl Catalog {
-    /// Fails if the control shard of the region with `name` answers.
+    /// Fails if any node of the region with `name` answers.
     pub(crate) async fn require_silent_region(&self, name: &str) -> Result<(), RequestError> {
         let topology = self.fetch_topology().await?;
-        let Some(region) = topology.iter_current_regions().find(|&id| topology.regions[&id].name == name)
-        else {
-            return Ok(());
-        };
-        let route = Route { shard: get_control_shard(region), database: DatabaseId::CATALOG };
-        let operation = Operation::Shard(ShardOperation::Describe);
-        match self.client.cluster.call_operation(route, &operation, PROBE_TIMEOUT).await {
-            Ok(_) => {
-                Err(build_conflict(format!("region {name:?} answers, expected all its nodes to be stopped")))
+        let region = parse_founded_region(&topology, name)?;
+        let nodes: BTreeSet<_> = topology.iter_region_nodes(region).map(|node| node.spec.id).collect();
+        for _ in 0..PROBE_COUNT {
+            let running_node = match nodes.get(&self.node) {
+                Some(&node) => Some(node),
+                None => self.peers.probe_peers(nodes.clone()).await.into_keys().next(),
+            };
+            if let Some(node_name) = running_node.map(|node| topology.get_node_name(node)) {
+                return Err(build_conflict(describe_running_region(name, &node_name)));
             }
-            Err(_) => Ok(()),
         }
+        Ok(())
     }
+
+    /// Returns the databases of the region with `name`, with every change that was committed before the call.
+    pub async fn fetch_region_databases(&self, name: &str) -> Result<RegionDatabases, RequestError> {
+        let region = parse_founded_region(&*self.fetch_topology().await?, name)?;
+        let mut databases = RegionDatabases::default();
+        self.visit_databases(|record| {
+            let source = MoveTarget { shard: record.route.shard, survive: record.survive };
+            let has_shard = |survive| {
+                let mut sides = [source].into_iter().chain(record.move_target);
+                sides.any(|side| (side.shard.get_region(), side.survive) == (region, survive))
+            };
+            let names = match record.move_target {
+                _ if record.state.get_confirmed_state() == DatabaseState::Deleted => return,
+                None if has_shard(Survive::Zone) => &mut databases.lost,
+                Some(_) if has_shard(Survive::Zone) => &mut databases.moving,
+                _ if has_shard(Survive::Region) => &mut databases.surviving,
+                _ => return,
+            };
+            names.insert(record.name.clone());
+        });
+        Ok(databases)
+    }
+}
+
+/// Returns the message that refuses the retirement of a region whose node `node_name` runs.
+pub fn describe_running_region(region_name: &str, node_name: &str) -> String {
+    format!("region {region_name:?} answers, expected all its nodes to be stopped; node {node_name:?} runs")
 }

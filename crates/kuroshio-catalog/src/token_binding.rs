@@ -63,7 +63,7 @@ impl Catalog {
         let (Grant::Scoped(token), Some(incarnation)) = (grant, grant.get_incarnation(name)) else {
             return Ok(());
         };
-        let database = self.read_database(name).await?.record;
+        let database = self.lifecycle.read_database(name).await?.record;
         if !database.state.is_visible()
             || database.get_incarnation() != incarnation
             || revision.is_some_and(|revision| revision != database.revision)
@@ -104,7 +104,7 @@ impl Catalog {
                 return Ok(false);
             }
             self.lifecycle.finish_changes(&[name]).await?;
-            let tombstone = self.read_database(name).await?;
+            let tombstone = self.lifecycle.read_database(name).await?;
             if (tombstone.record.state, tombstone.record.get_incarnation())
                 != (DatabaseState::Deleted, incarnation)
             {

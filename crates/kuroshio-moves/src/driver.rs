@@ -2,7 +2,7 @@
 //!
 //! The driver keeps no durable state: each attempt reads the status of both shards and continues from there, and
 //! a new leader starts a new driver. Every step is idempotent, so drivers that overlap are safe. It needs the
-//! catalog only after the move has ended, to publish the result.
+//! catalog only to publish the result, and to learn that the other shard was lost with a retired region.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -115,12 +115,18 @@ impl MoveDriver {
                     Err(Unknown::new(UnknownReason::Unavailable, "a deposed leader answered").into())
                 }
                 Ok(status) => match status.residence {
-                    Residence::Exporting { .. } if slot.is_none() => {
+                    // A lost target may have acknowledged commits, so a sealed source must never serve again.
+                    Residence::Sealed { target } if self.is_shard_lost(target) => {
+                        self.perform_step(route, generation, MoveStep::Release).await.map(drop)
+                    }
+                    Residence::Exporting { target } if slot.is_none() && !self.is_shard_lost(target) => {
                         slot = Some(self.acquire_slot().await);
                         progress_us = self.read_time_us();
                         Ok(())
                     }
-                    Residence::Exporting { .. } if self.should_abort(&status, progress_us) => {
+                    Residence::Exporting { target }
+                        if self.is_shard_lost(target) || self.should_abort(&status, progress_us) =>
+                    {
                         tracing::warn!(
                             ?route,
                             generation,
@@ -187,6 +193,10 @@ impl MoveDriver {
         Duration::from_micros(delay_us.max(self.bulk_rate.reserve_bytes(now_us, size_bytes as u64)))
     }
 
+    fn is_shard_lost(&self, shard: ShardId) -> bool {
+        self.catalog.as_ref().is_some_and(|catalog| catalog.get_topology().is_shard_lost(shard))
+    }
+
     fn should_abort(&self, status: &MoveStatus, progress_us: u64) -> bool {
         status.log_bytes > self.config.max_log_bytes
             || Duration::from_micros(self.read_time_us() - progress_us) > self.config.stall_timeout
@@ -234,7 +244,7 @@ impl MoveDriver {
         Ok(())
     }
 
-    /// Only the source decides that a move is aborted, so the target keeps its copy until the source says so.
+    /// Only the source decides that a move is aborted, so the target keeps its copy until the source says so or is lost.
     async fn discard_aborted_import(
         &self,
         assignment: MoveAssignment,
@@ -242,9 +252,13 @@ impl MoveDriver {
     ) -> Result<(), RequestError> {
         let MoveAssignment { route, generation, .. } = assignment;
         self.client.get_cluster().sleep_for(IMPORT_CHECK_INTERVAL).await;
-        let status =
-            self.perform_step(Route { shard: source, ..route }, generation, MoveStep::Describe).await?;
-        if status.has_export_ended(generation) {
+        let source_route = Route { shard: source, ..route };
+        if self.is_shard_lost(source)
+            || self
+                .perform_step(source_route, generation, MoveStep::Describe)
+                .await?
+                .has_export_ended(generation)
+        {
             self.perform_step(route, generation, MoveStep::Discard).await?;
         }
         Ok(())

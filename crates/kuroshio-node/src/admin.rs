@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
+use kuroshio_catalog::RegionDatabases;
 use kuroshio_core::ShardInput;
 use kuroshio_gateway::HttpError;
 use kuroshio_json::convert_to_exact_json;
@@ -33,6 +34,7 @@ pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
         .route("/v1/node/force-recovery", post(force_recovery))
         .route("/v1/node/faults", put(inject_faults))
         .route("/v1/cluster", get(get_topology).post(change_membership))
+        .route("/v1/cluster/regions/{name}/databases", get(get_region_databases))
         .route("/v1/cluster/status", get(get_cluster_status))
         .with_state(node)
 }
@@ -68,6 +70,13 @@ async fn inject_faults(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
 
 async fn get_topology(node: State<Arc<Node>>) -> TopologyResult {
     Ok(Json(convert_to_exact_json(&node.get_catalog().fetch_topology().await?)))
+}
+
+async fn get_region_databases(
+    node: State<Arc<Node>>,
+    Path(name): Path<String>,
+) -> Result<Json<RegionDatabases>, HttpError> {
+    Ok(Json(node.get_catalog().fetch_region_databases(&name).await?))
 }
 
 async fn change_membership(node: State<Arc<Node>>, body: Bytes) -> TopologyResult {

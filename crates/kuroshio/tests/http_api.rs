@@ -173,6 +173,7 @@ async fn check_cluster(client: &ValidatingClient) {
     for (method, path, body) in [
         ("GET", "/v1/cluster", Json::Null),
         ("POST", "/v1/cluster", json!({"resume_node": "us-east-1"})),
+        ("GET", "/v1/cluster/regions/us-east/databases", Json::Null),
         ("GET", "/v1/cluster/status", Json::Null),
         ("GET", "/v1/node/status", Json::Null),
         ("POST", "/v1/node/force-recovery", json!({"absent_nodes": []})),

@@ -472,6 +472,14 @@ async fn region_survivable_databases_outlive_their_home_region() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn region_that_is_only_cut_off_is_not_retired() {
+    let mut cluster = start_cluster(2, 3).await;
+    cluster.isolate_region(Some("us-west")).await;
+    let error = cluster.run_command("retire-region us-west --new-home=us-east").await.unwrap_err();
+    assert!(error.contains("node \"us-west-1\" runs"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn destroyed_region_is_replaced_unaided_and_then_retired() {
     let mut cluster = start_cluster(3, 3).await;
     let regions = cluster.file.regions.clone();

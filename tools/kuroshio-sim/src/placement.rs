@@ -180,7 +180,11 @@ impl Simulation {
 
     /// Retires the destroyed `region` as soon as that is permitted.
     pub fn retire_region(&mut self, region: RegionId) {
-        let change = MembershipChange::RetireRegion(self.fetch_topology().get_region_name(region));
+        let topology = self.fetch_topology();
+        for shard in topology.iter_region_shards(region).filter(|shard| shard.survive == Survive::Zone) {
+            self.environment.auditor.moves.record_lost_shard(shard.id);
+        }
+        let change = MembershipChange::RetireRegion(topology.get_region_name(region));
         self.poll_until(|simulation| {
             simulation.change_membership(change.clone()).map(drop).map_err(|error| error.to_string())
         });

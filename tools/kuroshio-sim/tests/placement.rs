@@ -316,11 +316,10 @@ fn moves_from_a_retired_region_end_and_its_lost_databases_can_only_be_deleted() 
     });
     simulation.destroy_region(lost_region);
     simulation.wait_until_evacuated(lost_region);
-    assert_eq!(catalog.get_cached_database("activated").unwrap().home_region, lost_region);
-    simulation.retire_region(lost_region);
     simulation.wait_until("the move is published", |_| {
         catalog.get_cached_database("activated").unwrap().home_region == HOME
     });
+    simulation.retire_region(lost_region);
 
     simulation.block_on(async move {
         assert_eq!(catalog.describe_database("activated").await.unwrap().sequence, Some(1));

@@ -122,7 +122,7 @@ impl PeerClient {
 
     /// Returns the statuses of those `peers` that answer. Once another has answered, it does not wait for those that
     /// were unreachable before.
-    pub(super) async fn probe_peers(&self, peers: BTreeSet<NodeId>) -> BTreeMap<NodeId, PeerStatus> {
+    pub(crate) async fn probe_peers(&self, peers: BTreeSet<NodeId>) -> BTreeMap<NodeId, PeerStatus> {
         let mut awaited_peers = &peers - &self.state.lock().unreachable_peers;
         let mut probes: stream::FuturesUnordered<_> =
             peers.into_iter().map(|peer| async move { (peer, self.probe_peer(peer).await) }).collect();

@@ -1,13 +1,18 @@
 //! `kuroshio cluster retire-region`: removes a destroyed region's nodes, and gives its databases a new home.
 
-use anyhow::{Context, Result, ensure};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use kuroshio_catalog::MembershipChange;
-use kuroshio_client::{Client, DatabaseRecord, Survive};
+use kuroshio_catalog::{MembershipChange, RegionDatabases, describe_running_region};
+use kuroshio_client::{Client, ClusterFile};
 
 use super::session::Session;
+use crate::admin_client::AdminClient;
 
-const LIST_PAGE_COUNT: u32 = 10_000;
+const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The time in which the remaining shard of a move ends it, unless that shard is unavailable too.
+const INTERRUPTED_MOVE_TIMEOUT: Duration = Duration::from_secs(120);
 const CONCURRENT_MOVE_COUNT: usize = 32;
 
 #[derive(clap::Args)]
@@ -22,29 +27,50 @@ pub struct RetirementArguments {
     accept_data_loss: bool,
 }
 
-async fn list_region_databases(client: &Client, region: &str) -> Result<Vec<DatabaseRecord>> {
-    let (mut records, mut after) = (Vec::new(), None);
-    loop {
-        let (page, next_after) = client.list_databases(after.as_deref(), LIST_PAGE_COUNT).await?;
-        records.extend(page.into_iter().filter(|record| record.home_region == region));
-        after = next_after;
-        if after.is_none() {
-            return Ok(records);
-        }
+/// Asks the nodes of `region` directly, because the other regions cannot tell a partition from a destruction.
+async fn require_stopped_nodes(cluster: &ClusterFile, region: &str) -> Result<()> {
+    let mut cluster = cluster.clone();
+    cluster.nodes.retain(|node| node.region == region);
+    let answers = AdminClient::new(&cluster)?.fetch_cluster_status().await.nodes;
+    match answers.iter().find(|answer| answer.status.is_some()) {
+        Some(answer) => bail!(describe_running_region(region, &answer.name)),
+        None => Ok(()),
     }
 }
 
-async fn move_database(client: &Client, name: &str, home_region: &str) -> Result<()> {
-    // The retired region's controller may have begun another move.
-    client.wait_for_move(name).await?;
-    client.move_database(name, home_region, None).await?;
+/// Returns the databases of the retired `region` once it is known for each whether it is lost.
+async fn wait_for_interrupted_moves(session: &Session, region: &str) -> Result<RegionDatabases> {
+    let deadline = Instant::now() + INTERRUPTED_MOVE_TIMEOUT;
+    loop {
+        let databases = session.fetch_region_databases(region).await?;
+        let Some(example) = databases.moving.first() else { return Ok(databases) };
+        ensure!(
+            Instant::now() < deadline,
+            "the moves of {} databases, such as {example:?}, have not ended within {INTERRUPTED_MOVE_TIMEOUT:?}; repeat \
+             the command once their other shards are available",
+            databases.moving.len()
+        );
+        tokio::time::sleep(MOVE_POLL_INTERVAL).await;
+    }
+}
+
+/// Returns false if another move has taken the database out of `region`.
+async fn move_database(client: &Client, name: &str, region: &str, new_home: &str) -> Result<bool> {
+    // A user or the retired region's controller may have begun another move.
+    if client.wait_for_move(name).await?.record.home_region != region {
+        return Ok(false);
+    }
+    client.move_database(name, new_home, None).await?;
     let record = client.wait_for_move(name).await?.record;
-    ensure!(record.home_region == home_region, "the move was aborted; repeat the command");
-    Ok(())
+    ensure!(record.home_region == new_home, "the move was aborted; repeat the command");
+    Ok(true)
 }
 
 pub async fn retire_region(session: &mut Session, arguments: &RetirementArguments) -> Result<()> {
     let RetirementArguments { name, new_home, accept_data_loss } = arguments;
+    let regions = &session.cluster.regions;
+    ensure!(regions.contains(name), "the region is {name:?}, expected one of {regions:?}");
+    require_stopped_nodes(&session.cluster, name).await?;
     // A request to a destroyed node would end only with a timeout.
     session.cluster.nodes.retain(|node| node.region != *name);
     ensure!(
@@ -52,30 +78,34 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
         "--new-home is {new_home:?}, expected a region with nodes other than {name:?}"
     );
     let client = Client::connect(session.cluster.build_client_config(new_home)).await?;
-    let (surviving, lost): (Vec<_>, Vec<_>) = list_region_databases(&client, name)
-        .await?
-        .into_iter()
-        .partition(|record| record.survive == Survive::Region);
-    if let Some(DatabaseRecord { name: example, .. }) = lost.first() {
-        ensure!(
-            *accept_data_loss,
+    let RegionDatabases { lost, moving, .. } = session.fetch_region_databases(name).await?;
+    if let Some(example) = lost.first().filter(|_| !accept_data_loss) {
+        bail!(
             "region {name:?} holds the only replicas of {} databases, such as {example:?}; expected \
              --accept-data-loss",
             lost.len()
         );
     }
+    if let Some(example) = moving.first().filter(|_| !accept_data_loss) {
+        bail!(
+            "{} databases, such as {example:?}, are moving from or to region {name:?} and may be lost with it; \
+             expected --accept-data-loss",
+            moving.len()
+        );
+    }
     session.change_membership(&MembershipChange::RetireRegion(name.clone())).await?;
     println!("Retired region {name}. Never start its nodes again.");
 
-    let moves =
-        stream::iter(&surviving).map(Ok).try_for_each_concurrent(CONCURRENT_MOVE_COUNT, async |record| {
-            let result = move_database(&client, &record.name, new_home).await;
-            result.with_context(|| format!("cannot move database {:?} to {new_home:?}", record.name))
-        });
-    moves.await?;
-    println!("Moved {} databases to {new_home}.", surviving.len());
-    for record in &lost {
-        println!("Lost: {}", record.name);
+    let RegionDatabases { lost, surviving, .. } = wait_for_interrupted_moves(session, name).await?;
+    for database in &lost {
+        println!("Lost: {database}");
     }
+    let moves = stream::iter(&surviving).map(async |database| {
+        let result = move_database(&client, database, name, new_home).await;
+        result.with_context(|| format!("cannot move database {database:?} to {new_home:?}"))
+    });
+    let moves = moves.buffer_unordered(CONCURRENT_MOVE_COUNT);
+    let moved_count = moves.try_fold(0, async |count, is_moved| Ok(count + usize::from(is_moved))).await?;
+    println!("Moved {moved_count} databases to {new_home}.");
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use kuroshio_catalog::{MembershipChange, Topology};
+use kuroshio_catalog::{MembershipChange, RegionDatabases, Topology};
 use kuroshio_client::ClusterFile;
 use kuroshio_node::files::write_json_file;
 use serde::Deserialize;
@@ -47,6 +47,11 @@ impl Session {
 
     pub async fn fetch_topology(&self) -> Result<Topology> {
         self.call_any_node(CLUSTER_PATH, None, |url| self.http.get(url)).await
+    }
+
+    pub async fn fetch_region_databases(&self, region: &str) -> Result<RegionDatabases> {
+        let path = format!("{CLUSTER_PATH}/regions/{region}/databases");
+        self.call_any_node(&path, None, |url| self.http.get(url)).await
     }
 
     /// Makes `change`, and records the resulting regions and nodes in the directory.

@@ -115,6 +115,20 @@ impl MoveAudit {
         Some(step)
     }
 
+    /// Ends the moves of a destroyed `shard`, so that their other side may free its copy.
+    pub fn record_lost_shard(&mut self, shard: ShardId) {
+        for ((database, _), (generation, residence)) in
+            self.residences.extract_if(.., |key, _| key.1 == shard)
+        {
+            let Some(phase) = self.phases.get_mut(&(database, generation)) else { continue };
+            match (residence, *phase) {
+                (Residence::Importing { .. }, MovePhase::Sealed { .. }) => *phase = MovePhase::Activated,
+                (_, MovePhase::Activated) | (Residence::Importing { .. }, _) => {}
+                _ => *phase = MovePhase::Aborted,
+            }
+        }
+    }
+
     pub fn list_activations(&self, database: DatabaseId) -> &[ShardId] {
         self.activations.get(&database).map_or(&[], Vec::as_slice)
     }

@@ -5,6 +5,7 @@ mod catalog_tree;
 mod clocks;
 mod disks;
 mod feed;
+mod lost_regions;
 mod membership;
 mod moves;
 mod overload;
