@@ -14,7 +14,7 @@ use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::plan::REPLICA_COUNT;
 use crate::record::{Record, Table};
 use crate::retirement::plan_retirement;
-use crate::spec::{validate_nodes, validate_regions};
+use crate::spec::{validate_new_rtts, validate_nodes, validate_regions};
 use crate::topology::{group_by_zone, validate_zone_name};
 use crate::{
     Catalog, MIN_DOMAIN_COUNT, NodeRecord, NodeSpec, RegionSpec, ShardPurpose, ShardRecord, SpecError,
@@ -102,7 +102,7 @@ fn plan_region(topology: &Topology, region: &RegionSpec) -> Result<Vec<Record>, 
         existing.rtt_ms.push(rtt_ms);
     }
     regions.push(RegionSpec { name: name.clone(), rtt_ms: [rtt_ms, &[0.0][..]].concat() });
-    validate_regions(&regions).map_err(convert_spec_error)?;
+    validate_regions(&regions).and_then(|()| validate_new_rtts(region)).map_err(convert_spec_error)?;
     Ok((0..).map(RegionId).zip(regions).map(|(id, region)| Record::Region(id, region)).collect())
 }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{NodeId, RegionId, ShardId};
 
-use crate::spec::{require, validate_founding_nodes, validate_regions};
+use crate::spec::{require, validate_founding_nodes, validate_new_rtts, validate_regions};
 use crate::topology::{group_by_zone, validate_zone_name};
 use crate::{
     ClusterSpec, MIN_DOMAIN_COUNT, NodeSpec, RegionSpec, ShardSpec, SpecError, Survive, TokenHash,
@@ -35,6 +35,7 @@ impl ClusterSpec {
         admin_token: &str,
     ) -> Result<Self, SpecError> {
         validate_regions(&regions)?;
+        regions.iter().try_for_each(validate_new_rtts)?;
         validate_founding_nodes(&regions, &nodes)?;
         for (index, node) in nodes.iter().enumerate() {
             validate_zone_name(node, &nodes[..index])?;

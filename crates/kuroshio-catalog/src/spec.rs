@@ -11,6 +11,8 @@ use crate::{TokenHash, Topology};
 
 /// The number of regions. It keeps the placement counters of a bulk creation within one bundle.
 pub const MAX_REGION_COUNT: usize = 256;
+/// Election timeouts grow with the round-trip time.
+pub(crate) const MAX_RTT_MS: f64 = 5000.0;
 /// The length of a name or address. It keeps every topology record small.
 const MAX_TEXT_BYTES: usize = 512;
 
@@ -177,6 +179,17 @@ pub(crate) fn validate_regions(regions: &[RegionSpec]) -> Result<(), SpecError> 
                 "rtt_ms of region {name:?} contains {value}, expected a finite number of at least 0"
             );
         }
+    }
+    Ok(())
+}
+
+/// Accepts the round-trip times of a new region. An existing one may have higher ones, which readers clamp.
+pub(crate) fn validate_new_rtts(RegionSpec { name, rtt_ms }: &RegionSpec) -> Result<(), SpecError> {
+    for value in rtt_ms {
+        require!(
+            *value <= MAX_RTT_MS,
+            "rtt_ms of region {name:?} contains {value}, expected 0..={MAX_RTT_MS}"
+        );
     }
     Ok(())
 }

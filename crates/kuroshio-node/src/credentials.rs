@@ -15,6 +15,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::config::{ClientTlsConfig, NodeConfig};
@@ -25,16 +26,28 @@ const DAY_S: i64 = 24 * 3600;
 /// The remaining validity of a certificate below which the status has a warning.
 const EXPIRY_WARNING_S: i64 = 30 * DAY_S;
 
-/// Identifies a node's peer certificates and admin tokens, so that a rotation can tell whether the node has loaded them.
-pub fn compute_credentials_digest(authority_pem: &str, certificate_pem: &str, spec: &ClusterSpec) -> String {
-    let token_hashes = kuroshio_proto::codec::encode(&(spec.admin_token_hash, spec.standby_admin_token_hash));
-    hex::encode(
-        Sha256::new()
-            .chain_update(authority_pem)
-            .chain_update(certificate_pem)
-            .chain_update(token_hashes)
-            .finalize(),
-    )
+/// Identifies a node's credentials, so that a rotation can tell whether the node has loaded them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CredentialsDigest {
+    /// The result of [`Self::hash_secrets`], which is the same on all nodes between the steps of a rotation.
+    pub secrets: String,
+    /// The hash of its certificate for other nodes.
+    pub peer_certificate: String,
+    /// The hash of its certificate for clients, unless they use plain text.
+    pub client_certificate: Option<String>,
+}
+
+impl CredentialsDigest {
+    /// Hashes the authorities and the admin tokens that a node accepts.
+    pub fn hash_secrets(authority_pem: &str, spec: &ClusterSpec) -> String {
+        let token_hashes = (spec.admin_token_hash, spec.standby_admin_token_hash);
+        hex::encode(Sha256::digest(kuroshio_proto::codec::encode(&(authority_pem, token_hashes))))
+    }
+
+    /// Hashes the text of a certificate file.
+    pub fn hash_certificate(pem: &str) -> String {
+        hex::encode(Sha256::digest(pem))
+    }
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; the other algorithms are current")]
@@ -54,20 +67,22 @@ fn parse_chain(path: &Path, pem: &str) -> Result<(Vec<CertificateDer<'static>>, 
     parse_pem().with_context(|| format!("{} is invalid", path.display()))
 }
 
-fn load_client_key(config: &ClientTlsConfig) -> Result<(Arc<CertifiedKey>, i64)> {
+/// Returns the key with the hash of its certificate, and the Unix time of its expiry.
+fn load_client_key(config: &ClientTlsConfig) -> Result<((Arc<CertifiedKey>, String), i64)> {
     let ClientTlsConfig { certificate_file, key_file } = config;
-    let (chain, expiry_s) = parse_chain(certificate_file, &read_text_file(certificate_file)?)?;
+    let pem = read_text_file(certificate_file)?;
+    let (chain, expiry_s) = parse_chain(certificate_file, &pem)?;
     let key = PrivateKeyDer::from_pem_file(key_file)
         .with_context(|| format!("cannot read {}", key_file.display()))?;
     let key = CertifiedKey::from_der(chain, key, &create_provider())
         .context("certificate_file and key_file do not form a valid pair")?;
-    Ok((Arc::new(key), expiry_s))
+    Ok(((Arc::new(key), CredentialsDigest::hash_certificate(&pem)), expiry_s))
 }
 
 #[derive(Debug)]
 struct Certificates {
     peer: NodeCredentials,
-    digest: String,
+    digest: CredentialsDigest,
     client_key: Option<Arc<CertifiedKey>>,
     /// The Unix time at which the certificate of each section of the configuration expires.
     expiries_s: Vec<(&'static str, i64)>,
@@ -89,10 +104,15 @@ impl Certificates {
         };
         let (peer_expiry_s, peer) = load_peer_credentials().context("[peer_tls] is invalid")?;
         let client = config.client_tls.as_ref().map(load_client_key).transpose();
-        let (client_key, client_expiry_s) = client.context("[client_tls] is invalid")?.unzip();
+        let (client, client_expiry_s) = client.context("[client_tls] is invalid")?.unzip();
+        let (client_key, client_certificate) = client.unzip();
         let mut expiries_s = vec![("peer_tls", peer_expiry_s)];
         expiries_s.extend(client_expiry_s.map(|expiry_s| ("client_tls", expiry_s)));
-        let digest = compute_credentials_digest(&peer.authority_pem, &peer.certificate_pem, spec);
+        let digest = CredentialsDigest {
+            secrets: CredentialsDigest::hash_secrets(&peer.authority_pem, spec),
+            peer_certificate: CredentialsDigest::hash_certificate(&peer.certificate_pem),
+            client_certificate,
+        };
         Ok(Self { peer, digest, client_key, expiries_s })
     }
 }
@@ -124,7 +144,7 @@ impl Credentials {
         Ok(has_client_key.then(|| Arc::new(config.with_cert_resolver(self.clone()))))
     }
 
-    pub fn get_digest(&self) -> String {
+    pub fn get_digest(&self) -> CredentialsDigest {
         self.certificates.read().digest.clone()
     }
 

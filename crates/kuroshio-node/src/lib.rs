@@ -40,7 +40,7 @@ mod tick;
 mod watchdog;
 
 pub use config::*;
-pub use credentials::compute_credentials_digest;
+pub use credentials::CredentialsDigest;
 pub use data_directory::{DataDirectory, DiskOwner};
 pub use faults::{Faults, Stage};
 pub use server::run_node;

@@ -30,8 +30,8 @@ pub struct NodeStatus {
     pub memory_bytes: u64,
     /// The file system of the data directory.
     pub disk: DiskReport,
-    /// The result of [`crate::compute_credentials_digest`] for the files that the node loaded last.
-    pub credentials_digest: String,
+    /// Identifies the files that the node loaded last.
+    pub credentials_digest: crate::CredentialsDigest,
     /// The replicas that the node hosts.
     pub replicas: Vec<ReplicaReport>,
     /// The links to its ingresses in other regions.

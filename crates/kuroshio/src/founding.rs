@@ -3,20 +3,26 @@
 //! ```text
 //! founding.json      the cluster id, the admin token, the certificate authorities and the specification
 //! cluster.json       the URLs, the admin token and the authority, for clients
+//! cluster.lock       locked by each command from its first read to its last write
 //! client-authority.crt  client-authority-boringssl.crt
 //! nodes/NAME/        everything that one node needs
 //!   node.toml  spec.json  authority.crt  node.crt  node.key  gateway.crt  gateway.key  data/
 //! ```
 
+use std::collections::BTreeSet;
+use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_catalog::{ClusterSpec, NodeSpec, RegionSpec, TokenHash, Topology};
 use kuroshio_client::{ClusterFile, ClusterNode, is_remote_plaintext_url};
-use kuroshio_node::files::{read_text_file, read_versioned_file, write_private_file, write_versioned_file};
-use kuroshio_node::{DataDirectory, DiskOwner, NodeConfig, compute_credentials_digest};
+use kuroshio_node::files::{
+    create_directory, read_text_file, read_versioned_file, write_private_file, write_versioned_file,
+};
+use kuroshio_node::{CredentialsDigest, DataDirectory, DiskOwner, NodeConfig};
 use kuroshio_transport::ClusterAuthority;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
@@ -27,6 +33,7 @@ pub const CLUSTER_FILE: &str = "cluster.json";
 pub const CONFIG_FILE: &str = "node.toml";
 pub const DATA_DIRECTORY: &str = "data";
 const FOUNDING_FILE: &str = "founding.json";
+const LOCK_FILE: &str = "cluster.lock";
 const CLIENT_AUTHORITY_FILE: &str = "client-authority.crt";
 pub const BORINGSSL_AUTHORITY_FILE: &str = "client-authority-boringssl.crt";
 const AUTHORITY_FILE: &str = "authority.crt";
@@ -38,7 +45,7 @@ const GATEWAY_KEY_FILE: &str = "gateway.key";
 const GATEWAY_CERTIFICATE_LIFETIME: Duration = Duration::from_secs(825 * 24 * 3600);
 
 /// The secrets and the specification of a cluster. Nodes never get this file.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Founding {
     cluster_id: String,
     pub admin_token: RotatingSecret,
@@ -46,10 +53,16 @@ pub struct Founding {
     pub peer_authority: RotatingSecret,
     pub client_certificates: ClientCertificates,
     pub spec: ClusterSpec,
+    /// Whether a rotation has yet to write the files of some nodes.
+    #[serde(default)]
+    pub has_unwritten_files: bool,
+    /// The results of [`Self::hash_secrets`] before each step of a rotation.
+    #[serde(default)]
+    pub earlier_secret_hashes: BTreeSet<String>,
 }
 
 /// The source of the certificates that clients see.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ClientCertificates {
     /// The cluster has an authority for them. Each names its node's host and all of `shared_hosts`.
@@ -151,11 +164,18 @@ fn build_trust_bundle(authority: &RotatingSecret) -> Result<String> {
         .collect()
 }
 
-/// Returns the digest that a node reports once it has loaded the peer certificates in its directory.
-pub fn read_credentials_digest(directory: &Path, node_name: &str) -> Result<String> {
-    let read_file = |name| read_text_file(&get_node_directory(directory, node_name).join(name));
-    let spec = read_versioned_file(&get_node_directory(directory, node_name).join("spec.json"))?;
-    Ok(compute_credentials_digest(&read_file(AUTHORITY_FILE)?, &read_file(NODE_CERTIFICATE_FILE)?, &spec))
+/// Waits until no other command changes `directory`, and excludes them until the returned file is closed.
+pub fn lock_directory(directory: &Path) -> Result<File> {
+    let acquire_lock = || {
+        create_directory(directory)?;
+        let file = File::options().append(true).create(true).mode(0o600).open(directory.join(LOCK_FILE))?;
+        if file.try_lock().is_err() {
+            eprintln!("Waiting for another command in {}.", directory.display());
+            file.lock()?;
+        }
+        anyhow::Ok(file)
+    };
+    acquire_lock().with_context(|| format!("cannot lock {}", directory.display()))
 }
 
 pub fn get_node_directory(directory: &Path, node_name: &str) -> PathBuf {
@@ -197,6 +217,8 @@ impl Founding {
             admin_token: RotatingSecret::new(admin_token),
             peer_authority: RotatingSecret::new(generate_authority()?),
             client_certificates: ClientCertificates::External { authority_pem: None },
+            has_unwritten_files: false,
+            earlier_secret_hashes: BTreeSet::new(),
         })
     }
 
@@ -251,12 +273,43 @@ impl Founding {
             write_file(GATEWAY_CERTIFICATE_FILE, &issued.certificate_pem)?;
             write_file(GATEWAY_KEY_FILE, &issued.key_pem)?;
         }
-        let spec = ClusterSpec {
+        write_versioned_file(&node_directory.join("spec.json"), &self.build_node_spec())
+    }
+
+    fn build_node_spec(&self) -> ClusterSpec {
+        ClusterSpec {
             admin_token_hash: TokenHash::from_token(&self.admin_token.active),
             standby_admin_token_hash: self.admin_token.get_standby_secret().map(TokenHash::from_token),
             ..self.spec.clone()
+        }
+    }
+
+    /// Returns the hash that a node reports if it accepts exactly the valid authorities and admin tokens.
+    pub fn hash_secrets(&self) -> Result<String> {
+        Ok(CredentialsDigest::hash_secrets(
+            &build_trust_bundle(&self.peer_authority)?,
+            &self.build_node_spec(),
+        ))
+    }
+
+    /// Returns whether a node with `digest` has loaded the current secrets, and the certificates in its directory.
+    pub fn is_digest_current(
+        &self,
+        directory: &Path,
+        node_name: &str,
+        digest: &CredentialsDigest,
+    ) -> Result<bool> {
+        let is_loaded = |name, hash: &String| {
+            let pem = read_text_file(&get_node_directory(directory, node_name).join(name));
+            pem.is_ok_and(|pem| CredentialsDigest::hash_certificate(&pem) == *hash)
         };
-        write_versioned_file(&node_directory.join("spec.json"), &spec)
+        let is_external = matches!(self.client_certificates, ClientCertificates::External { .. });
+        Ok(digest.secrets == self.hash_secrets()?
+            && is_loaded(NODE_CERTIFICATE_FILE, &digest.peer_certificate)
+            && digest
+                .client_certificate
+                .iter()
+                .all(|hash| is_external || is_loaded(GATEWAY_CERTIFICATE_FILE, hash)))
     }
 
     /// Fails if clients would refuse the generated certificate of a new node on `host`.

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kuroshio_catalog::{NodeSpec, describe_region_limit};
 use kuroshio_node::files::{read_text_file, read_toml_file, write_json_file, write_private_file};
 use kuroshio_proto::{DiskId, NodeId, RegionId};
@@ -11,7 +11,8 @@ use serde::Deserialize;
 
 use crate::founding::{
     BORINGSSL_AUTHORITY_FILE, CLUSTER_FILE, CONFIG_FILE, ClientCertificates, Founding, NodeSettings,
-    build_client_tls_section, format_address, generate_client_authority, get_node_directory, validate_host,
+    build_client_tls_section, format_address, generate_client_authority, get_node_directory, lock_directory,
+    validate_host,
 };
 use crate::region_matrix::RegionMatrix;
 use crate::rotating_secret::RotatingSecret;
@@ -126,13 +127,18 @@ fn build_node_specs(plan: &Plan) -> Result<Vec<NodeSpec>> {
     plan.nodes.iter().map(build_spec).collect()
 }
 
+/// Returns whether `existing` has the plan of `planned`, and `directory` lacks the file that `init` writes last.
+fn is_interrupted_founding(directory: &Path, existing: &Founding, planned: &Founding) -> bool {
+    let describe_plan = |Founding { spec, .. }: &Founding| {
+        let nodes: Vec<_> =
+            spec.nodes.iter().map(|node| NodeSpec { disk: DiskId(0), ..node.clone() }).collect();
+        (spec.regions.clone(), nodes, spec.shards_per_node)
+    };
+    !directory.join(CLUSTER_FILE).exists() && describe_plan(existing) == describe_plan(planned)
+}
+
 pub fn run_init(arguments: &InitArguments) -> Result<()> {
     let directory = &arguments.output_directory;
-    ensure!(
-        Founding::load_founding(directory)?.is_none(),
-        "{} already holds a cluster, expected an unused directory",
-        directory.display()
-    );
     let mut plan: Plan = read_toml_file(&arguments.plan)?;
     let client_certificates = choose_client_certificates(&mut plan, &arguments.plan)?;
     let matrix = RegionMatrix { regions: plan.regions.clone(), rtt_ms: plan.rtt_ms.clone() };
@@ -143,21 +149,28 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
         plan.shards_per_node.unwrap_or(min_core_count.div_ceil(2)),
     )?;
     founding.client_certificates = client_certificates;
-    let render_config = |(node, spec): (&PlannedNode, &NodeSpec)| {
+    let render_config = |founding: &Founding, node: &PlannedNode| {
         let ports = [node.client_port, node.peer_port];
         let settings = NodeSettings::new(&node.host, ports, node.memory_mib, node.core_count);
-        founding.render_config(&spec.name, &settings, &plan.config)
+        founding.render_config(&node.name, &settings, &plan.config)
     };
-    let configs: Vec<String> =
-        plan.nodes.iter().zip(&founding.spec.nodes).map(render_config).collect::<Result<_>>()?;
+    plan.nodes.iter().try_for_each(|node| render_config(&founding, node).map(drop))?;
     let allow_fewer_zones = plan.config.get("allow_fewer_zones") == Some(&true.into());
     let notices = founding.spec.validate_failure_domains(allow_fewer_zones)?;
     for notice in notices.into_iter().chain(describe_region_limit(&plan.regions)) {
         println!("Notice: {notice}");
     }
-    founding.write_founding(directory)?;
-    for (node, config) in plan.nodes.iter().zip(configs) {
-        write_private_file(&get_node_directory(directory, &node.name).join(CONFIG_FILE), config.as_bytes())?;
+    let _lock = lock_directory(directory)?;
+    match Founding::load_founding(directory)? {
+        None => founding.write_founding(directory)?,
+        Some(existing) if is_interrupted_founding(directory, &existing, &founding) => founding = existing,
+        Some(_) => bail!("{} already holds a cluster, expected an unused directory", directory.display()),
+    }
+    for node in &plan.nodes {
+        let config_path = get_node_directory(directory, &node.name).join(CONFIG_FILE);
+        if !config_path.is_file() {
+            write_private_file(&config_path, render_config(&founding, node)?.as_bytes())?;
+        }
     }
     write_json_file(&directory.join(CLUSTER_FILE), &founding.build_cluster_file()?)?;
     println!(

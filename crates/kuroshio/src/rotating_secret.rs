@@ -16,14 +16,14 @@ pub enum RotationStep {
     Finish,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Standby {
     Next(String),
     Previous(String),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct RotatingSecret {
     pub active: String,
     standby: Option<Standby>,

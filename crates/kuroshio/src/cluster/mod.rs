@@ -15,6 +15,7 @@ use kuroshio_catalog::{MembershipChange, RegionSpec, ShardPurpose, Topology};
 use kuroshio_proto::NodeId;
 
 use crate::admin_client::block_on;
+use crate::founding::{get_node_directory, validate_node_name};
 use session::Session;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -118,6 +119,10 @@ async fn wait_until_drained(session: &Session, node: NodeId) -> Result<()> {
 
 async fn run_command(arguments: ClusterArguments) -> Result<()> {
     let mut session = Session::open(&arguments.directory)?;
+    if !matches!(arguments.command, ClusterCommand::Show) {
+        session = session.acquire_lock()?;
+        session.require_current_secrets().await?;
+    }
     match arguments.command {
         ClusterCommand::Show => print_topology(&session.fetch_topology().await?),
         ClusterCommand::AddRegion { name, rtt_ms } => {
@@ -136,6 +141,7 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
         ClusterCommand::Rotate(arguments) => rotation::rotate_secrets(&mut session, &arguments).await?,
         ClusterCommand::Drain { name, no_wait } => {
             let topology = session.change_membership(&MembershipChange::DrainNode(name.clone())).await?;
+            session.release_lock();
             if !no_wait {
                 let node = topology.find_node(&name).with_context(|| format!("node {name:?} was removed"))?;
                 wait_until_drained(&session, node.spec.id).await?;
@@ -145,7 +151,10 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             drop(session.change_membership(&MembershipChange::ResumeNode(name)).await?)
         }
         ClusterCommand::Remove { name } => {
+            validate_node_name(&name)?;
+            // Only its directory remains of a node whose removal was interrupted.
             let is_known = session.cluster.nodes.iter().any(|node| node.name == name)
+                || get_node_directory(&session.directory, &name).exists()
                 || session.fetch_topology().await?.find_node(&name).is_some();
             ensure!(is_known, "name is {name:?}, expected the name of a node");
             let topology = session.change_membership(&MembershipChange::RemoveNode(name.clone())).await?;
@@ -154,7 +163,9 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             session.confirm_catalog(|name| topology.find_node(name).is_some_and(|node| node.is_dead)).await?;
         }
         ClusterCommand::Confirm => {
-            rotation::verify_nodes(&session, &[]).await?;
+            session.refresh_topology().await?;
+            session.save_files()?;
+            rotation::verify_nodes(&session, &session.cluster, &[]).await?;
             session.confirm_catalog(|_| false).await?;
             println!("All {} nodes have confirmed.", session.cluster.nodes.len());
         }

@@ -94,6 +94,7 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
         );
     }
     session.change_membership(&MembershipChange::RetireRegion(name.clone())).await?;
+    session.release_lock();
     println!("Retired region {name}. Never start its nodes again.");
 
     let RegionDatabases { lost, surviving, .. } = wait_for_interrupted_moves(session, name).await?;

@@ -5,12 +5,12 @@
 
 use anyhow::{Result, ensure};
 use kuroshio_catalog::Topology;
+use kuroshio_client::ClusterFile;
 
 use super::session::Session;
 use crate::admin_client::AdminClient;
 use crate::founding::{
     ClientCertificates, Founding, generate_admin_token, generate_authority, generate_client_authority,
-    read_credentials_digest,
 };
 use crate::rotating_secret::RotationStep;
 
@@ -54,6 +54,7 @@ impl Subject {
                         let nodes = topology.nodes.values().map(|node| &node.spec);
                         generate_client_authority(nodes, [shared_hosts, permitted_hosts])
                     })?;
+                    new_hosts.retain(|host| step != RotationStep::Prepare || !permitted_hosts.contains(host));
                 }
                 ensure!(
                     new_hosts.is_empty(),
@@ -84,14 +85,18 @@ impl Subject {
     }
 }
 
-/// Calls each node as clients will after the step, and compares its credentials with those in its directory.
-pub async fn verify_nodes(session: &Session, absent_names: &[String]) -> Result<()> {
-    let cluster = session.founding.build_cluster_file()?;
+/// Calls each node as the clients of `cluster` do, and compares its credentials with those of the latest step.
+pub async fn verify_nodes(session: &Session, cluster: &ClusterFile, absent_names: &[String]) -> Result<()> {
+    let Session { founding, directory, .. } = session;
+    ensure!(
+        !founding.has_unwritten_files,
+        "the latest `rotate` command was interrupted; repeat it, and distribute its files"
+    );
     let mut causes = Vec::new();
-    for node in AdminClient::new(&cluster)?.fetch_cluster_status().await.nodes {
+    for node in AdminClient::new(cluster)?.fetch_cluster_status().await.nodes {
         match (node.status, node.error) {
             (Some(status), _)
-                if status.credentials_digest != read_credentials_digest(&session.directory, &node.name)? =>
+                if !founding.is_digest_current(directory, &node.name, &status.credentials_digest)? =>
             {
                 causes.push(format!("{}: it has not loaded the files in nodes/{0}", node.name));
             }
@@ -110,14 +115,25 @@ pub async fn verify_nodes(session: &Session, absent_names: &[String]) -> Result<
 }
 
 pub async fn rotate_secrets(session: &mut Session, arguments: &RotationArguments) -> Result<()> {
-    if arguments.subject.change_secrets(&mut session.founding)? {
-        verify_nodes(session, &arguments.absent).await?;
+    let refresh_result = session.refresh_topology().await;
+    let mut founding = session.founding.clone();
+    if arguments.subject.change_secrets(&mut founding)? {
+        refresh_result?;
+        verify_nodes(session, &founding.build_cluster_file()?, &arguments.absent).await?;
+    } else if let Err(error) = refresh_result {
+        // Expired certificates are replaced without the cluster. The next step and `confirm` name any node that was missed.
+        eprintln!("warning: writing files only for the nodes that this directory lists: {error:#}");
     }
+    founding.earlier_secret_hashes.insert(session.founding.hash_secrets()?);
+    founding.has_unwritten_files = true;
+    session.founding = founding;
     // A secret is saved before any node can get it. Repeating an interrupted step writes the remaining files.
     session.save_files()?;
     for node in Topology::from_spec(&session.founding.spec).nodes.values() {
         session.founding.write_node_files(&session.directory, &node.spec)?;
     }
+    session.founding.has_unwritten_files = false;
+    session.save_files()?;
     println!(
         "Copy *.crt, *.key and spec.json from {}/nodes/NAME to each machine, and send its node SIGHUP.\n{}",
         session.directory.display(),

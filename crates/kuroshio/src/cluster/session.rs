@@ -1,5 +1,6 @@
 //! The connection to a cluster's membership API, and the files that record its answers.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use kuroshio_node::files::write_json_file;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::admin_client::{ErrorBody, build_http_client};
-use crate::founding::{CLUSTER_FILE, Founding};
+use crate::admin_client::{AdminClient, ErrorBody, build_http_client};
+use crate::founding::{CLUSTER_FILE, Founding, lock_directory};
 
 /// Longer than a node takes to report that the catalog is unavailable.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,9 +31,11 @@ pub struct Session {
     pub founding: Founding,
     pub cluster: ClusterFile,
     http: reqwest::Client,
+    lock: Option<File>,
 }
 
 impl Session {
+    /// Reads the files of `directory`, for a command that writes none.
     pub fn open(directory: &Path) -> Result<Self> {
         let founding = Founding::load_founding(directory)?.with_context(|| {
             format!(
@@ -40,9 +43,50 @@ impl Session {
                 directory.display()
             )
         })?;
-        let cluster = ClusterFile::load(directory.join(CLUSTER_FILE))?;
+        let cluster_path = directory.join(CLUSTER_FILE);
+        let cluster = if cluster_path.exists() {
+            ClusterFile::load(cluster_path)?
+        } else {
+            founding.build_cluster_file()?
+        };
         let http = build_http_client(&cluster, REQUEST_TIMEOUT)?;
-        Ok(Self { directory: std::path::absolute(directory)?, founding, cluster, http })
+        Ok(Self { directory: std::path::absolute(directory)?, founding, cluster, http, lock: None })
+    }
+
+    /// Excludes other commands, and reads the files again.
+    pub fn acquire_lock(self) -> Result<Self> {
+        let lock = Some(lock_directory(&self.directory)?);
+        Ok(Self { lock, ..Self::open(&self.directory)? })
+    }
+
+    /// Admits other commands, after the last write and before a long wait.
+    pub fn release_lock(&mut self) {
+        self.lock = None;
+    }
+
+    /// Fails if the nodes show that another copy of the directory has rotated a secret. Files from this copy would
+    /// make the old secret valid again.
+    pub async fn require_current_secrets(&self) -> Result<()> {
+        let current_hash = self.founding.hash_secrets()?;
+        let is_known =
+            |hash: &String| *hash == current_hash || self.founding.earlier_secret_hashes.contains(hash);
+        let answers = AdminClient::new(&self.cluster)?.fetch_cluster_status().await.nodes;
+        let mut statuses = answers.iter().flat_map(|answer| &answer.status).peekable();
+        let refusal = format!("HTTP {}", reqwest::StatusCode::UNAUTHORIZED);
+        let has_answer = statuses.peek().is_some()
+            || answers.iter().flat_map(|answer| &answer.error).any(|error| error.contains(&refusal));
+        ensure!(
+            !has_answer || statuses.any(|status| is_known(&status.credentials_digest.secrets)),
+            "the nodes have other secrets than --directory {}, expected its latest copy",
+            self.directory.display()
+        );
+        Ok(())
+    }
+
+    /// Adopts the current regions and nodes, which another copy of the directory may have changed.
+    pub async fn refresh_topology(&mut self) -> Result<()> {
+        self.founding.spec.later_topology = Some(self.fetch_topology().await?);
+        Ok(())
     }
 
     pub async fn fetch_topology(&self) -> Result<Topology> {
@@ -83,6 +127,7 @@ impl Session {
 
     /// Writes the founding file, and the cluster file that follows from it.
     pub fn save_files(&mut self) -> Result<()> {
+        assert!(self.lock.is_some(), "{} is not locked", self.directory.display());
         self.founding.save_founding(&self.directory)?;
         let mut cluster = self.founding.build_cluster_file()?;
         let is_local = self.cluster.nodes.iter().any(|node| node.command.is_some());

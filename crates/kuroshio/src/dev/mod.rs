@@ -16,7 +16,7 @@ use kuroshio_proto::{DiskId, NodeId, RegionId};
 
 use crate::founding::{
     CLUSTER_FILE, CONFIG_FILE, DATA_DIRECTORY, Founding, NodeSettings, choose_event_loop_count,
-    get_node_directory, merge_table,
+    get_node_directory, lock_directory, merge_table,
 };
 use crate::region_matrix::RegionMatrix;
 
@@ -71,6 +71,12 @@ fn build_address(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
 }
 
+fn has_dev_addresses(node: &NodeSpec) -> bool {
+    let peer_address = node.peer_address.parse::<SocketAddr>().ok();
+    let client_port = peer_address.and_then(|address| address.port().checked_sub(MAX_NODE_COUNT));
+    client_port.is_some_and(|port| node.client_url == format!("http://{}", build_address(port)))
+}
+
 /// Adds the data directory and the command of a node that runs on this machine.
 pub fn describe_local_node(directory: &Path, node: &mut ClusterNode) -> Result<()> {
     let node_directory = get_node_directory(directory, &node.name);
@@ -122,6 +128,11 @@ impl DevArguments {
     /// Checks that the flags agree with the existing cluster, and adopts their round-trip times.
     fn reopen_founding(&self, mut founding: Founding) -> Result<Founding> {
         let spec = &mut founding.spec;
+        ensure!(
+            spec.nodes.iter().all(has_dev_addresses),
+            "--data-dir {} holds a cluster of `kuroshio init`, expected one of `kuroshio dev` or an unused directory",
+            self.data_dir.display()
+        );
         let list_names =
             |regions: &[RegionSpec]| regions.iter().map(|region| region.name.clone()).collect::<Vec<_>>();
         let regions = self.select_regions(spec.regions.len())?;
@@ -178,6 +189,7 @@ impl DevArguments {
 
     /// Founds or reopens the cluster in `directory`, and writes the configuration of its nodes.
     fn prepare_cluster(&self, directory: &Path) -> Result<ClusterFile> {
+        let _lock = lock_directory(directory)?;
         let existing_founding = Founding::load_founding(directory)?;
         let is_new = existing_founding.is_none();
         let founding = existing_founding
@@ -188,6 +200,11 @@ impl DevArguments {
             .iter()
             .map(|node| self.render_config(&founding, node))
             .collect::<Result<_>>()?;
+        let cluster_path = directory.join(CLUSTER_FILE);
+        if cluster_path.exists() {
+            fs::remove_file(&cluster_path)
+                .with_context(|| format!("cannot remove {}", cluster_path.display()))?;
+        }
         if is_new {
             founding.write_founding(directory)?;
         }
@@ -209,11 +226,6 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
         .and_then(|()| File::create(directory.join("dev.lock")))
         .with_context(|| format!("cannot open --data-dir {}", directory.display()))?;
     lock_file.try_lock().with_context(|| format!("another `kuroshio dev` uses {}", directory.display()))?;
-    let cluster_path = directory.join(CLUSTER_FILE);
-    if cluster_path.exists() {
-        fs::remove_file(&cluster_path)
-            .with_context(|| format!("cannot remove {}", cluster_path.display()))?;
-    }
     let cluster = arguments.prepare_cluster(&directory)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(supervisor::supervise_nodes(cluster, &directory))

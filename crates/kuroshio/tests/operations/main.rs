@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod cluster_directory;
 mod configuration;
 mod deployment;
 mod failure_domains;

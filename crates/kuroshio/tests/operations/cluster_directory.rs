@@ -1,0 +1,171 @@
+//! `kuroshio cluster` commands that overlap, are interrupted, or run in an earlier copy of the directory.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use kuroshio_node::files::read_json_file;
+use rustix::process::Signal;
+
+use crate::common::{PEER_PORT_OFFSET, PROGRAM, assert_failure, reserve_base_port, run_program, wait_until};
+use crate::deployment::{Deployment, assert_success};
+
+impl Deployment {
+    fn build_cluster_command(&self, directory: &str, arguments: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(["cluster", "--directory", &self.resolve_path(directory)]).args(arguments.split(' '));
+        command
+    }
+
+    fn run_in_directory(&self, directory: &str, arguments: &str) -> Output {
+        self.build_cluster_command(directory, arguments).output().unwrap()
+    }
+
+    fn copy_cluster_directory(&self, name: &str) {
+        let paths = ["cluster", name].map(|name| self.resolve_path(name));
+        assert_success(&Command::new("cp").arg("-a").args(paths).output().unwrap());
+    }
+
+    /// Runs a step of a rotation, and lets `n0` load the files whose names do not start with `skipped_prefix`.
+    async fn rotate_and_reload(&self, arguments: &str, skipped_prefix: &str) {
+        assert_success(&self.run_in_directory("cluster", &format!("rotate {arguments}")));
+        for name in ["authority.crt", "node.crt", "node.key", "gateway.crt", "gateway.key", "spec.json"] {
+            if !name.starts_with(skipped_prefix) {
+                let source_path = self.resolve_path(&format!("cluster/nodes/n0/{name}"));
+                fs::copy(source_path, self.get_machine_directory(0).join(name)).unwrap();
+            }
+        }
+        let count_reloads = || self.read_log(0).matches("reloaded the certificates").count();
+        let reload_count = count_reloads();
+        self.signal_node(0, Signal::HUP);
+        wait_until("the node has reloaded", async || count_reloads() > reload_count).await;
+    }
+
+    /// Ends `run_command` at its write of the file at `path`.
+    fn interrupt_at_file(&self, path: &str, run_command: impl Fn() -> Output) {
+        let (path, saved_path) = (self.resolve_path(path), self.resolve_path("saved"));
+        let has_file = fs::rename(&path, &saved_path).is_ok();
+        fs::create_dir_all(&path).unwrap();
+        assert_failure(&run_command(), "cannot write");
+        fs::remove_dir(&path).unwrap();
+        if has_file {
+            fs::rename(saved_path, path).unwrap();
+        }
+    }
+}
+
+async fn start_single_node() -> Deployment {
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    deployment.start_cluster().await;
+    deployment
+}
+
+fn format_addition(client_port: u16) -> String {
+    format!(
+        "add-node added --region=east --zone=z1 --host=127.0.0.1 --client-port={client_port} --peer-port={} \
+         --core-count=1 --memory-mib=512",
+        client_port + PEER_PORT_OFFSET
+    )
+}
+
+#[tokio::test]
+async fn concurrent_commands_both_take_effect() {
+    let mut deployment = Deployment::found_cluster(&["east"], "config.testing.fsync_delay_ms = 200.0");
+    deployment.start_cluster().await;
+    let (port, _reservation) = reserve_base_port();
+    let children = [format_addition(port), "rotate admin-token prepare".into()]
+        .map(|arguments| deployment.build_cluster_command("cluster", &arguments).spawn().unwrap());
+    children.into_iter().for_each(|child| assert_success(&child.wait_with_output().unwrap()));
+
+    assert_eq!(deployment.load_cluster_file().nodes.len(), 2);
+    let founding = fs::read_to_string(deployment.resolve_path("cluster/founding.json")).unwrap();
+    assert!(founding.contains("\"next\""), "the new admin token is lost");
+}
+
+#[tokio::test]
+async fn earlier_copy_of_the_directory_neither_skips_a_node_nor_revives_a_secret() {
+    let (deployment, (port, _reservation)) = (start_single_node().await, reserve_base_port());
+    for step in ["prepare", "switch", "finish"] {
+        deployment.copy_cluster_directory(step);
+        deployment.rotate_and_reload(&format!("admin-token {step}"), "none").await;
+    }
+    for directory in ["prepare", "switch", "finish"] {
+        for arguments in [&format_addition(port), "rotate certificates", "confirm"] {
+            assert_failure(&deployment.run_in_directory(directory, arguments), "expected its latest copy");
+        }
+    }
+
+    deployment.copy_cluster_directory("smaller");
+    assert_success(&deployment.run_in_directory("cluster", &format_addition(port)));
+    assert_failure(&deployment.run_in_directory("smaller", "confirm"), "added: ");
+    assert_success(&deployment.run_in_directory("smaller", "rotate certificates"));
+    assert!(fs::exists(deployment.resolve_path("smaller/nodes/added/node.crt")).unwrap());
+}
+
+#[tokio::test]
+async fn interrupted_or_partly_copied_step_is_not_confirmed_and_can_be_repeated() {
+    let deployment = start_single_node().await;
+    let run_command = |arguments: &str| deployment.run_in_directory("cluster", arguments);
+    for (step, next_command) in [
+        ("authority prepare --permit-host=kv.example.com", "rotate authority switch"),
+        ("authority switch", "rotate authority finish"),
+        ("authority finish", "confirm"),
+        ("certificates", "confirm"),
+    ] {
+        deployment
+            .interrupt_at_file("cluster/nodes/n0/authority.crt", || run_command(&format!("rotate {step}")));
+        assert_failure(&run_command(next_command), "was interrupted");
+        deployment.rotate_and_reload(step, "none").await;
+        assert_success(&run_command("confirm"));
+    }
+    deployment.rotate_and_reload("certificates", "gateway").await;
+    assert_failure(&run_command("confirm"), "n0: it has not loaded");
+}
+
+#[tokio::test]
+async fn removal_can_be_repeated() {
+    let mut deployment = Deployment::found_cluster(&["east"; 4], "");
+    deployment.start_cluster().await;
+    for arguments in ["drain n3", "remove n3", "remove n3"] {
+        assert_success(&deployment.run_in_directory("cluster", arguments));
+    }
+    assert_failure(&deployment.run_in_directory("cluster", "remove n4"), "expected the name of a node");
+}
+
+#[test]
+fn interrupted_init_can_be_repeated() {
+    let deployment = Deployment::found_cluster(&["east"], "");
+    let [plan_path, directory] = ["plan.toml", "other"].map(|name| deployment.resolve_path(name));
+    let run_init = || run_program(&["init", "--plan", &plan_path, "--output-directory", &directory]);
+    deployment.interrupt_at_file("other/nodes/n0/node.toml", run_init);
+    let plan = fs::read_to_string(&plan_path).unwrap();
+    fs::write(&plan_path, plan.replace("'z0'", "'z1'")).unwrap();
+    assert_failure(&run_init(), "already holds a cluster");
+    fs::write(&plan_path, plan).unwrap();
+    assert_success(&run_init());
+    let founding: serde_json::Value =
+        read_json_file(deployment.resolve_path("other/founding.json").as_ref()).unwrap();
+    let config = fs::read_to_string(deployment.resolve_path("other/nodes/n0/node.toml")).unwrap();
+    assert!(config.contains(founding["cluster_id"].as_str().unwrap()), "{config}");
+    assert_failure(&run_init(), "already holds a cluster");
+}
+
+#[tokio::test]
+async fn dev_leaves_a_deployed_cluster_unchanged_and_a_command_restores_its_cluster_file() {
+    let deployment = start_single_node().await;
+    let [directory, cluster_path] =
+        ["cluster", "cluster/cluster.json"].map(|name| deployment.resolve_path(name));
+    let expected = fs::read(&cluster_path).unwrap();
+    let output = run_program(&["dev", "--data-dir", &directory]);
+    assert_eq!(fs::read(&cluster_path).unwrap(), expected);
+    assert_failure(&output, "holds a cluster of `kuroshio init`");
+
+    fs::remove_file(&cluster_path).unwrap();
+    assert_success(&deployment.run_in_directory("cluster", "confirm"));
+    assert_eq!(fs::read(&cluster_path).unwrap(), expected);
+}
+
+#[tokio::test]
+async fn extreme_round_trip_time_is_refused() {
+    let output = start_single_node().await.run_in_directory("cluster", "add-region west --rtt-ms=150000");
+    assert_failure(&output, "contains 150000, expected 0..=5000");
+}
