@@ -1,69 +1,103 @@
 //! Creates a backup and extends it from the change feed.
 //!
-//! The feed is copied during the scan, so a long scan does not outlast the feed's retention. A feed object is never
-//! overwritten: a process that finds one, left by an interrupted or concurrent process, adopts it. So the process
-//! may be killed at any time.
+//! The feed is read from the start of the process to its end, so neither a long scan nor an outage of the location
+//! outlasts the feed's retention. A feed or settings object is never overwritten: a process that finds one, left by an
+//! interrupted or concurrent process, adopts it. So the process may be killed at any time.
 
-use std::future::ready;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
-use kuroshio_client::{Database, DatabaseDescription};
+use kuroshio_client::DatabaseDescription;
 use kuroshio_progress::{ProgressBar, start_byte_progress};
-use kuroshio_proto::{FeedEvent, UnknownReason};
+use kuroshio_proto::{Entry, FeedEvent};
 use object_store::PutMode;
 use tokio::time::{sleep, timeout};
 
 use crate::feed_reader::{
-    FeedQueue, FeedReader, fetch_events, get_unknown_reason, read_latest_point, validate_succession,
+    FeedPage, FeedPosition, FeedQueue, is_trimmed, read_latest_point, validate_succession,
 };
 use crate::object::ObjectDirectory;
+use crate::settings::{SettingsChange, SourceSettings};
 use crate::snapshot::write_snapshot;
-use crate::{Location, Manifest, ObjectSeries};
+use crate::{Connection, Location, Manifest, Point};
 
 /// The time after the stop signal within which a followed backup must have stored its last extension.
 const STOP_TIMEOUT: Duration = Duration::from_secs(120);
-/// How often a source that does not answer is reported.
-const SILENCE_WARNING_INTERVAL: Duration = Duration::from_secs(30);
-const SCAN_FEED_INTERVAL: Duration = Duration::from_secs(1);
+/// The time without the manifest after which the whole retained feed is read, because the backup's end is unknown.
+const PREFETCH_DELAY: Duration = Duration::from_millis(500);
 /// How often the manifest of an idle database is written, only to record that the backup is still current.
 const IDLE_MANIFEST_INTERVAL: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy)]
-enum Phase<'a> {
-    /// The snapshot is unfinished, so no manifest may be stored.
-    Scan,
-    Extension(&'a ProgressBar),
-}
-
 /// A complete backup, with its source.
 pub struct Backup {
-    database: Database,
     directory: ObjectDirectory,
     manifest: Manifest,
+    queue: FeedQueue,
+    /// The time of the last write of the manifest.
+    stored_time: Instant,
 }
 
 impl Backup {
-    /// Makes `location` hold a backup with every commit that was acknowledged before the call. `source` describes
-    /// `database`.
+    /// Makes `location` hold a backup with every commit that was acknowledged before the call. If `will_follow`, only
+    /// the first scan is limited by the request timeout of `connection`.
     pub async fn create_or_extend(
-        database: Database,
-        source: DatabaseDescription,
+        connection: Connection,
         location: Location,
+        will_follow: bool,
     ) -> Result<Self> {
-        ensure!(source.record.settings.load_id.is_none(), "database {:?} is incomplete", database.get_name());
-        let Some(manifest) = Manifest::load(&location).await? else {
-            return Self::create_backup(database, source, location).await;
+        let source = connection.describe_database().await?;
+        ensure!(
+            source.record.settings.load_id.is_none(),
+            "database {:?} is incomplete",
+            connection.get_name()
+        );
+        let start_reader =
+            |position| FeedQueue::start_reader(connection.clone(), source.instance_id.clone(), position);
+        let mut loading = pin!(Manifest::load_for_extension(&location));
+        let (prefetched_queue, manifest) = match timeout(PREFETCH_DELAY, &mut loading).await {
+            Ok(manifest) => (None, manifest?),
+            Err(_) => (Some(start_reader(FeedPosition::Oldest)), loading.await?),
         };
-        let directory = ObjectDirectory { location, backup_id: manifest.backup_id.clone() };
-        let initial_sequence = source.record.settings.initial_sequence;
-        let manifest = Manifest { settings: source.record.into(), ..manifest };
-        let mut backup = Self { database, directory, manifest };
-        let progress = start_byte_progress("extending", None);
-        backup.validate_source(initial_sequence).await?;
-        backup.copy_feed(Duration::ZERO, ready(()), Phase::Extension(&progress)).await?;
+        let (mut backup, _progress) = if let Some(manifest) = manifest {
+            let (position, last_sequence) =
+                (validate_source(&manifest, &source, &location)?, manifest.last_point.sequence);
+            let prefetched_queue = prefetched_queue.and_then(|mut queue| {
+                // Without an id, the source is identified by the backup's last event.
+                let overlap_count = u64::from(matches!(position, FeedPosition::Unidentified(_)));
+                (queue.skip_pages(last_sequence)? + overlap_count <= last_sequence).then_some(queue)
+            });
+            let queue = prefetched_queue.unwrap_or_else(|| start_reader(position));
+            (Self::new(&location, manifest, queue), start_byte_progress("extending", None))
+        } else {
+            drop(prefetched_queue);
+            let progress = start_byte_progress("backing up", source.size_bytes);
+            let start = read_latest_point(&connection).await?;
+            let manifest = Manifest::new(source.clone(), start);
+            let mut backup = Self::new(&location, manifest, start_reader(FeedPosition::Identified(start)));
+            backup.directory.location.create_subdirectory().await?;
+            let scan = write_snapshot(connection.clone(), backup.directory.clone(), start, progress.clone());
+            (backup.manifest.snapshot, backup.manifest.first_point) =
+                backup.copy_feed_during(scan, None).await?;
+            (backup, progress)
+        };
+        let (directory, Manifest { snapshot, feed, .. }) =
+            (backup.directory.clone(), backup.manifest.clone());
+        let require_objects = async {
+            directory.require_objects::<Entry>(snapshot.object_count).await?;
+            directory.require_objects::<FeedEvent>(feed.object_count).await
+        };
+        backup.copy_feed_during(require_objects, None).await?;
+        backup
+            .extend_to_present(if will_follow { Duration::MAX } else { connection.get_request_timeout() })
+            .await?;
         Ok(backup)
+    }
+
+    fn new(location: &Location, manifest: Manifest, queue: FeedQueue) -> Self {
+        let directory = manifest.open_objects(&location.clone().with_backup_id(&manifest.backup_id));
+        Self { directory, manifest, queue, stored_time: Instant::now() }
     }
 
     /// Returns the state of the backup.
@@ -79,146 +113,169 @@ impl Backup {
         stop_signal: impl Future<Output = ()>,
     ) -> Result<()> {
         let (progress, stop_signal) = (start_byte_progress("following", None), stop_signal.shared());
+        self.queue.set_interval(interval);
+        let copy_feed = async {
+            self.copy_feed_during(stop_signal.clone().map(Ok), Some(&progress)).await?;
+            self.extend_to_present(Duration::MAX).await
+        };
         tokio::select! {
-            result = self.copy_feed(interval, stop_signal.clone(), Phase::Extension(&progress)) => result,
+            result = copy_feed => result,
             () = stop_signal.clone().then(|()| sleep(STOP_TIMEOUT)) => bail!(
-                "the last extension has not finished within {STOP_TIMEOUT:?}; the backup is valid, but may lack \
-                 the latest commits"
+                "the last extension has not finished within {STOP_TIMEOUT:?}, so the backup may lack the latest commits"
             ),
         }
     }
 
-    async fn create_backup(
-        database: Database,
-        source: DatabaseDescription,
-        location: Location,
-    ) -> Result<Self> {
-        let progress = start_byte_progress("backing up", source.size_bytes);
-        let start = read_latest_point(&database).await?;
-        let directory = ObjectDirectory { location, backup_id: format!("{:032x}", rand::random::<u128>()) };
-        let manifest = Manifest {
-            backup_id: directory.backup_id.clone(),
-            database: source.record.name.clone(),
-            settings: source.record.into(),
-            start_sequence: start.sequence,
-            first_point: start,
-            last_point: start,
-            current_at_ms: 0,
-            snapshot: ObjectSeries::default(),
-            feed: ObjectSeries::default(),
-        };
-        let (end_sender, end_receiver) = tokio::sync::oneshot::channel::<()>();
-        let scan = write_snapshot(database.clone(), directory.clone(), start, progress.clone());
-        let mut backup = Self { database, directory, manifest };
-        let copy_during_scan = backup.copy_feed(SCAN_FEED_INTERVAL, end_receiver.map(drop), Phase::Scan);
-        let ((snapshot, first_point), ()) =
-            tokio::try_join!(scan.inspect(|_| drop(end_sender)), copy_during_scan)?;
-        (backup.manifest.snapshot, backup.manifest.first_point) = (snapshot, first_point);
-        let location = &backup.directory.location;
-        let is_created = backup.manifest.store_manifest(location, PutMode::Create).await?;
-        ensure!(is_created, "another process has written a backup to {location} meanwhile");
-        Ok(backup)
-    }
-
-    /// Refuses a database whose history is not the backup's.
-    async fn validate_source(&self, initial_sequence: u64) -> Result<()> {
-        let Manifest { database: name, last_point, .. } = &self.manifest;
-        let latest_point = read_latest_point(&self.database).await?;
-        let mut is_same = name == self.database.get_name()
-            && (initial_sequence..=latest_point.sequence).contains(&last_point.sequence);
-        if latest_point.sequence == last_point.sequence {
-            is_same &= latest_point == *last_point;
-        } else if is_same && let Some(after) = last_point.sequence.checked_sub(1) {
-            match fetch_events(&self.database, after, 1).await {
-                Ok(events) => is_same = validate_succession(&events, after)? == *last_point,
-                Err(error) if get_unknown_reason(&error) == Some(UnknownReason::FeedTrimmed) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        let location = &self.directory.location;
-        ensure!(is_same, "{location} holds a backup of another database, named {name:?}; use a new location");
-        Ok(())
-    }
-
-    /// Stores the source's new events after each `interval`, and once more after `stop_signal`. The events that were
-    /// read before an error of the source are stored too.
-    async fn copy_feed(
+    /// Stores pages until `task` has ended. With `progress`, it also keeps the manifest current, and shows its end.
+    async fn copy_feed_during<T>(
         &mut self,
-        interval: Duration,
-        stop_signal: impl Future<Output = ()>,
-        phase: Phase<'_>,
-    ) -> Result<()> {
-        let (reader, queue) = FeedReader::new(self.database.clone(), self.manifest.last_point.sequence);
-        let read_feed = async { Ok(reader.read_until(interval, stop_signal).await) };
-        match tokio::try_join!(read_feed, self.store_pages(queue, interval, phase))?.0 {
-            Err(error) if get_unknown_reason(&error) == Some(UnknownReason::FeedTrimmed) => {
-                Err(error.context(format!(
-                    "the feed was trimmed, or the database was deleted, so the backup in {} cannot continue after \
-                     sequence {}; back up to a new location, and consider a higher feed_retention_ms or \
-                     max_feed_bytes",
-                    self.directory.location, self.manifest.last_point.sequence
-                )))
-            }
-            result => result,
-        }
-    }
-
-    async fn store_pages(
-        &mut self,
-        mut queue: FeedQueue,
-        interval: Duration,
-        phase: Phase<'_>,
-    ) -> Result<()> {
-        let (mut stored_time, mut is_manifest_stale) = (Instant::now(), false);
-        loop {
-            let sequence = self.manifest.last_point.sequence;
-            let page = match timeout(interval + SILENCE_WARNING_INTERVAL, queue.take_page()).await {
-                Ok(Some(page)) => page,
-                Ok(None) if is_manifest_stale => return self.store_manifest(phase).await,
-                Ok(None) => return Ok(()),
-                Err(_) => {
-                    eprintln!("retrying after sequence {sequence}: the cluster does not serve the feed");
-                    continue;
-                }
-            };
-            self.store_events(&page.events).await?;
-            self.manifest.current_at_ms = page.current_at_ms.unwrap_or(self.manifest.current_at_ms);
-            is_manifest_stale = page.events.is_empty() && stored_time.elapsed() < IDLE_MANIFEST_INTERVAL;
-            if !is_manifest_stale {
-                self.store_manifest(phase).await?;
-                stored_time = Instant::now();
-            }
-        }
-    }
-
-    /// Appends those of `events` that the backup lacks. An adopted object may end before or after the last of them.
-    async fn store_events(&mut self, events: &[FeedEvent]) -> Result<()> {
-        loop {
-            let (after, index) = (self.manifest.last_point.sequence, self.manifest.feed.object_count);
-            let events = &events[events.partition_point(|event| event.versionstamp.sequence <= after)..];
-            if events.is_empty() {
-                return Ok(());
-            }
-            let point = validate_succession(events, after)?;
-            let (point, size_bytes) =
-                match self.directory.write_object(index, events, PutMode::Create).await? {
-                    Some(size_bytes) => (point, size_bytes),
-                    None => {
-                        let (events, size_bytes) = self.directory.read_object(index).await?;
-                        (validate_succession(&events, after)?, size_bytes)
-                    }
+        task: impl Future<Output = Result<T>>,
+        progress: Option<&ProgressBar>,
+    ) -> Result<T> {
+        let (end_sender, mut end_receiver) = tokio::sync::oneshot::channel::<()>();
+        let copy_feed = async {
+            loop {
+                let page = tokio::select! {
+                    biased;
+                    _ = &mut end_receiver => return Ok(()),
+                    page = self.take_page() => page?,
                 };
-            self.manifest.feed.add_object(size_bytes);
-            self.manifest.last_point = point;
-        }
+                let object_count = self.manifest.count_appended_objects();
+                self.store_page(&page).await?;
+                let has_grown = self.manifest.count_appended_objects() > object_count;
+                if let Some(progress) = progress
+                    && (has_grown || self.stored_time.elapsed() >= IDLE_MANIFEST_INTERVAL)
+                {
+                    self.store_manifest().await?;
+                    progress.set_position(self.manifest.feed.size_bytes);
+                    progress.set_message(format!("up to sequence {}", self.manifest.last_point.sequence));
+                }
+            }
+        };
+        Ok(tokio::try_join!(task.inspect(|_| drop(end_sender)), copy_feed)?.0)
     }
 
-    async fn store_manifest(&self, phase: Phase<'_>) -> Result<()> {
-        if let Phase::Extension(progress) = phase {
-            self.manifest.store_manifest(&self.directory.location, PutMode::Overwrite).await?;
-            progress.set_position(self.manifest.feed.size_bytes);
-            progress.set_message(format!("up to sequence {}", self.manifest.last_point.sequence));
+    /// Stores every commit that was acknowledged before the call, and the manifest.
+    async fn extend_to_present(&mut self, page_timeout: Duration) -> Result<()> {
+        let start_time = Instant::now();
+        self.queue.request_pass();
+        loop {
+            let Ok(page) = timeout(page_timeout, self.take_page()).await else {
+                bail!("the cluster has not served the feed within {page_timeout:?}")
+            };
+            let page = page?;
+            self.store_page(&page).await?;
+            if page.current_at >= Some(start_time) {
+                break;
+            }
+        }
+        self.store_manifest().await?;
+        // That may have replaced a later manifest. The loss of an object that no manifest counts would go undetected.
+        let object_count = self.manifest.count_appended_objects();
+        self.manifest.adopt_objects(&self.directory, None).await?;
+        if self.manifest.count_appended_objects() > object_count {
+            self.store_manifest().await?;
         }
         Ok(())
     }
+
+    async fn take_page(&mut self) -> Result<FeedPage> {
+        self.queue.take_page().await.map_err(|error| match is_trimmed(&error) {
+            true => error.context(format!(
+                "the feed was trimmed, or the database was deleted, so the backup in {} cannot continue after \
+                 sequence {}; back up to a new location, and consider a higher feed_retention_ms or max_feed_bytes",
+                self.directory.location, self.manifest.last_point.sequence
+            )),
+            false => error,
+        })
+    }
+
+    /// The settings come first, so that no event is restored with earlier ones.
+    async fn store_page(&mut self, page: &FeedPage) -> Result<()> {
+        self.select_new_events(&page.events)?;
+        self.store_settings(&page.settings).await?;
+        // An adopted object may end before or after the page.
+        while let events @ [_, ..] = self.select_new_events(&page.events)? {
+            let point = validate_succession(events, self.manifest.last_point.sequence)?;
+            let index = self.manifest.feed.object_count;
+            match self
+                .directory
+                .write_object(index, events, Some(page.min_next_time_ms), PutMode::Create)
+                .await?
+            {
+                Some(size_bytes) => {
+                    self.manifest.feed.add_object(size_bytes);
+                    self.manifest.last_point = point;
+                    self.manifest.min_next_time_ms = page.min_next_time_ms;
+                }
+                None => self.manifest.add_feed_object(self.directory.read_object(index).await?)?,
+            }
+        }
+        // The bound decreases if the cluster's clocks were corrected.
+        if page.sequence == self.manifest.last_point.sequence && page.min_next_time_ms > 0 {
+            self.manifest.min_next_time_ms = page.min_next_time_ms;
+        }
+        Ok(())
+    }
+
+    /// Returns those of `events` that the backup lacks. Refuses events that contradict its last one.
+    fn select_new_events<'a>(&self, events: &'a [FeedEvent]) -> Result<&'a [FeedEvent]> {
+        let last_point = self.manifest.last_point;
+        let (stored_events, new_events) = events
+            .split_at(events.partition_point(|event| event.versionstamp.sequence <= last_point.sequence));
+        let point =
+            stored_events.last().map(Point::from).filter(|point| point.sequence == last_point.sequence);
+        ensure!(
+            point.is_none_or(|point| point == last_point),
+            describe_foreign_backup(&self.directory.location, &self.manifest)
+        );
+        Ok(new_events)
+    }
+
+    async fn store_settings(&mut self, settings: &SourceSettings) -> Result<()> {
+        while settings.is_successor_of(self.manifest.get_settings(None)) {
+            let index = self.manifest.settings_changes.len() as u64;
+            let mut changes = vec![SettingsChange {
+                first_sequence: self.manifest.last_point.sequence + 1,
+                first_time_ms: self.manifest.get_time_range().end,
+                settings: settings.clone(),
+            }];
+            if self.directory.write_object(index, &changes, None, PutMode::Create).await?.is_none() {
+                changes = self.directory.read_object(index).await?.elements;
+            }
+            self.manifest.settings_changes.extend(changes);
+        }
+        Ok(())
+    }
+
+    async fn store_manifest(&mut self) -> Result<()> {
+        self.manifest.store_manifest(&self.directory.location).await?;
+        self.stored_time = Instant::now();
+        Ok(())
+    }
+}
+
+fn describe_foreign_backup(location: &Location, manifest: &Manifest) -> String {
+    format!(
+        "{location} holds a backup of another database, named {:?}; use a new location",
+        manifest.database
+    )
+}
+
+/// Refuses another database than the backup's. Returns the position of the backup's end.
+fn validate_source(
+    manifest: &Manifest,
+    source: &DatabaseDescription,
+    location: &Location,
+) -> Result<FeedPosition> {
+    let (instance_id, point) = (&manifest.get_settings(None).instance_id, manifest.last_point);
+    let is_same = manifest.database == source.record.name
+        && source.record.settings.initial_sequence <= point.sequence
+        && (instance_id.is_empty() || *instance_id == source.instance_id);
+    ensure!(is_same, describe_foreign_backup(location, manifest));
+    Ok(if instance_id.is_empty() {
+        FeedPosition::Unidentified(point)
+    } else {
+        FeedPosition::Identified(point)
+    })
 }

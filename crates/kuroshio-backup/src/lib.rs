@@ -6,6 +6,8 @@
 //! until they have finished.
 
 mod backup;
+mod connection;
+mod directory;
 mod feed_reader;
 mod import;
 mod load;
@@ -13,19 +15,17 @@ mod location;
 mod manifest;
 mod object;
 mod restore;
+mod settings;
 mod snapshot;
 #[cfg(test)]
 mod tests;
 
 pub use backup::Backup;
+pub use connection::{Connection, FAILOVER_DELAY};
 pub use import::{AcceptedLoss, ImportSource, ImportSummary, import_database};
 pub use location::Location;
 pub use manifest::{Manifest, ObjectSeries, Point};
 pub use restore::{RestorePoint, restore_database};
-
-fn read_clock_ms() -> u64 {
-    read_clock_us() / 1000
-}
 
 fn read_clock_us() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64

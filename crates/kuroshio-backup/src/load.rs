@@ -3,23 +3,31 @@
 //! Mutations are packed into bundles, and many bundles are in flight in no particular order. A caller that writes
 //! a key twice calls [`Load::flush_writes`] in between.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
 use kuroshio_client::{
-    BundleBuilder, Client, CommitOutcome, Database, DatabaseDefinition, DatabaseDescription, NotCommitted,
-    SettingsUpdate,
+    BundleBuilder, CommitOutcome, DatabaseDefinition, DatabaseDescription, DatabaseRecord, NotCommitted,
+    SettingsUpdate, generate_request_id,
 };
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
-use kuroshio_proto::transfer::build_load_key;
+use kuroshio_proto::transfer::{ExportedOutcome, build_load_key, build_unknown_outcome_key};
 use kuroshio_proto::{
     Bundle, Commit, DatabaseSettings, Expiry, Key, KeyRange, Mutation, RangeRead, RangeResult, ReadRequest,
     RejectionReason, RequestError, RequestId, UnknownReason, Value,
 };
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
-use crate::read_clock_us;
+use crate::connection::is_retryable;
+use crate::{Connection, Point, read_clock_us};
 
 /// The unit by which sequence numbers lead the clock if the source's do: 8.9 years in microseconds.
 const SEQUENCE_LEAD_UNIT: u64 = 1 << 48;
+/// The longest wait for the cluster's clock to reach the one from which the sequence numbers were taken.
+const MAX_CLOCK_SKEW_US: u64 = 2_000_000;
+/// How often a load whose request is unanswered checks that the database is still its own.
+const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// With one more mutation, a bundle stays below the protocol's limit.
 const BUNDLE_COST_BYTES: usize = 512 << 10;
 const MAX_IN_FLIGHT_BYTES: usize = 16 << 20;
@@ -30,10 +38,11 @@ const REQUEST_COST_BYTES: usize = 4096;
 const LOAD_FEED_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Load {
-    client: Client,
-    database: Database,
-    definition: DatabaseDefinition,
+    connection: Connection,
+    /// The settings of the complete database.
+    settings: SettingsUpdate,
     load_id: u64,
+    has_unknown_outcome_key: bool,
     /// Every versionstamp of the new database has a higher sequence number.
     pub initial_sequence: u64,
     mutations: Vec<Mutation>,
@@ -43,41 +52,117 @@ pub(crate) struct Load {
     in_flight_bytes: usize,
 }
 
-async fn find_settings(client: &Client, name: &str) -> Result<Option<DatabaseSettings>> {
-    Ok(find_description(client, name).await?.map(|description| description.record.settings))
-}
-
-async fn find_description(client: &Client, name: &str) -> Result<Option<DatabaseDescription>> {
-    match client.describe_database(name).await {
+async fn find_description(connection: &Connection) -> Result<Option<DatabaseDescription>> {
+    match connection.describe_database().await {
         Ok(description) => Ok(Some(description)),
         Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::DatabaseNotFound => Ok(None),
         Err(error) => Err(error.into()),
     }
 }
 
-/// Deletes the database `name` if it has an unfinished load whose id `is_selected`. The deletion names the inspected
+/// Describes the database if it has the unfinished load `load_id`.
+async fn find_load(connection: &Connection, load_id: u64) -> Result<Option<DatabaseDescription>> {
+    Ok(find_description(connection)
+        .await?
+        .filter(|description| description.record.settings.load_id == Some(load_id)))
+}
+
+fn build_replacement_error(connection: &Connection) -> anyhow::Error {
+    anyhow!("another process has replaced, deleted or taken over database {:?}", connection.get_name())
+}
+
+/// Waits for `request`, unless the load `load_id` has ended. The cluster refuses its requests then, but as retryable.
+async fn wait_for_request<T>(
+    connection: &Connection,
+    load_id: u64,
+    request: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let has_ended = || async { matches!(find_load(connection, load_id).await, Ok(None)) };
+    let wait_for_end = async {
+        sleep(OWNER_POLL_INTERVAL).await;
+        while !has_ended().await {
+            sleep(OWNER_POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = request => match result {
+            Err(error) if !is_retryable(&error) && has_ended().await => Err(build_replacement_error(connection)),
+            result => result,
+        },
+        () = wait_for_end => Err(build_replacement_error(connection)),
+    }
+}
+
+/// Applies `settings` to the database if it has the unfinished load `load_id`, wherever it has moved. Describes the
+/// result, which is that of another process if the load has ended meanwhile.
+async fn update_load(
+    connection: &Connection,
+    load_id: u64,
+    settings: SettingsUpdate,
+) -> Result<DatabaseSettings> {
+    let settings = SettingsUpdate { load_id: Some(load_id), ..settings };
+    loop {
+        let previous =
+            &find_load(connection, load_id).await?.ok_or_else(|| build_replacement_error(connection))?;
+        let result = connection
+            .send_request(|client| async move { client.update_database(previous, settings).await })
+            .await;
+        let current =
+            find_description(connection).await?.filter(|current| current.instance_id == previous.instance_id);
+        let current = current.ok_or_else(|| build_replacement_error(connection))?.record;
+        if result.is_ok() || current.home_region == previous.record.home_region {
+            return Ok(result.map(|()| current.settings)?);
+        }
+    }
+}
+
+/// Deletes the database if it has an unfinished load whose id `is_selected`. The deletion names the inspected
 /// revision, so it spares a database whose load finishes meanwhile.
 async fn delete_incomplete_database(
-    client: &Client,
-    name: &str,
+    connection: &Connection,
     is_selected: impl Fn(u64) -> bool,
 ) -> Result<()> {
-    if let Some(description) = find_description(client, name).await?
-        && description.record.settings.load_id.is_some_and(is_selected)
+    if let Some(DatabaseDescription { record, revision, .. }) = &find_description(connection).await?
+        && record.settings.load_id.is_some_and(is_selected)
     {
-        client.delete_database_at_revision(name, description.revision).await?;
+        connection
+            .send_request(|client| async move {
+                client.delete_database_at_revision(&record.name, *revision).await
+            })
+            .await?;
     }
     Ok(())
 }
 
-/// Returns the Unix time in microseconds, plus as many [`SEQUENCE_LEAD_UNIT`]s as it takes to reach `source_sequence`.
+/// Returns the Unix time `time_us`, plus as many [`SEQUENCE_LEAD_UNIT`]s as the source's sequence numbers led the clock
+/// at `source_point`. The result is at least `last_sequence`.
 ///
 /// The numbers that the source issued after its backup, and those of earlier restores, may be on a lost cluster, so
 /// only the clock orders them. A database issues less than one number per microsecond, and so never overtakes the
-/// start of a later load with the same lead.
-fn compute_initial_sequence(source_sequence: u64, time_us: u64) -> u64 {
-    let unit_count = source_sequence.saturating_sub(time_us).div_ceil(SEQUENCE_LEAD_UNIT);
+/// start of a later load with the same lead. `source_point` must therefore be the same for each load of a source.
+fn compute_initial_sequence(source_point: Point, last_sequence: u64, time_us: u64) -> u64 {
+    let lead = source_point.sequence.saturating_sub(source_point.time_ms.saturating_mul(1000));
+    let unit_count = lead.max(last_sequence.saturating_sub(time_us)).div_ceil(SEQUENCE_LEAD_UNIT);
     time_us.saturating_add(unit_count.saturating_mul(SEQUENCE_LEAD_UNIT))
+}
+
+async fn send_bundle(
+    connection: &Connection,
+    request_id: &RequestId,
+    bundle: &Bundle,
+) -> Result<CommitOutcome> {
+    let outcome = connection.send_request(|client| async move {
+        Ok(client
+            .get_database(connection.get_name())
+            .commit_with_id(request_id.clone(), bundle.clone())
+            .await)
+    });
+    Ok(outcome.await?)
+}
+
+async fn commit_bundle(connection: Connection, bundle: Bundle) -> Result<Commit> {
+    require_commit(send_bundle(&connection, &generate_request_id(), &bundle).await?)
 }
 
 fn require_commit(outcome: CommitOutcome) -> Result<Commit> {
@@ -89,48 +174,88 @@ fn require_commit(outcome: CommitOutcome) -> Result<Commit> {
 }
 
 impl Load {
-    /// Returns the unfinished load `load_id`, if the database has it. Refuses a complete database.
-    pub async fn resume_load(
-        client: &Client,
+    fn new(
+        connection: &Connection,
         definition: &DatabaseDefinition,
         load_id: u64,
-    ) -> Result<Option<Self>> {
-        let name = &definition.name;
-        let Some(settings) = find_settings(client, name).await? else { return Ok(None) };
-        ensure!(settings.load_id.is_some(), "database {name:?} exists; choose another name or delete it");
-        Ok((settings.load_id == Some(load_id)).then(|| Self {
-            client: client.clone(),
-            database: client.get_database(name),
-            definition: definition.clone(),
+        current: DatabaseSettings,
+    ) -> Result<Self> {
+        ensure!(
+            current.load_id == Some(load_id),
+            "another process is loading database {:?}",
+            definition.name
+        );
+        Ok(Self {
+            connection: connection.clone(),
+            settings: definition.settings,
             load_id,
-            initial_sequence: settings.initial_sequence,
+            has_unknown_outcome_key: false,
+            initial_sequence: current.initial_sequence,
             mutations: Vec::new(),
             pending_bytes: 0,
             commits: JoinSet::new(),
             in_flight_bytes: 0,
-        }))
+        })
     }
 
-    /// Creates the database, in place of an incomplete one. Its sequence numbers lie above `source_sequence`.
-    pub async fn begin_load(
-        client: &Client,
+    /// Returns the database's record if it exists. Refuses a complete database.
+    async fn find_incomplete_database(connection: &Connection) -> Result<Option<DatabaseRecord>> {
+        let Some(DatabaseDescription { record, .. }) = find_description(connection).await? else {
+            return Ok(None);
+        };
+        ensure!(
+            record.settings.load_id.is_some(),
+            "database {:?} exists; choose another name or delete it",
+            record.name
+        );
+        Ok(Some(record))
+    }
+
+    /// Continues an unfinished load with the placement of `definition`, if its id `is_resumable`. The id becomes
+    /// `load_id`, so no bundle of the earlier process commits after the call. Refuses a complete database.
+    pub async fn resume_load(
+        connection: &Connection,
         definition: &DatabaseDefinition,
         load_id: u64,
-        source_sequence: u64,
+        is_resumable: impl Fn(&u64) -> bool,
+    ) -> Result<Option<Self>> {
+        let record = Self::find_incomplete_database(connection).await?.filter(|record| {
+            record.home_region == definition.home_region
+                && definition.survive.is_none_or(|survive| survive == record.survive)
+        });
+        let Some(previous_id) = record.and_then(|record| record.settings.load_id).filter(is_resumable) else {
+            return Ok(None);
+        };
+        let settings = SettingsUpdate { next_load_id: Some(load_id), ..SettingsUpdate::default() };
+        Self::new(connection, definition, load_id, update_load(connection, previous_id, settings).await?)
+            .map(Some)
+    }
+
+    /// Creates the database, in place of an incomplete one. See [`compute_initial_sequence`] for its sequence numbers.
+    pub async fn begin_load(
+        connection: &Connection,
+        definition: &DatabaseDefinition,
+        load_id: u64,
+        source_point: Point,
+        last_sequence: u64,
     ) -> Result<Self> {
-        let name = &definition.name;
-        delete_incomplete_database(client, name, |_| true).await?;
+        delete_incomplete_database(connection, |_| true).await?;
         // The request does not change a database that exists with another load or none.
         let settings = SettingsUpdate {
             load_id: Some(load_id),
-            initial_sequence: Some(compute_initial_sequence(source_sequence, read_clock_us())),
+            initial_sequence: Some(compute_initial_sequence(source_point, last_sequence, read_clock_us())),
             max_size_bytes: Some(u64::MAX),
             max_feed_bytes: Some(LOAD_FEED_BYTES),
             ..SettingsUpdate::default()
         };
-        client.create_database(DatabaseDefinition { settings, ..definition.clone() }).await?;
-        let load = Self::resume_load(client, definition, load_id).await?;
-        load.with_context(|| format!("another process is loading database {name:?}"))
+        let creation = &DatabaseDefinition { settings, ..definition.clone() };
+        connection
+            .send_request(|client| async move { client.create_database(creation.clone()).await })
+            .await?;
+        let record = Self::find_incomplete_database(connection)
+            .await?
+            .ok_or_else(|| build_replacement_error(connection))?;
+        Self::new(connection, definition, load_id, record.settings)
     }
 
     fn start_bundle(&self) -> BundleBuilder {
@@ -156,12 +281,22 @@ impl Load {
         Ok(())
     }
 
-    /// Queues a bundle without mutations that occupies `request_id`, and that commits only if `is_committed`.
-    pub async fn occupy_request_id(&mut self, request_id: RequestId, is_committed: bool) -> Result<()> {
-        let bundle = self.start_bundle().check_at_least(build_load_key(self.load_id), (!is_committed).into());
-        let database = self.database.clone();
+    /// Queues a bundle without mutations that occupies `request_id`, and whose own outcome stands for `outcome`.
+    pub async fn occupy_request_id(&mut self, request_id: RequestId, outcome: ExportedOutcome) -> Result<()> {
+        let bundle = if outcome == ExportedOutcome::Unknown {
+            let key = build_unknown_outcome_key(self.load_id);
+            if !std::mem::replace(&mut self.has_unknown_outcome_key, true) {
+                self.write_key(key.clone(), Some(Value::Int(0)), None).await?;
+                self.flush_writes().await?;
+            }
+            self.start_bundle().check_absent(key)
+        } else {
+            let min_value = (outcome == ExportedOutcome::NotCommitted).into();
+            self.start_bundle().check_at_least(build_load_key(self.load_id), min_value)
+        };
+        let connection = self.connection.clone();
         self.spawn_commit(REQUEST_COST_BYTES, async move {
-            match database.commit_with_id(request_id, bundle).await {
+            match send_bundle(&connection, &request_id, &bundle.into()).await? {
                 CommitOutcome::NotCommitted(NotCommitted::Rejected(rejection))
                     if matches!(
                         rejection.reason,
@@ -182,28 +317,30 @@ impl Load {
 
     async fn send_mutations(&mut self) -> Result<()> {
         let bundle = Bundle { mutations: std::mem::take(&mut self.mutations), ..self.start_bundle().into() };
-        let (database, cost_bytes) = (self.database.clone(), std::mem::take(&mut self.pending_bytes));
-        self.spawn_commit(cost_bytes, async move { require_commit(database.commit(bundle).await).map(drop) })
-            .await
+        let cost_bytes = std::mem::take(&mut self.pending_bytes);
+        self.spawn_commit(cost_bytes, commit_bundle(self.connection.clone(), bundle)).await
     }
 
-    async fn spawn_commit(
+    async fn spawn_commit<T>(
         &mut self,
         cost_bytes: usize,
-        commit: impl Future<Output = Result<()>> + Send + 'static,
+        commit: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<()> {
         self.in_flight_bytes += cost_bytes;
-        self.commits.spawn(async move { commit.await.map(|()| cost_bytes) });
+        self.commits.spawn(async move { commit.await.map(|_| cost_bytes) });
         self.wait_for_commits(MAX_IN_FLIGHT_BYTES).await
     }
 
     async fn wait_for_commits(&mut self, max_in_flight_bytes: usize) -> Result<()> {
-        while self.in_flight_bytes > max_in_flight_bytes
-            && let Some(result) = self.commits.join_next().await
-        {
-            self.in_flight_bytes -= result??;
-        }
-        Ok(())
+        let join_commits = async {
+            while self.in_flight_bytes > max_in_flight_bytes
+                && let Some(result) = self.commits.join_next().await
+            {
+                self.in_flight_bytes -= result??;
+            }
+            Ok(())
+        };
+        wait_for_request(&self.connection, self.load_id, join_commits).await
     }
 
     /// Waits until all queued writes are committed.
@@ -214,9 +351,10 @@ impl Load {
         self.wait_for_commits(0).await
     }
 
-    /// Advances the database's commit time to the cluster's time, and returns it.
-    pub async fn advance_time(&self) -> Result<u64> {
-        Ok(require_commit(self.database.commit(self.start_bundle()).await)?.time_ms)
+    /// Advances the database's commit time to the cluster's time, with an empty commit.
+    pub async fn advance_time(&self) -> Result<Commit> {
+        let commit = commit_bundle(self.connection.clone(), self.start_bundle().into());
+        wait_for_request(&self.connection, self.load_id, commit).await
     }
 
     /// Returns the first page of `range`, and the commit time that it saw.
@@ -224,38 +362,42 @@ impl Load {
         let ranges = vec![RangeRead { range, limit, reverse, count_only: false }];
         let request =
             ReadRequest { keys: vec![build_load_key(self.load_id)], ranges, ..ReadRequest::default() };
-        let mut response = self.database.read(request).await?;
+        let read = async { Ok(self.connection.send_read(&request).await?) };
+        let mut response = wait_for_request(&self.connection, self.load_id, read).await?;
         Ok((response.ranges.remove(0), response.time_ms))
     }
 
     /// Applies the definition's settings, and opens the database to all clients.
     pub async fn finish_load(mut self) -> Result<()> {
         self.flush_writes().await?;
-        let (defaults, requested) = (DatabaseSettings::default(), self.definition.settings);
+        if self.has_unknown_outcome_key {
+            self.write_key(build_unknown_outcome_key(self.load_id), None, None).await?;
+            self.flush_writes().await?;
+        }
+        // A backup would take a small skew between the two clocks for a lead of one more unit.
+        let Commit { versionstamp, time_ms, .. } = self.advance_time().await?;
+        if let skew_us @ 1..=MAX_CLOCK_SKEW_US =
+            versionstamp.sequence.wrapping_sub(time_ms * 1000) % SEQUENCE_LEAD_UNIT
+        {
+            sleep(Duration::from_micros(skew_us) + Duration::from_millis(2)).await;
+            self.advance_time().await?;
+        }
+        let (defaults, requested) = (DatabaseSettings::default(), self.settings);
         let settings = SettingsUpdate {
-            load_id: Some(self.load_id),
             finishes_load: true,
             max_size_bytes: requested.max_size_bytes.or(Some(defaults.max_size_bytes)),
             max_feed_bytes: requested.max_feed_bytes.or(Some(defaults.max_feed_bytes)),
             ..requested
         };
-        self.client.create_database(DatabaseDefinition { settings, ..self.definition }).await?;
-        let name = self.database.get_name();
-        match find_settings(&self.client, name).await? {
-            Some(settings)
-                if (settings.load_id, settings.initial_sequence) == (None, self.initial_sequence) =>
-            {
-                Ok(())
-            }
-            _ => bail!("another process has replaced database {name:?}"),
-        }
+        let settings = update_load(&self.connection, self.load_id, settings).await?;
+        ensure!(settings.load_id.is_none(), build_replacement_error(&self.connection));
+        Ok(())
     }
 
     /// Deletes the incomplete database, unless another process has replaced it.
     pub async fn abort_load(mut self) -> Result<()> {
         self.commits.shutdown().await;
-        delete_incomplete_database(&self.client, self.database.get_name(), |load_id| load_id == self.load_id)
-            .await
+        delete_incomplete_database(&self.connection, |load_id| load_id == self.load_id).await
     }
 }
 
@@ -267,15 +409,19 @@ mod tests {
     fn later_load_starts_above_every_number_of_earlier_loads_from_any_generation() {
         const START_US: u64 = 1_800_000_000_000_000;
         const ISSUED_COUNT: u64 = 900_000;
-        for first_sequence in [0, 3 << 40, START_US - 1, START_US + (1 << 40), 1 << 52] {
-            let mut last_sequences = vec![first_sequence];
+        for first_sequence in [0, 3 << 40, START_US - 1, START_US + 8_000_000, START_US + (1 << 40), 1 << 52]
+        {
+            let mut points = vec![Point { sequence: first_sequence, time_ms: START_US / 1000 }];
             for time_us in (0..200).map(|second| START_US + second * 1_000_000) {
-                let initial_sequence = compute_initial_sequence(first_sequence, time_us);
-                for &sequence in &last_sequences {
-                    assert_eq!(compute_initial_sequence(sequence, time_us), initial_sequence);
-                    assert!((sequence..1 << 53).contains(&initial_sequence));
+                let initial_sequence = compute_initial_sequence(points[0], first_sequence, time_us);
+                for &point in &points {
+                    assert_eq!(compute_initial_sequence(point, point.sequence, time_us), initial_sequence);
+                    assert!((point.sequence..1 << 53).contains(&initial_sequence));
                 }
-                last_sequences.push(initial_sequence + ISSUED_COUNT);
+                points.push(Point {
+                    sequence: initial_sequence + ISSUED_COUNT,
+                    time_ms: time_us / 1000 + 1000,
+                });
             }
         }
     }

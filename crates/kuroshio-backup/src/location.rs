@@ -3,21 +3,21 @@
 
 use std::fmt;
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use kuroshio_storage::{create_directory, sync_directory};
+use kuroshio_storage::create_directory;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::HttpError;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
 use tokio::time::{Instant, sleep};
+
+use crate::directory::{Directory, MissingSubdirectory};
 
 /// The longest retry timeout for a server that has never answered, whose address may be wrong.
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,9 +28,15 @@ const MAX_BACKOFF: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Location {
     text: Arc<str>,
-    store: Arc<dyn ObjectStore>,
+    store: Store,
     retry_timeout: Duration,
     has_answered: Arc<AtomicBool>,
+}
+
+#[derive(Clone)]
+enum Store {
+    Directory(Directory),
+    Bucket(Arc<dyn ObjectStore>),
 }
 
 fn find_status_code(error: &anyhow::Error) -> Option<u16> {
@@ -48,7 +54,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
         } else if let Some(error) = cause.downcast_ref::<io::Error>() {
             matches!(error.kind(), StorageFull | QuotaExceeded | TimedOut | StaleNetworkFileHandle)
         } else {
-            cause.is::<HttpError>()
+            cause.is::<HttpError>() || cause.is::<MissingSubdirectory>()
         }
     })
 }
@@ -88,6 +94,25 @@ impl Location {
         Self { retry_timeout, ..self }
     }
 
+    /// Opens the location for writes to the backup `backup_id`.
+    pub(crate) fn with_backup_id(mut self, backup_id: &str) -> Self {
+        if let Store::Directory(directory) = &mut self.store {
+            directory.backup_id = Some(backup_id.into());
+        }
+        self
+    }
+
+    /// Creates the subdirectory of a new backup.
+    pub(crate) async fn create_subdirectory(&self) -> Result<()> {
+        let Store::Directory(directory) = &self.store else { return Ok(()) };
+        let send_request = || access_directory(directory, "", |directory, _| directory.create_subdirectory());
+        self.retry_request(format!("cannot write to {self}"), send_request).await
+    }
+
+    pub(crate) async fn has_object(&self, name: &str) -> Result<bool> {
+        self.retry_request(format!("cannot read {self}/{name}"), || self.probe_object(name)).await
+    }
+
     /// Returns `None` if there is no such object.
     pub(crate) async fn read_bytes(&self, name: &str) -> Result<Option<Bytes>> {
         self.retry_request(format!("cannot read {self}/{name}"), || self.get_object(name)).await
@@ -100,25 +125,58 @@ impl Location {
         self.retry_request(format!("cannot write {self}/{name}"), send_request).await
     }
 
+    async fn probe_object(&self, name: &str) -> Result<bool> {
+        match &self.store {
+            Store::Directory(directory) => {
+                let metadata = access_directory(directory, name, |directory, name| {
+                    directory.read_file(name, std::fs::metadata)
+                });
+                Ok(metadata.await?.is_some())
+            }
+            Store::Bucket(bucket) => {
+                let options = GetOptions { if_none_match: Some("*".into()), ..GetOptions::default() };
+                match bucket.get_opts(&name.into(), options).await {
+                    Ok(_) | Err(object_store::Error::NotModified { .. }) => Ok(true),
+                    Err(object_store::Error::NotFound { .. }) => Ok(false),
+                    Err(error) => Err(error.into()),
+                }
+            }
+        }
+    }
+
     async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
-        match async { self.store.get(&name.into()).await?.bytes().await }.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            result => Ok(Some(result?)),
+        match &self.store {
+            Store::Directory(directory) => {
+                let content = access_directory(directory, name, |directory, name| {
+                    directory.read_file(name, std::fs::read)
+                });
+                Ok(content.await?.map(Bytes::from))
+            }
+            Store::Bucket(bucket) => match async { bucket.get(&name.into()).await?.bytes().await }.await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                result => Ok(Some(result?)),
+            },
         }
     }
 
     /// An object that exists may be that of an earlier attempt, which failed or was killed before it could confirm it.
     async fn put_object(&self, name: &str, content: Bytes, mode: PutMode) -> Result<bool> {
-        match self.store.put_opts(&name.into(), content.clone().into(), mode.into()).await {
-            Err(error @ object_store::Error::AlreadyExists { .. }) => {
-                let stored_content = self.get_object(name).await?.ok_or(error)?;
-                if !self.text.contains("://") {
-                    let directory = PathBuf::from(&*self.text).join(name).with_file_name("");
-                    tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
-                }
-                Ok(stored_content == content)
+        match &self.store {
+            Store::Directory(directory) => {
+                let overwrites = mode == PutMode::Overwrite;
+                access_directory(directory, name, move |directory, name| {
+                    directory.write_file(name, &content, overwrites)
+                })
+                .await
             }
-            result => Ok(result.map(|_| true)?),
+            Store::Bucket(bucket) => {
+                match bucket.put_opts(&name.into(), content.clone().into(), mode.into()).await {
+                    Err(error @ object_store::Error::AlreadyExists { .. }) => {
+                        Ok(self.get_object(name).await?.ok_or(error)? == content)
+                    }
+                    result => Ok(result.map(|_| true)?),
+                }
+            }
         }
     }
 
@@ -149,11 +207,21 @@ impl Location {
     }
 }
 
-fn open_directory(path: &str) -> Result<Arc<dyn ObjectStore>> {
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+fn open_directory(path: &str) -> Result<Store> {
+    Ok(Store::Directory(Directory { path: std::fs::canonicalize(path)?, backup_id: None }))
 }
 
-fn open_bucket(path: &str) -> Result<Arc<dyn ObjectStore>> {
+/// Runs `access` on a thread that may block.
+async fn access_directory<T: Send + 'static>(
+    directory: &Directory,
+    name: &str,
+    access: impl FnOnce(Directory, &str) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (directory, name) = (directory.clone(), name.to_owned());
+    tokio::task::spawn_blocking(move || access(directory, &name)).await?
+}
+
+fn open_bucket(path: &str) -> Result<Store> {
     crate::install_crypto_provider();
     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
     // The library's retries exclude a conditional write whose reply was lost.
@@ -165,5 +233,5 @@ fn open_bucket(path: &str) -> Result<Arc<dyn ObjectStore>> {
         keys.iter().all(|key| builder.get_config_value(key).is_some()),
         "expected the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
     );
-    Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+    Ok(Store::Bucket(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?))))
 }

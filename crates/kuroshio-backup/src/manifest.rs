@@ -1,18 +1,29 @@
 //! `manifest.json`, the only mutable object of a backup. It is written after the objects that it counts, so a
 //! backup without it is incomplete, and a missing object is detected.
+//!
+//! A delayed write can replace it with any earlier manifest, also with that of a deleted backup. So it is only a lower
+//! bound. The backup is the one that `origin.json` names, an immutable copy of its first manifest, and it ends before
+//! the first object that does not exist.
+
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_client::{DatabaseDefinition, DatabaseRecord, SettingsUpdate, Survive};
+use kuroshio_client::{DatabaseDefinition, DatabaseDescription};
+use kuroshio_proto::FeedEvent;
 use object_store::PutMode;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Location;
+use crate::feed_reader::validate_succession;
+use crate::object::{Object, ObjectDirectory};
+use crate::settings::{SettingsChange, SourceSettings};
+use crate::{Location, RestorePoint};
 
 const MANIFEST_NAME: &str = "manifest.json";
+pub(crate) const ORIGIN_NAME: &str = "origin.json";
 /// The version of the manifest and of all objects.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// A position in the history of the source database.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +32,12 @@ pub struct Point {
     pub sequence: u64,
     /// Its commit time.
     pub time_ms: u64,
+}
+
+impl From<&FeedEvent> for Point {
+    fn from(event: &FeedEvent) -> Self {
+        Self { sequence: event.versionstamp.sequence, time_ms: event.time_ms }
+    }
 }
 
 /// The objects of one kind, whose indexes start at 0.
@@ -39,32 +56,6 @@ impl ObjectSeries {
     }
 }
 
-/// The placement and settings of the source when the backup was last started or resumed.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct SourceSettings {
-    home_region: String,
-    survives_region: bool,
-    max_size_bytes: u64,
-    max_commits_per_s: Option<u32>,
-    request_retention_ms: u64,
-    feed_retention_ms: u64,
-    max_feed_bytes: u64,
-}
-
-impl From<DatabaseRecord> for SourceSettings {
-    fn from(DatabaseRecord { home_region, survive, settings, .. }: DatabaseRecord) -> Self {
-        Self {
-            home_region,
-            survives_region: survive == Survive::Region,
-            max_size_bytes: settings.max_size_bytes,
-            max_commits_per_s: settings.max_commits_per_s,
-            request_retention_ms: settings.request_retention_ms,
-            feed_retention_ms: settings.feed_retention_ms,
-            max_feed_bytes: settings.max_feed_bytes,
-        }
-    }
-}
-
 /// The description of a complete backup.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Manifest {
@@ -72,19 +63,27 @@ pub struct Manifest {
     pub(crate) backup_id: String,
     /// The name of the source database.
     pub database: String,
-    pub(crate) settings: SourceSettings,
+    /// The settings before the first of `settings_changes`.
+    settings: SourceSettings,
+    /// The content of the settings objects.
+    #[serde(default)]
+    pub(crate) settings_changes: Vec<SettingsChange>,
     /// No page of the snapshot is older, and the feed objects hold every event after it.
     pub(crate) start_sequence: u64,
     /// The earliest point that can be restored, which is that of the newest page.
     pub first_point: Point,
     /// The latest point that can be restored.
     pub last_point: Point,
-    /// The source had no commit after `last_point` until this time.
-    pub(crate) current_at_ms: u64,
+    /// No event after `last_point` has an earlier commit time.
+    #[serde(default)]
+    pub(crate) min_next_time_ms: u64,
     /// The pages of keys and of permanent request ids.
     pub snapshot: ObjectSeries,
     /// The pages of the change feed.
     pub feed: ObjectSeries,
+    /// False for a new backup, and for one in format version 1.
+    #[serde(skip)]
+    has_origin: bool,
 }
 
 #[derive(Deserialize)]
@@ -103,46 +102,137 @@ fn compute_checksum(content: &RawValue) -> String {
     format!("{:032x}", xxh3_128(content.get().as_bytes()))
 }
 
+/// Returns the manifest in the file `name`, if that exists.
+async fn read_manifest(location: &Location, name: &str) -> Result<Option<Manifest>> {
+    let Some(content) = location.read_bytes(name).await? else { return Ok(None) };
+    let describe_damage = || format!("the backup is damaged: {location}/{name}");
+    let VersionField { format_version } = serde_json::from_slice(&content).with_context(describe_damage)?;
+    ensure!(
+        (1..=FORMAT_VERSION).contains(&format_version),
+        "{location}/{name} has format_version {format_version}, expected 1..={FORMAT_VERSION}"
+    );
+    let Envelope { checksum, backup, .. } = serde_json::from_slice(&content).with_context(describe_damage)?;
+    ensure!(checksum == compute_checksum(&backup), "{} does not match its checksum", describe_damage());
+    let manifest = serde_json::from_str(backup.get()).with_context(describe_damage)?;
+    Ok(Some(Manifest { has_origin: format_version > 1, ..manifest }))
+}
+
 impl Manifest {
-    /// Returns `None` if `location` holds no complete backup.
-    pub async fn load(location: &Location) -> Result<Option<Self>> {
-        let Some(content) = location.read_bytes(MANIFEST_NAME).await? else { return Ok(None) };
-        let describe_damage = || format!("the backup is damaged: {location}/{MANIFEST_NAME}");
-        let VersionField { format_version } =
-            serde_json::from_slice(&content).with_context(describe_damage)?;
-        ensure!(
-            format_version == FORMAT_VERSION,
-            "{location}/{MANIFEST_NAME} has format_version {format_version}, expected {FORMAT_VERSION}"
-        );
-        let Envelope { checksum, backup, .. } =
-            serde_json::from_slice(&content).with_context(describe_damage)?;
-        ensure!(checksum == compute_checksum(&backup), "{} does not match its checksum", describe_damage());
-        serde_json::from_str(backup.get()).with_context(describe_damage)
+    /// Describes a new backup of `source`, whose scan begins at `start`.
+    pub(crate) fn new(source: DatabaseDescription, start: Point) -> Self {
+        Self {
+            backup_id: format!("{:032x}", rand::random::<u128>()),
+            database: source.record.name.clone(),
+            settings: source.into(),
+            settings_changes: Vec::new(),
+            start_sequence: start.sequence,
+            first_point: start,
+            last_point: start,
+            min_next_time_ms: 0,
+            snapshot: ObjectSeries::default(),
+            feed: ObjectSeries::default(),
+            has_origin: false,
+        }
     }
 
-    /// Returns false if `mode` is `Create` and the location has a manifest.
-    pub(crate) async fn store_manifest(&self, location: &Location, mode: PutMode) -> Result<bool> {
+    /// Describes the backup at least up to `target`, or up to its end. Returns `None` if `location` holds no complete
+    /// backup.
+    pub async fn load(location: &Location, target: Option<RestorePoint>) -> Result<Option<Self>> {
+        let Some(manifest) = read_manifest(location, MANIFEST_NAME).await? else { return Ok(None) };
+        manifest.complete_manifest(location, target).await.map(Some)
+    }
+
+    /// Like [`Manifest::load`], but also finds a backup whose process was killed before its first `manifest.json`.
+    pub(crate) async fn load_for_extension(location: &Location) -> Result<Option<Self>> {
+        for name in [MANIFEST_NAME, ORIGIN_NAME] {
+            if let Some(manifest) = read_manifest(location, name).await? {
+                return manifest.complete_manifest(location, None).await.map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    async fn complete_manifest(self, location: &Location, target: Option<RestorePoint>) -> Result<Self> {
+        let origin = read_manifest(location, ORIGIN_NAME).await?;
+        ensure!(
+            origin.is_some() || !self.has_origin,
+            "the backup is damaged: {location}/{ORIGIN_NAME} is missing"
+        );
+        let mut manifest = origin.filter(|origin| origin.backup_id != self.backup_id).unwrap_or(self);
+        manifest.adopt_objects(&manifest.open_objects(location), target).await?;
+        Ok(manifest)
+    }
+
+    pub(crate) fn open_objects(&self, location: &Location) -> ObjectDirectory {
+        ObjectDirectory { location: location.clone(), backup_id: self.backup_id.clone() }
+    }
+
+    /// Counts the objects that follow the counted ones. Feed objects after `target` are not read.
+    pub(crate) async fn adopt_objects(
+        &mut self,
+        directory: &ObjectDirectory,
+        target: Option<RestorePoint>,
+    ) -> Result<()> {
+        while target
+            .is_none_or(|target| target.has_reached(self.last_point.sequence + 1, self.get_time_range().end))
+            && let Some(object) = directory.find_object(self.feed.object_count).await?
+        {
+            self.add_feed_object(object)?;
+        }
+        while let Some(object) =
+            directory.find_object::<SettingsChange>(self.settings_changes.len() as u64).await?
+        {
+            self.settings_changes.extend(object.elements);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn add_feed_object(&mut self, object: Object<FeedEvent>) -> Result<()> {
+        self.last_point = validate_succession(&object.elements, self.last_point.sequence)?;
+        self.min_next_time_ms = object.min_next_time_ms.unwrap_or(0);
+        self.feed.add_object(object.size_bytes);
+        Ok(())
+    }
+
+    pub(crate) fn count_appended_objects(&self) -> u64 {
+        self.feed.object_count + self.settings_changes.len() as u64
+    }
+
+    /// Returns the times up to which the backup is known to have every commit.
+    pub(crate) fn get_time_range(&self) -> Range<u64> {
+        self.first_point.time_ms..self.last_point.time_ms.max(self.min_next_time_ms)
+    }
+
+    /// Refuses a location that has lost this backup, or that holds another.
+    pub(crate) async fn store_manifest(&mut self, location: &Location) -> Result<()> {
         let backup = serde_json::value::to_raw_value(self)?;
         let envelope =
             Envelope { format_version: FORMAT_VERSION, checksum: compute_checksum(&backup), backup };
-        location.write_bytes(MANIFEST_NAME, serde_json::to_vec(&envelope)?, mode).await
+        let content = serde_json::to_vec(&envelope)?;
+        if !self.has_origin {
+            location.write_bytes(ORIGIN_NAME, content.clone(), PutMode::Create).await?;
+            self.has_origin = true;
+        }
+        let origin = read_manifest(location, ORIGIN_NAME).await?;
+        let origin =
+            origin.with_context(|| format!("the backup was deleted: {location}/{ORIGIN_NAME} is missing"))?;
+        ensure!(
+            origin.backup_id == self.backup_id,
+            "another process has written a backup to {location} meanwhile"
+        );
+        location.write_bytes(MANIFEST_NAME, content, PutMode::Overwrite).await.map(drop)
     }
 
-    /// Defines the database `name` with the placement and settings of the source.
-    pub fn build_definition(&self, name: &str) -> DatabaseDefinition {
-        let source = &self.settings;
-        DatabaseDefinition {
-            name: name.into(),
-            home_region: source.home_region.clone(),
-            survive: Some(if source.survives_region { Survive::Region } else { Survive::Zone }),
-            settings: SettingsUpdate {
-                max_size_bytes: Some(source.max_size_bytes),
-                max_commits_per_s: source.max_commits_per_s,
-                request_retention_ms: Some(source.request_retention_ms),
-                feed_retention_ms: Some(source.feed_retention_ms),
-                max_feed_bytes: Some(source.max_feed_bytes),
-                ..SettingsUpdate::default()
-            },
-        }
+    /// Returns the source's settings at `target`, or at the end of the backup.
+    pub(crate) fn get_settings(&self, target: Option<RestorePoint>) -> &SourceSettings {
+        let change = (self.settings_changes.iter()).rfind(|change| {
+            target.is_none_or(|target| target.has_reached(change.first_sequence, change.first_time_ms))
+        });
+        change.map_or(&self.settings, |change| &change.settings)
+    }
+
+    /// Defines the database `name` with the source's placement and settings at `target`, or at the end of the backup.
+    pub fn build_definition(&self, name: &str, target: Option<RestorePoint>) -> DatabaseDefinition {
+        self.get_settings(target).build_definition(name)
     }
 }

@@ -6,17 +6,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use kuroshio_client::{Client, DatabaseDefinition};
+use kuroshio_client::DatabaseDefinition;
 use kuroshio_progress::{ProgressBar, start_byte_progress};
-use kuroshio_proto::transfer::{HORIZON_MARGIN_MS, parse_request_key};
+use kuroshio_proto::transfer::{ExportedOutcome, HORIZON_MARGIN_MS, parse_request_key};
 use kuroshio_proto::{Change, Entry, FeedEvent, Key, Value};
 
 use crate::feed_reader::validate_succession;
 use crate::load::Load;
 use crate::object::{Element, ObjectDirectory};
-use crate::{Location, Manifest, ObjectSeries, Point};
+use crate::{Connection, Location, Manifest, ObjectSeries, Point};
 
 const PREFETCHED_OBJECT_COUNT: usize = 8;
 const WINDOW_BYTES: usize = 64 << 20;
@@ -34,29 +34,43 @@ pub enum RestorePoint {
 
 impl RestorePoint {
     fn validate_range(self, manifest: &Manifest) -> Result<()> {
-        let Manifest { first_point: first, last_point: last, current_at_ms, .. } = manifest;
-        let (name, value, range) = match self {
-            Self::Sequence(sequence) => ("sequence", sequence, first.sequence..=last.sequence),
-            Self::TimeMs(time_ms) => {
-                ("time in ms", time_ms, first.time_ms..=last.time_ms.max(*current_at_ms))
+        let (sequences, times) =
+            (manifest.first_point.sequence..=manifest.last_point.sequence, manifest.get_time_range());
+        match self {
+            Self::Sequence(sequence) => {
+                ensure!(
+                    sequences.contains(&sequence),
+                    "the sequence is {sequence}, but the backup covers {sequences:?}"
+                );
             }
-        };
-        ensure!(range.contains(&value), "the {name} is {value}, but the backup covers {range:?}");
+            Self::TimeMs(time_ms) => ensure!(
+                times.contains(&time_ms),
+                "the time in ms is {time_ms}, but the backup covers the times from {} and before {}; without --time, \
+                 all of it is restored",
+                times.start,
+                times.end
+            ),
+        }
         Ok(())
     }
 
-    fn includes_event(self, event: &FeedEvent) -> bool {
+    /// Returns whether the point is at or after `sequence` or `time_ms`, whichever it is given as.
+    pub(crate) fn has_reached(self, sequence: u64, time_ms: u64) -> bool {
         match self {
-            Self::Sequence(sequence) => event.versionstamp.sequence <= sequence,
-            Self::TimeMs(time_ms) => event.time_ms <= time_ms,
+            Self::Sequence(last_sequence) => sequence <= last_sequence,
+            Self::TimeMs(last_time_ms) => time_ms <= last_time_ms,
         }
+    }
+
+    fn includes_event(self, event: &FeedEvent) -> bool {
+        self.has_reached(event.versionstamp.sequence, event.time_ms)
     }
 }
 
 /// Creates the database of `definition` with the source's state at `target`, or at the end of the backup, and
 /// returns that point. After an error the database is absent or incomplete.
 pub async fn restore_database(
-    client: &Client,
+    connection: &Connection,
     location: &Location,
     manifest: &Manifest,
     target: Option<RestorePoint>,
@@ -64,7 +78,14 @@ pub async fn restore_database(
 ) -> Result<Point> {
     let target = target.unwrap_or(RestorePoint::Sequence(manifest.last_point.sequence));
     target.validate_range(manifest)?;
-    let load = Load::begin_load(client, &definition, rand::random(), manifest.last_point.sequence).await?;
+    let load = Load::begin_load(
+        connection,
+        &definition,
+        rand::random(),
+        manifest.first_point,
+        manifest.last_point.sequence,
+    )
+    .await?;
     let mut restore = Restore {
         load,
         directory: ObjectDirectory { location: location.clone(), backup_id: manifest.backup_id.clone() },
@@ -106,18 +127,20 @@ impl Restore {
             tokio::spawn(async move { directory.read_object(index).await })
         });
         reads.buffered(PREFETCHED_OBJECT_COUNT).map(move |result| {
-            let (elements, size_bytes) = result??;
-            progress.inc(size_bytes);
-            Ok(elements)
+            let object = result??;
+            progress.inc(object.size_bytes);
+            Ok(object.elements)
         })
     }
 
     async fn write_change(&mut self, Change { key, value, expires_at_ms }: Change) -> Result<()> {
         match parse_request_key(&key) {
             Some(id_text) => {
-                self.load
-                    .occupy_request_id(str::from_utf8(id_text)?.parse()?, value == Some(Value::Int(1)))
-                    .await
+                let request_id = str::from_utf8(id_text)?.parse()?;
+                let outcome = value.as_ref().and_then(ExportedOutcome::from_value);
+                let outcome = outcome
+                    .with_context(|| format!("request id {request_id} has the unknown outcome {value:?}"))?;
+                self.load.occupy_request_id(request_id, outcome).await
             }
             None => self.load.write_key(key, value, expires_at_ms).await,
         }
@@ -146,7 +169,7 @@ impl Restore {
                 RestorePoint::TimeMs(_) => !events.iter().all(|event| target.includes_event(event)),
             };
             for event in events.into_iter().take_while(|event| target.includes_event(event)) {
-                point = point.max(Point { sequence: event.versionstamp.sequence, time_ms: event.time_ms });
+                point = point.max(Point::from(&event));
                 for change in event.changes {
                     window_bytes += measure_change(&change);
                     window_bytes -=
@@ -177,7 +200,7 @@ impl Restore {
     }
 
     async fn wait_for_clock(&self, time_ms: u64) -> Result<()> {
-        while let wait_ms @ 1.. = time_ms.saturating_sub(self.load.advance_time().await?) {
+        while let wait_ms @ 1.. = time_ms.saturating_sub(self.load.advance_time().await?.time_ms) {
             ensure!(
                 wait_ms <= MAX_CLOCK_WAIT_MS,
                 "the cluster's clock is {wait_ms} ms behind the backup, expected at most {MAX_CLOCK_WAIT_MS}"

@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use kuroshio_client::Database;
 use kuroshio_progress::ProgressBar;
 use kuroshio_proto::limits::{MAX_BOUND_BYTES, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::transfer::{REQUEST_KEY_RANGE, parse_request_key};
@@ -17,14 +16,14 @@ use object_store::PutMode;
 use tokio::task::JoinSet;
 
 use crate::object::ObjectDirectory;
-use crate::{ObjectSeries, Point};
+use crate::{Connection, ObjectSeries, Point};
 
 /// Each holds one page of at most 4 MiB.
 const MAX_SCANNER_COUNT: usize = 8;
 const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Scan {
-    database: Database,
+    connection: Connection,
     directory: ObjectDirectory,
     start: Point,
     next_index: AtomicU64,
@@ -41,12 +40,12 @@ struct ScannedPage {
 
 /// Stores every key and exported request id as of `start` or later. Returns the point of the newest page.
 pub(crate) async fn write_snapshot(
-    database: Database,
+    connection: Connection,
     directory: ObjectDirectory,
     start: Point,
     progress: ProgressBar,
 ) -> Result<(ObjectSeries, Point)> {
-    let scan = Arc::new(Scan { database, directory, start, next_index: AtomicU64::new(0) });
+    let scan = Arc::new(Scan { connection, directory, start, next_index: AtomicU64::new(0) });
     let (mut series, mut newest_point) = (ObjectSeries::default(), start);
     let mut scanners = JoinSet::new();
     for range in [KeyRange::from_prefix(&Key::default()), REQUEST_KEY_RANGE] {
@@ -78,17 +77,17 @@ impl Scan {
         if parse_request_key(&page_read.range.start).is_none() {
             request.ranges.push(RangeRead { limit: 1, reverse: true, count_only: true, ..page_read });
         }
-        let mut response = self.database.read(request.clone()).await?;
+        let mut response = self.connection.send_read(&request).await?;
         // Request ids are read from the applied state.
         while response.sequence < self.start.sequence {
             tokio::time::sleep(APPLY_POLL_INTERVAL).await;
-            response = self.database.read(request.clone()).await?;
+            response = self.connection.send_read(&request).await?;
         }
         let page = response.ranges.remove(0);
         let mut size_bytes = None;
         if !page.entries.is_empty() {
             let index = self.next_index.fetch_add(1, Ordering::Relaxed);
-            size_bytes = self.directory.write_object(index, page.entries, PutMode::Overwrite).await?;
+            size_bytes = self.directory.write_object(index, page.entries, None, PutMode::Overwrite).await?;
         }
         Ok(ScannedPage {
             point: Point { sequence: response.sequence, time_ms: response.time_ms },

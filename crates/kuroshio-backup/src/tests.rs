@@ -10,6 +10,7 @@ use crate::object::ObjectDirectory;
 use crate::{Location, Manifest};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../kuroshio/tests/fixtures/backup-v1");
+const FIXTURE_BACKUP_ID: &str = "529ca68aca888bb98fe63317697bcb78";
 
 /// Removes the file first, because ext4 writes a truncated file to the disk when it is closed.
 fn replace_file(path: &Path, content: &[u8]) {
@@ -44,12 +45,13 @@ async fn every_bit_flip_and_truncation_is_detected() {
         fs::copy(Path::new(FIXTURE_DIRECTORY).join(name), &path).unwrap();
         path
     };
-    check_damage_is_detected(copy_file("manifest.json"), async || Manifest::load(&location).await.is_ok())
-        .await;
-    let backup_id = Manifest::load(&location).await.unwrap().unwrap().backup_id;
     let [snapshot, feed] =
-        ["snapshot", "feed"].map(|name| copy_file(&format!("{backup_id}/{name}-0000000000")));
-    let directory = ObjectDirectory { location, backup_id };
+        ["snapshot", "feed"].map(|name| copy_file(&format!("{FIXTURE_BACKUP_ID}/{name}-0000000000")));
+    check_damage_is_detected(copy_file("manifest.json"), async || {
+        Manifest::load(&location, None).await.is_ok()
+    })
+    .await;
+    let directory = ObjectDirectory { location, backup_id: FIXTURE_BACKUP_ID.into() };
     check_damage_is_detected(snapshot, async || directory.read_object::<Entry>(0).await.is_ok()).await;
     check_damage_is_detected(feed, async || directory.read_object::<FeedEvent>(0).await.is_ok()).await;
 }

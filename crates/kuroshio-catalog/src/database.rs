@@ -17,6 +17,8 @@ use crate::{Incarnation, MoveTarget, Survive};
 pub const MAX_DATABASE_NAME_BYTES: usize = 128;
 /// The highest `initial_sequence`. It leaves room for 2^62 bundles below 2^63.
 pub const MAX_INITIAL_SEQUENCE: u64 = 1 << 62;
+/// A load starts above its source's last sequence number, so it may use half of that room.
+const MAX_LOAD_INITIAL_SEQUENCE: u64 = 3 << 61;
 
 /// Accepts 1 to 128 characters from `A-Z a-z 0-9 - _ .` that begin with a letter or digit. Such a name needs
 /// no escaping in a URL path.
@@ -177,17 +179,21 @@ pub struct SettingsUpdate {
     pub load_id: Option<u64>,
     /// Whether to end the load `load_id` of an existing database.
     pub finishes_load: bool,
+    /// Replaces `load_id` in an existing database, which keeps its keys and fences the earlier loader.
+    pub next_load_id: Option<u64>,
 }
 
 impl SettingsUpdate {
     pub(crate) fn validate_ranges(&self) -> Result<(), InvalidRequest> {
+        let max_initial_sequence =
+            if self.load_id.is_some() { MAX_LOAD_INITIAL_SEQUENCE } else { MAX_INITIAL_SEQUENCE };
         let fields = [
             ("max_size_bytes", self.max_size_bytes, 1..=u64::MAX),
             ("max_commits_per_s", self.max_commits_per_s.flatten().map(u64::from), 1..=u64::from(u32::MAX)),
             ("request_retention_ms", self.request_retention_ms, 1..=MAX_TTL_MS),
             ("feed_retention_ms", self.feed_retention_ms, 1..=MAX_TTL_MS),
             ("max_feed_bytes", self.max_feed_bytes, 1..=u64::MAX),
-            ("initial_sequence", self.initial_sequence, 0..=MAX_INITIAL_SEQUENCE),
+            ("initial_sequence", self.initial_sequence, 0..=max_initial_sequence),
         ];
         for (field, value, range) in fields {
             if let Some(value) = value.filter(|value| !range.contains(value)) {
@@ -215,7 +221,11 @@ impl SettingsUpdate {
             feed_retention_ms: self.feed_retention_ms.unwrap_or(current.feed_retention_ms),
             max_feed_bytes: self.max_feed_bytes.unwrap_or(current.max_feed_bytes),
             initial_sequence: current.initial_sequence,
-            load_id: current.load_id.filter(|_| !self.finishes_load || self.load_id.is_none()),
+            load_id: match self.load_id {
+                None => current.load_id,
+                Some(_) if self.finishes_load => None,
+                Some(load_id) => Some(self.next_load_id.unwrap_or(load_id)),
+            },
         }
     }
 }
@@ -345,6 +355,8 @@ pub struct DatabaseDescription {
     pub feed_bytes: Option<u64>,
     /// `feed_retention_ms`, or the shorter time that `max_feed_bytes` leaves, if a leader answered.
     pub effective_feed_retention_ms: Option<u64>,
+    /// The leader gives no bundle after `sequence` an earlier commit time. It is 0 if no leader answered.
+    pub min_next_time_ms: u64,
 }
 
 #[cfg(test)]
@@ -426,6 +438,11 @@ mod tests {
         assert_eq!(loading.load_id, Some(7));
         for (load_id, expected) in [(Some(8), Some(7)), (None, Some(7)), (Some(7), None)] {
             assert_eq!(build_update(load_id, true).apply_update(&loading).load_id, expected);
+        }
+        for (load_id, expected) in [(Some(8), 7), (None, 7), (Some(7), 9)] {
+            let update = SettingsUpdate { next_load_id: Some(9), ..build_update(load_id, false) };
+            assert_eq!(update.apply_update(&loading).load_id, Some(expected));
+            assert_eq!(update.apply_update(&live).load_id, None);
         }
     }
 

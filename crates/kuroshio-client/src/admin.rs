@@ -71,6 +71,10 @@ pub struct DatabaseDescription {
     pub move_count: u64,
     /// Increases with every creation, deletion and change of the settings under this name.
     pub revision: u64,
+    /// Differs between any two databases of one name, also in different clusters.
+    pub instance_id: String,
+    /// The leader gives no bundle after `sequence` an earlier commit time. It is 0 if there is no leader.
+    pub min_next_time_ms: u64,
 }
 
 impl DatabaseDefinition {
@@ -192,6 +196,8 @@ impl Client {
             moving_to,
             move_count,
             revision,
+            instance_id,
+            min_next_time_ms,
         } = self.call_unary(v1::DatabaseName { name: name.into() }, send).await?;
         let record = definition.unwrap_or_default().into();
         Ok(DatabaseDescription {
@@ -207,6 +213,8 @@ impl Client {
             moving_to,
             move_count,
             revision,
+            instance_id,
+            min_next_time_ms,
         })
     }
 

@@ -95,6 +95,8 @@ impl Default for GatewayLimits {
 
 /// What a gateway needs from its node.
 pub struct GatewayContext {
+    /// The random id that the cluster got at its founding.
+    pub cluster_id: String,
     /// Routes requests to shards.
     pub cluster: Arc<dyn ClusterClient>,
     /// Maps names to databases and tokens to grants.
@@ -122,6 +124,7 @@ pub async fn serve_clients(
     shutdown: impl Future<Output = ()>,
 ) {
     let GatewayContext {
+        cluster_id,
         cluster,
         catalog,
         inspector,
@@ -133,7 +136,7 @@ pub async fn serve_clients(
     } = context;
     let service = Arc::new(Service::new(cluster, catalog, &limits));
     let router = http::build_router(service.clone(), inspector, allows_anonymous_metrics)
-        .merge(grpc::build_router(service.clone()))
+        .merge(grpc::build_router(service.clone(), cluster_id))
         .merge(kv_connect::build_router(service.clone(), kv_write_policy))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
     let router = http::add_error_fallbacks(router);

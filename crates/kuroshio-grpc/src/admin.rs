@@ -17,6 +17,7 @@ impl From<DatabaseSettings> for v1::DatabaseSettings {
             initial_sequence: Some(settings.initial_sequence),
             load_id: settings.load_id,
             finishes_load: false,
+            next_load_id: None,
         }
     }
 }

@@ -113,6 +113,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     tracing::info!(name = config.name, version, id = %node.id, address = %config.client_listen_address, "serving clients");
 
     let context = GatewayContext {
+        cluster_id: config.cluster_id.clone(),
         cluster: node.clone(),
         catalog: node.get_catalog().clone(),
         inspector: node.clone(),

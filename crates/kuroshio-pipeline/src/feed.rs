@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, RESERVED_FEED_PAGE_BYTES};
-use kuroshio_proto::transfer::{EXPORT_FEED_PREFIX, build_request_entry};
+use kuroshio_proto::transfer::{EXPORT_FEED_PREFIX, ExportedOutcome, build_request_entry};
 use kuroshio_proto::{Change, ChangesResponse, FeedEvent, Key, KeyRange, Response};
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
@@ -154,7 +154,9 @@ impl Page<'_> {
             })?;
             if let (Selection::Export, Some((id_text, is_committed))) = (&self.read.selection, reader.request)
             {
-                let (key, value) = build_request_entry(id_text, is_committed);
+                let outcome =
+                    if is_committed { ExportedOutcome::Committed } else { ExportedOutcome::NotCommitted };
+                let (key, value) = build_request_entry(id_text, outcome);
                 self.size_bytes += ELEMENT_OVERHEAD_BYTES + key.len();
                 changes.push(Change { key, value: Some(value), expires_at_ms: None });
             }

@@ -40,7 +40,10 @@ pub(crate) enum QueryKind {
         is_small_only: bool,
     },
     Lookup(RequestId),
-    Describe,
+    /// `start_time_ms` is the quorum time before the read barrier.
+    Describe {
+        start_time_ms: u64,
+    },
     /// A reply that is already decided, and needs only the barrier.
     Decided(Bytes),
 }

@@ -5,19 +5,29 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use kuroshio_proto::transfer::{
-    HORIZON_MARGIN_MS, REQUEST_KEY_RANGE, build_request_entry, parse_request_key,
+    ExportedOutcome, HORIZON_MARGIN_MS, REQUEST_KEY_RANGE, build_request_entry, parse_request_key,
 };
 use kuroshio_proto::{
-    Entry, Key, KeyRange, Outcome, RangeResult, RangeToken, ReadRequest, ReadResponse, RequestId,
-    Versionstamp,
+    Entry, Key, KeyRange, RangeResult, RangeToken, ReadRequest, ReadResponse, RequestId, Versionstamp,
 };
-use kuroshio_storage::{Direction, ReadError};
+use kuroshio_storage::{Direction, ReadError, StorageError};
 
 use crate::format::descriptor::{Descriptor, Header};
 use crate::format::layout::{Section, StoreView};
 use crate::format::request_record::{
     BUCKET_MS, decode_outcome, decode_permanent_outcome, get_bucket_ms, scan_timed_records,
 };
+
+/// A restore by the first release started this far above its backup's last sequence number.
+const LEGACY_RESTORE_GAP: u64 = 1 << 40;
+/// A restore by any later release starts at the Unix time in microseconds, which exceeds this.
+const MAX_LEGACY_INITIAL_SEQUENCE: u64 = 1 << 50;
+
+/// Returns whether the database may include the bundle `sequence` of a deleted database of its name without a record
+/// of its own. A restore by the first release wrote none for a UUIDv7 that the deleted database had recorded.
+fn may_include_deleted_bundle(initial_sequence: u64, sequence: u64) -> bool {
+    (sequence + LEGACY_RESTORE_GAP..=MAX_LEGACY_INITIAL_SEQUENCE).contains(&initial_sequence)
+}
 
 /// Answers `request` from the applied state. Returns `None` if it is an ordinary read.
 pub(crate) fn read_request_ids(
@@ -32,7 +42,8 @@ pub(crate) fn read_request_ids(
     let header = Descriptor::load_record(view)?.header;
     let mut page = Page { first_id, limit: read.limit as usize, entries: BTreeMap::new() };
     view.scan_section(Section::PermanentRequests, first_id, None, Direction::Forward, |id_text, record| {
-        page.insert_entry(id_text, &decode_permanent_outcome(record)?);
+        let outcome = &decode_permanent_outcome(record)?;
+        page.insert_entry(id_text, outcome.into(), outcome.get_sequence());
         Ok(if page.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
     page.insert_timed_ids(view, &header)?;
@@ -57,13 +68,30 @@ impl Page<'_> {
         self.entries.len() > self.limit
     }
 
-    fn insert_entry(&mut self, id_text: &[u8], outcome: &Outcome) {
-        let (key, value) = build_request_entry(id_text, matches!(outcome, Outcome::Committed(_)));
-        let versionstamp = Versionstamp { sequence: outcome.get_sequence(), term: 0 };
+    fn insert_entry(&mut self, id_text: &[u8], outcome: ExportedOutcome, sequence: u64) {
+        let (key, value) = build_request_entry(id_text, outcome);
+        let versionstamp = Versionstamp { sequence, term: 0 };
         self.entries.insert(key.clone(), Entry { key, value, versionstamp, expires_at_ms: None });
         if self.entries.len() > self.limit + 1 {
             self.entries.pop_last();
         }
+    }
+
+    fn insert_timed_id(
+        &mut self,
+        id_text: &[u8],
+        reply: &[u8],
+        initial_sequence: u64,
+    ) -> Result<(), StorageError> {
+        // Only the outcomes of a deleted database are purged.
+        let outcome = (!reply.is_empty()).then(|| decode_outcome(reply)).transpose()?;
+        let sequence = outcome.as_ref().map_or(0, |outcome| outcome.get_sequence());
+        if let Some(outcome) = outcome.as_ref().filter(|_| sequence > initial_sequence) {
+            self.insert_entry(id_text, outcome.into(), sequence);
+        } else if may_include_deleted_bundle(initial_sequence, sequence) {
+            self.insert_entry(id_text, ExportedOutcome::Unknown, initial_sequence);
+        }
+        Ok(())
     }
 
     /// The text of UUIDv7s sorts by time, so the scan ends at the first bucket that follows a full page.
@@ -83,18 +111,10 @@ impl Page<'_> {
             if self.is_full() && last_text < Some(bucket_text.as_bytes()) {
                 return ControlFlow::Break(());
             }
-            // Only the outcomes of a deleted database are purged.
-            if reply.is_empty() {
-                return ControlFlow::Continue(());
-            }
             let id_text = id.to_string();
-            result = decode_outcome(reply).map(|outcome| {
-                if id_text.as_bytes() >= self.first_id
-                    && outcome.get_sequence() > header.settings.initial_sequence
-                {
-                    self.insert_entry(id_text.as_bytes(), &outcome);
-                }
-            });
+            if id_text.as_bytes() >= self.first_id {
+                result = self.insert_timed_id(id_text.as_bytes(), reply, header.settings.initial_sequence);
+            }
             if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(result?)

@@ -10,6 +10,7 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use kuroshio_proto::transfer::ExportedOutcome;
 use kuroshio_proto::{
     Bundle, BundleHash, DatabaseId, OrderedSlab, RequestId, UnknownReason, prefetch_later_element,
 };
@@ -123,10 +124,16 @@ pub(crate) fn hide_deleted_record(
     record: Option<RequestRecord>,
     initial_sequence: u64,
 ) -> Result<Option<RequestRecord>, StorageError> {
-    let is_recorded = record.is_some();
-    let record = discard_deleted_record(record, initial_sequence)?;
-    if record.is_some() || !is_recorded {
-        return Ok(record);
+    if record.is_none() {
+        return Ok(None);
+    }
+    // A restored database, which never starts at 0, inherits such UUIDv7s from its source as unknown outcomes.
+    if let Some(record) = discard_deleted_record(record, initial_sequence)?
+        && (initial_sequence == 0
+            || request_id.get_time_ms().is_none()
+            || ExportedOutcome::from(&decode_outcome(&record.reply)?) != ExportedOutcome::Unknown)
+    {
+        return Ok(Some(record));
     }
     Ok(request_id.get_time_ms().map(|_| {
         let message = format!("request_id {request_id} was used in a deleted database of this name");

@@ -167,6 +167,8 @@ pub struct DatabaseStatus {
     pub revision: u64,
     /// The number of moves begun.
     pub move_count: u64,
+    /// This leader gives no bundle after `sequence` an earlier commit time. It is 0 except in the reply to a query.
+    pub min_next_time_ms: u64,
 }
 
 /// A shard's Raft group, as its leader sees it.

@@ -5,15 +5,17 @@
 //! executed, which fences an earlier load.
 //!
 //! **Request ids** are exported as pseudo entries if they are permanent, or lie [`HORIZON_MARGIN_MS`] or more ahead
-//! of the commit time. The key is the byte 0xFF, which begins no tuple, and then the id. The value is the counter 1
-//! if the request committed and 0 if it did not.
+//! of the commit time. The key is the byte 0xFF, which begins no tuple, and then the id. The value is the counter of
+//! its [`ExportedOutcome`].
 
 use bytes::Bytes;
 
-use crate::{Bundle, Check, Key, KeyRange, ReadRequest, Value};
+use crate::{Bundle, Check, Key, KeyRange, Outcome, ReadRequest, Value};
 
 /// The tuple part `"$load"`, and the tag of a string part.
 const LOAD_KEY_PREFIX: &[u8] = b"\x02$load\x00\x02";
+/// The tuple part `"$unknown"`.
+const UNKNOWN_OUTCOME_KEY_SUFFIX: &[u8] = b"\x02$unknown\x00";
 const REQUEST_KEY_TAG: u8 = 0xff;
 
 /// The end of a load expires all earlier UUIDv7s. A restore ends at least this long after the restored point, which
@@ -37,9 +39,44 @@ fn parse_load_key(key: &[u8]) -> Option<u64> {
     str::from_utf8(key.strip_prefix(LOAD_KEY_PREFIX)?.strip_suffix(&[0])?).ok()?.parse().ok()
 }
 
+/// What a backup records about a request id that must not be executed again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ExportedOutcome {
+    /// The request was rejected or cancelled.
+    NotCommitted = 0,
+    /// The data includes the request.
+    Committed = 1,
+    /// The data may include the request.
+    Unknown = 2,
+}
+
+impl ExportedOutcome {
+    /// Decodes the value of a pseudo entry.
+    pub fn from_value(value: &Value) -> Option<Self> {
+        let outcomes = [Self::NotCommitted, Self::Committed, Self::Unknown];
+        outcomes.into_iter().find(|&outcome| *value == Value::Int(outcome as i64))
+    }
+}
+
+impl From<&Outcome> for ExportedOutcome {
+    fn from(outcome: &Outcome) -> Self {
+        let Outcome::NotCommitted(rejection) = outcome else { return Self::Committed };
+        let is_unknown = rejection.failed_checks.iter().flat_map(|check| &check.entry).any(|entry| {
+            entry.key.strip_suffix(UNKNOWN_OUTCOME_KEY_SUFFIX).and_then(parse_load_key).is_some()
+        });
+        if is_unknown { Self::Unknown } else { Self::NotCommitted }
+    }
+}
+
+/// Returns the tuple `["$load", ID, "$unknown"]`. A load records [`ExportedOutcome::Unknown`] with a bundle that is
+/// rejected because this key exists.
+pub fn build_unknown_outcome_key(load_id: u64) -> Key {
+    build_load_key(load_id).append_bytes(UNKNOWN_OUTCOME_KEY_SUFFIX)
+}
+
 /// Returns the key and the value of the pseudo entry of the request id `id_text`.
-pub fn build_request_entry(id_text: &[u8], is_committed: bool) -> (Key, Value) {
-    (REQUEST_KEY_RANGE.start.append_bytes(id_text), Value::Int(is_committed.into()))
+pub fn build_request_entry(id_text: &[u8], outcome: ExportedOutcome) -> (Key, Value) {
+    (REQUEST_KEY_RANGE.start.append_bytes(id_text), Value::Int(outcome as i64))
 }
 
 /// Returns the text of the request id if `key` is that of a pseudo entry.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_backup::{Backup, Location, Manifest, RestorePoint, restore_database};
+use kuroshio_backup::{Backup, Connection, Location, Manifest, RestorePoint, restore_database};
 use kuroshio_checker::{build_full_read, check_restored_state};
 use kuroshio_client::Client;
 use kuroshio_proto::Response;
@@ -16,6 +16,8 @@ use crate::recreation::check_retries_are_refused;
 use crate::run::Run;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The default of the SDK.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn get_backup_directory(run: &Run, source: &RecordedDatabase) -> PathBuf {
     run.directory.join("backups").join(source.get_name())
@@ -47,8 +49,8 @@ async fn repeat_command<'a, T, Attempt: Future<Output = Result<T>>>(
 pub(crate) async fn back_up_database(run: &Run, source: &RecordedDatabase) -> Result<Manifest> {
     let (name, shown_sequence) = (source.get_name(), source.lock_history().find_last_sequence());
     let backup = repeat_command(run, |client, _| async move {
-        let description = client.describe_database(name).await?;
-        Backup::create_or_extend(client.get_database(name), description, open_location(run, source)?).await
+        let connection = Connection::from_client(client.clone(), name, REQUEST_TIMEOUT);
+        Backup::create_or_extend(connection, open_location(run, source)?, false).await
     });
     let manifest =
         backup.await.with_context(|| format!("cannot back up database {name}"))?.get_manifest().clone();
@@ -69,7 +71,16 @@ pub(crate) async fn check_restore(run: &Run, source: &RecordedDatabase) -> Resul
     let restore = repeat_command(run, |client, attempt_index| async move {
         let name = format!("{}-restored-{attempt_index}", source.get_name());
         let (location, target) = (open_location(run, source)?, Some(RestorePoint::Sequence(sequence)));
-        match restore_database(client, &location, manifest, target, manifest.build_definition(&name)).await {
+        let connection = Connection::from_client(client.clone(), &name, REQUEST_TIMEOUT);
+        match restore_database(
+            &connection,
+            &location,
+            manifest,
+            target,
+            manifest.build_definition(&name, target),
+        )
+        .await
+        {
             Ok(_) => Ok(name),
             Err(error) => run.delete_database(&name).await.and(Err(error)),
         }

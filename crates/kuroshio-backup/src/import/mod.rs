@@ -1,7 +1,8 @@
 //! Copies a Deno KV database into a new database.
 //!
 //! 1. A scan finds the source's highest versionstamp, above which the new database starts.
-//! 2. The copy continues after the last key that the new database has, which resumes an interrupted import.
+//! 2. The copy continues after the last key that the new database has, which resumes an interrupted import. Each run
+//!    has its own load id, which fences the earlier runs.
 //! 3. A comparison of all keys, values and deadlines repairs each difference. The load finishes only after a
 //!    comparison that found none.
 
@@ -11,7 +12,7 @@ mod sqlite;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use kuroshio_client::{Client, DatabaseDefinition};
+use kuroshio_client::DatabaseDefinition;
 use kuroshio_progress::start_byte_progress;
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_READ_ENTRY_COUNT, MAX_VALUE_BYTES};
 use kuroshio_proto::{Entry, Key, KeyRange, Value};
@@ -20,14 +21,19 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::remote::RemoteSource;
 use self::sqlite::SqliteSource;
 use crate::load::Load;
+use crate::{Connection, Point};
 
 const MAX_COMPARISON_COUNT: usize = 3;
+/// The low bits of a load id, which are random in each run. The others are those of [`ImportSource::source_id`].
+const RUN_ID_MASK: u64 = u32::MAX as u64;
+/// The time against which the lead of a source's versionstamps is measured, since they have none: the start of 2026.
+const REFERENCE_TIME_MS: u64 = 1_767_225_600_000;
 
 /// A Deno KV database.
 pub struct ImportSource {
     reader: Reader,
     /// Equal for equal sources, so that an import resumes only its own load.
-    load_id: u64,
+    source_id: u64,
 }
 
 enum Reader {
@@ -115,7 +121,7 @@ impl ImportSource {
             );
             let token = token.context("a KV Connect URL requires --source-token or DENO_KV_ACCESS_TOKEN")?;
             let reader = Reader::Remote(RemoteSource::new(text, token, allow_plaintext)?);
-            return Ok(Self { reader, load_id: xxh3_64(text.as_bytes()) });
+            return Ok(Self { reader, source_id: xxh3_64(text.as_bytes()) });
         }
         let path = std::fs::canonicalize(text).with_context(|| format!("cannot open {text}"))?;
         let source =
@@ -126,7 +132,7 @@ impl ImportSource {
             "{text} has {message_count} queued messages, expected 0, because they cannot be imported; let \
              listenQueue handle them first, or pass --discard-queue"
         );
-        Ok(Self { reader: Reader::Sqlite(source), load_id: xxh3_64(path.as_os_str().as_encoded_bytes()) })
+        Ok(Self { reader: Reader::Sqlite(source), source_id: xxh3_64(path.as_os_str().as_encoded_bytes()) })
     }
 
     /// Returns a first part of `remainder`, and removes it. The parts cover the whole range.
@@ -166,17 +172,24 @@ impl ImportSource {
 /// Creates the database of `definition` as a copy of `source`. After an error the database is absent or
 /// incomplete, and the same call resumes.
 pub async fn import_database(
-    client: &Client,
+    connection: &Connection,
     mut source: ImportSource,
     definition: DatabaseDefinition,
 ) -> Result<ImportSummary> {
-    let (load, total_bytes) = match Load::resume_load(client, &definition, source.load_id).await? {
-        Some(load) => (load, None),
-        None => {
-            let (max_sequence, total_bytes) = source.survey_entries().await?;
-            (Load::begin_load(client, &definition, source.load_id, max_sequence).await?, Some(total_bytes))
-        }
-    };
+    let load_id = source.source_id ^ rand::random_range(0..=RUN_ID_MASK);
+    let has_same_source = |previous_id: &u64| previous_id ^ load_id <= RUN_ID_MASK;
+    let (load, total_bytes) =
+        match Load::resume_load(connection, &definition, load_id, has_same_source).await? {
+            Some(load) => (load, None),
+            None => {
+                let (max_sequence, total_bytes) = source.survey_entries().await?;
+                let point = Point { sequence: max_sequence, time_ms: REFERENCE_TIME_MS };
+                (
+                    Load::begin_load(connection, &definition, load_id, point, max_sequence).await?,
+                    Some(total_bytes),
+                )
+            }
+        };
     let mut import = Import { source, load, total_bytes, written_key_count: 0 };
     import.copy_remaining_keys().await?;
     for _ in 0..MAX_COMPARISON_COUNT {

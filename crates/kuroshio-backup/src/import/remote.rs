@@ -27,6 +27,8 @@ pub(super) struct RemoteSource {
     allow_plaintext: bool,
     /// Discarded after a failure, because its token may have expired.
     metadata: Option<DatabaseMetadata>,
+    /// Whether the source has answered a read.
+    has_answered: bool,
 }
 
 async fn send_request(request: RequestBuilder) -> Result<Bytes> {
@@ -57,7 +59,7 @@ impl RemoteSource {
         let builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT);
         // A proxy from the environment could read the token of a request without TLS.
         let builder = if url.scheme() == "http" { builder.no_proxy() } else { builder };
-        Ok(Self { http: builder.build()?, url, token, allow_plaintext, metadata: None })
+        Ok(Self { http: builder.build()?, url, token, allow_plaintext, metadata: None, has_answered: false })
     }
 
     fn build_request(&self, url: &str, token: &str) -> Result<RequestBuilder> {
@@ -70,11 +72,11 @@ impl RemoteSource {
 
     /// Returns the first entries of `range`, and none only if it is empty.
     pub async fn read_entries(&mut self, range: &KeyRange) -> Result<Vec<Entry>> {
-        // A wrong URL or token fails at once.
-        let retry_count = if self.metadata.is_some() { MAX_RETRY_COUNT } else { 0 };
-        for retry_index in 0..retry_count {
-            if let Ok(entries) = self.request_entries(range).await {
-                return Ok(entries);
+        for retry_index in 0..MAX_RETRY_COUNT {
+            let result = self.request_entries(range).await;
+            // A wrong URL or token fails at once.
+            if result.is_ok() || !self.has_answered {
+                return result;
             }
             tokio::time::sleep(FIRST_BACKOFF * (1 << retry_index)).await;
         }
@@ -112,9 +114,14 @@ impl RemoteSource {
             .header("x-denokv-version", metadata.version)
             .body(read.encode_to_vec());
         let mut output = SnapshotReadOutput::decode(send_request(request).await?)?;
+        self.has_answered = true;
         ensure!(
             !output.read_disabled && output.status() != SnapshotReadStatus::SrReadDisabled,
             "the source has disabled reads"
+        );
+        ensure!(
+            output.read_is_strongly_consistent,
+            "the reply has read_is_strongly_consistent false, expected true"
         );
         self.metadata = Some(metadata);
         output

@@ -2,8 +2,8 @@
 //! because the SDK, which shares that crate, does not depend on the control plane.
 
 use kuroshio_catalog::{
-    Access, Catalog, DatabaseDefinition, DatabaseDescription, DatabaseRecord, IssuedToken, SettingsUpdate,
-    Survive, TokenDefinition, TokenRecord,
+    Access, Catalog, DatabaseDefinition, DatabaseDescription, DatabaseRecord, Incarnation, IssuedToken,
+    SettingsUpdate, Survive, TokenDefinition, TokenRecord,
 };
 use kuroshio_grpc::v1;
 use kuroshio_proto::{DatabaseSettings, InvalidRequest};
@@ -36,6 +36,7 @@ pub fn parse_definition(definition: v1::DatabaseDefinition) -> Result<DatabaseDe
             initial_sequence: settings.initial_sequence,
             load_id: settings.load_id,
             finishes_load: settings.finishes_load,
+            next_load_id: settings.next_load_id,
         },
     })
 }
@@ -64,7 +65,7 @@ pub fn convert_record(catalog: &Catalog, record: &DatabaseRecord) -> v1::Databas
     build_definition(record.name.clone(), home_region, record.survive, record.settings.clone())
 }
 
-pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDescription {
+pub fn convert_description(description: DatabaseDescription, cluster_id: &str) -> v1::DatabaseDescription {
     let DatabaseDescription {
         name,
         home_region,
@@ -80,6 +81,7 @@ pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDesc
         moving_to,
         move_count,
         revision,
+        min_next_time_ms,
     } = description;
     let max_request_bytes = settings.get_max_request_bytes();
     let definition = Some(build_definition(name, home_region, survive, settings));
@@ -96,6 +98,9 @@ pub fn convert_description(description: DatabaseDescription) -> v1::DatabaseDesc
         moving_to,
         move_count,
         revision,
+        // Backups store it, so its form must not change.
+        instance_id: format!("{cluster_id}-{}", Incarnation::from_revision(revision).get_max_revision()),
+        min_next_time_ms,
     }
 }
 

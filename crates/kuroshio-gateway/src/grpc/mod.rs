@@ -32,9 +32,9 @@ const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 
 type CallResult<T> = Result<Response<T>, Status>;
 
-pub fn build_router(service: Arc<Service>) -> Router {
-    let server =
-        KuroshioServer::new(GrpcApi(service.clone())).max_decoding_message_size(MAX_REQUEST_MESSAGE_BYTES);
+pub fn build_router(service: Arc<Service>, cluster_id: String) -> Router {
+    let server = KuroshioServer::new(GrpcApi(service.clone(), cluster_id))
+        .max_decoding_message_size(MAX_REQUEST_MESSAGE_BYTES);
     let path = format!("/{}/{{method}}", KuroshioServer::<GrpcApi>::NAME);
     Router::new().route_service(&path, server).route_layer(from_fn_with_state(service, admit_call))
 }
@@ -73,7 +73,8 @@ async fn encode_page(page: FeedPage) -> Bytes {
     .await
 }
 
-struct GrpcApi(Arc<Service>);
+/// The service, and the id of its cluster.
+struct GrpcApi(Arc<Service>, String);
 
 impl GrpcApi {
     async fn handle_call<M, T, Reply: Future<Output = Result<T, RequestError>>>(
@@ -190,7 +191,7 @@ impl Kuroshio for GrpcApi {
         request: Request<v1::DatabaseName>,
     ) -> CallResult<v1::DatabaseDescription> {
         self.handle_call(request, |session, message| async move {
-            self.0.describe_database(&session, &message.name).await.map(admin::convert_description)
+            Ok(admin::convert_description(self.0.describe_database(&session, &message.name).await?, &self.1))
         })
         .await
     }

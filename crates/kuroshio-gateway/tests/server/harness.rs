@@ -75,6 +75,7 @@ impl TestGateway {
 
         let (inspector, admin_routes) = (Arc::new(RecoveringNode), axum::Router::new());
         let context = GatewayContext {
+            cluster_id: "test".into(),
             cluster: cluster.clone(),
             catalog,
             inspector,

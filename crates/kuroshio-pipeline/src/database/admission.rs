@@ -49,16 +49,16 @@ impl Database {
                 let deadline_us = context.now.monotonic_us + u64::from(request.wait_ms) * 1000;
                 QueryKind::Changes { request, deadline_us, is_small_only }
             }
-            Operation::Describe => QueryKind::Describe,
+            Operation::Describe => QueryKind::Describe { start_time_ms: 0 },
             Operation::Configure { revision, settings } => {
                 // A copy has no effect, and no request id joins it to the original. Each would take its own batch.
                 let is_copy = self.committed.header.is_active() && revision <= self.committed.header.revision;
                 control = (!is_copy).then_some((revision, Some(settings)));
-                QueryKind::Describe
+                QueryKind::Describe { start_time_ms: 0 }
             }
             Operation::Delete { revision } => {
                 control = Some((revision, None));
-                QueryKind::Describe
+                QueryKind::Describe { start_time_ms: 0 }
             }
             Operation::Move { generation, step } => {
                 return self.admit_move_step(waiter, generation, step, cost_bytes, context);

@@ -147,7 +147,8 @@ impl Database {
         }
 
         self.charge_memory(cost_bytes, context);
-        let query = Query { waiter, kind: QueryKind::Describe, cost_bytes, is_confirmed: false };
+        let query =
+            Query { waiter, kind: QueryKind::Describe { start_time_ms: 0 }, cost_bytes, is_confirmed: false };
         let steps = &mut self.move_state.get_or_insert_default().steps;
         let index = steps.partition_point(|other| get_chunk_start(&other.step) <= get_chunk_start(&step));
         steps.insert(index, WaitingStep { generation, step, query, is_queued: false });

@@ -89,7 +89,9 @@ impl Database {
             {
                 encode_load_mismatch(true)
             }
-            QueryKind::Changes { .. } if is_active && header.settings.load_id.is_some() => {
+            QueryKind::Changes { .. } | QueryKind::Lookup(_)
+                if is_active && header.settings.load_id.is_some() =>
+            {
                 encode_load_mismatch(true)
             }
             QueryKind::Read { request, .. }
@@ -115,14 +117,21 @@ impl Database {
                     encode_result(&Ok(Response::Changes(response)))
                 }
             },
+            QueryKind::Describe { start_time_ms } if !query.is_confirmed => {
+                *start_time_ms = context.quorum_time_ms;
+                Bytes::new()
+            }
             _ if !query.is_confirmed => Bytes::new(),
             QueryKind::Decided(reply) => reply.clone(),
             QueryKind::Lookup(id) if is_active => {
                 let id = id.clone();
                 return self.find_outcome(query, id, context);
             }
-            QueryKind::Describe if is_active => {
-                encode_result(&Ok(Response::Database(self.committed.get_status(context.quorum_time_ms))))
+            QueryKind::Describe { start_time_ms } if is_active => {
+                let mut status = self.committed.get_status(context.quorum_time_ms);
+                status.min_next_time_ms =
+                    self.find_uncommitted_time_ms().unwrap_or(u64::MAX).min(*start_time_ms);
+                encode_result(&Ok(Response::Database(status)))
             }
             _ => encode_database_not_found(),
         };
@@ -132,6 +141,13 @@ impl Database {
             context.gate.hold_query(self.id, query);
         }
         Ok(())
+    }
+
+    /// Returns the commit time of the first bundle that has a sequence number and is not committed.
+    fn find_uncommitted_time_ms(&self) -> Option<u64> {
+        let evaluated_headers = self.evaluated_batches.iter().map(|batch| &batch.descriptor.header);
+        let mut headers = evaluated_headers.chain(self.unresolved_batches.iter().map(|batch| &batch.header));
+        Some(headers.find(|header| header.sequence > self.committed.header.sequence)?.time_ms)
     }
 
     fn read_feed(

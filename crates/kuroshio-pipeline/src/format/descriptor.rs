@@ -240,6 +240,7 @@ impl Descriptor {
                 .unwrap_or(self.header.settings.feed_retention_ms),
             revision: self.header.revision,
             move_count: self.header.move_generation,
+            min_next_time_ms: 0,
         }
     }
 }

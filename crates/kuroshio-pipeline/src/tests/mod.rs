@@ -5,6 +5,7 @@ mod bounded_work;
 mod cold_reads;
 mod configuration;
 mod decoders;
+mod descriptions;
 mod generator;
 pub(crate) mod host;
 mod loads;

@@ -473,7 +473,8 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
             feed_bytes: 0,
             effective_feed_retention_ms: 3_600_000,
             revision: 2,
-            move_count: 0
+            move_count: 0,
+            min_next_time_ms: 0
         }))
     );
     assert_eq!(
@@ -485,7 +486,8 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
             feed_bytes: 0,
             effective_feed_retention_ms: 3_600_000,
             revision: 3,
-            move_count: 0
+            move_count: 0,
+            min_next_time_ms: 0
         }))
     );
     configure(4).unwrap();

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
+use kuroshio_backup::Connection;
 use kuroshio_client::{Client, ClientConfig, ClusterFile};
 
 const DEFAULT_CLUSTER_PATH: &str = ".kuroshio/cluster.json";
@@ -14,7 +15,7 @@ const BULK_TOTAL_TIMEOUT: Duration = Duration::from_secs(1800);
 /// A transfer keeps megabytes in flight, which a slow link must not receive twice.
 const BULK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection and output")]
 pub struct CommonArguments {
     /// The cluster file that `init` or `dev` wrote [env: KUROSHIO_CLUSTER] [default: .kuroshio/cluster.json]
@@ -45,7 +46,20 @@ pub struct CommonArguments {
 
 impl CommonArguments {
     pub async fn connect_client(&self) -> Result<Client> {
-        self.connect_first_reachable(self.list_configs(None)?).await
+        let mut first_error = None;
+        for config in self.list_configs(None)? {
+            match Client::connect(config).await {
+                Ok(client) => return Ok(client),
+                Err(error) => first_error = first_error.or(Some(error.into())),
+            }
+        }
+        Err(first_error.expect("there is at least 1 configuration"))
+    }
+
+    /// Connects for a command that has no end, and that must therefore outlast the loss of a region.
+    pub async fn connect_with_failover(&self, name: &str) -> Result<Connection> {
+        let (arguments, request_timeout) = (self.clone(), self.list_configs(None)?[0].total_timeout);
+        Connection::connect(name, None, request_timeout, move |_| arguments.list_configs(None)).await
     }
 
     /// Returns the time for which a transfer retries one request.
@@ -53,21 +67,24 @@ impl CommonArguments {
         self.timeout_s.map_or(BULK_TOTAL_TIMEOUT, |seconds| Duration::from_secs(seconds.into()))
     }
 
-    /// Connects for a transfer, if possible to `home_region`, so that its data stays off the links between nodes.
-    pub async fn connect_bulk_client(&self, home_region: Option<&str>) -> Result<Client> {
-        let adapt_config = |config| ClientConfig {
-            total_timeout: BULK_TOTAL_TIMEOUT,
+    /// Connects for a transfer of the database `name`, if possible through its home region.
+    pub async fn connect_for_transfer(&self, name: &str, home_region: Option<&str>) -> Result<Connection> {
+        let (arguments, total_timeout) = (self.clone(), self.get_bulk_timeout());
+        let adapt_config = move |config| ClientConfig {
+            total_timeout,
             overload_timeout: Duration::MAX,
             attempt_timeout: BULK_ATTEMPT_TIMEOUT,
             silence_timeout: BULK_ATTEMPT_TIMEOUT,
             ..config
         };
-        self.connect_first_reachable(self.list_configs(home_region)?.into_iter().map(adapt_config).collect())
-            .await
+        Connection::connect(name, home_region.map(Into::into), total_timeout, move |preferred_region| {
+            Ok(arguments.list_configs(preferred_region)?.into_iter().map(adapt_config).collect())
+        })
+        .await
     }
 
-    /// Returns the configurations to try, in order. A flag overrides the environment.
-    fn list_configs(&self, preferred_region: Option<&str>) -> Result<Vec<ClientConfig>> {
+    /// Returns the gateways to try, in order. A flag overrides the environment.
+    fn list_gateway_configs(&self, preferred_region: Option<&str>) -> Result<Vec<ClientConfig>> {
         let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let has_cluster_flag = self.cluster.is_some() || self.region.is_some();
         // The parser misses the conflict if a subcommand separates the flags.
@@ -84,30 +101,25 @@ impl CommonArguments {
             ensure!(regions.contains(region), "--region is {region:?}, expected one of {regions:?}");
             regions = vec![region.clone()];
         }
+        ensure!(!regions.is_empty(), "the cluster file has 0 regions, expected at least 1");
         regions.sort_by_key(|region| Some(region.as_str()) != preferred_region);
         Ok(regions.iter().map(|region| cluster.build_client_config(region)).collect())
     }
 
-    async fn connect_first_reachable(&self, configs: Vec<ClientConfig>) -> Result<Client> {
+    /// Returns the configurations to try, in order. There is at least 1.
+    fn list_configs(&self, preferred_region: Option<&str>) -> Result<Vec<ClientConfig>> {
         let read_authority = |path: &PathBuf| {
             std::fs::read_to_string(path).with_context(|| format!("cannot read --authority {path:?}"))
         };
         let authority_pem = self.authority.as_ref().map(read_authority).transpose()?;
         let total_timeout = self.timeout_s.map(|seconds| Duration::from_secs(seconds.into()));
-        let mut first_error = None;
-        for config in configs {
-            let config = ClientConfig {
-                token: self.token.clone().unwrap_or(config.token),
-                authority_pem: authority_pem.clone().or(config.authority_pem),
-                allow_plaintext: self.allow_plaintext || config.allow_plaintext,
-                total_timeout: total_timeout.unwrap_or(config.total_timeout),
-                ..config
-            };
-            match Client::connect(config).await {
-                Ok(client) => return Ok(client),
-                Err(error) => first_error = first_error.or(Some(error.into())),
-            }
-        }
-        Err(first_error.unwrap_or_else(|| anyhow!("the cluster file has 0 regions, expected at least 1")))
+        let apply_flags = |config: ClientConfig| ClientConfig {
+            token: self.token.clone().unwrap_or(config.token),
+            authority_pem: authority_pem.clone().or(config.authority_pem),
+            allow_plaintext: self.allow_plaintext || config.allow_plaintext,
+            total_timeout: total_timeout.unwrap_or(config.total_timeout),
+            ..config
+        };
+        Ok(self.list_gateway_configs(preferred_region)?.into_iter().map(apply_flags).collect())
     }
 }

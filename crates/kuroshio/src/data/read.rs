@@ -1,11 +1,14 @@
 //! `kuroshio get`, `list` and `watch`.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::StreamExt;
+use kuroshio_backup::FAILOVER_DELAY;
+use kuroshio_client::limits::MAX_FEED_EVENT_COUNT;
 use kuroshio_client::{
-    Change, Consistency, Entry, FeedEvent, Key, KeyRange, RangeRead, ReadRequest, RequestError, UnknownReason,
+    Change, ChangesRequest, Consistency, Entry, FeedEvent, Key, KeyRange, RangeRead, ReadRequest,
+    RequestError, UnknownReason,
 };
 use kuroshio_json::parse_json;
 
@@ -14,6 +17,7 @@ use super::output::{format_text, format_time, print_lines, print_table};
 
 const ABSENT_EXIT_CODE: u8 = 5;
 const PAGE_LENGTH: u64 = 1000;
+const WATCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct GetArguments {
@@ -127,17 +131,30 @@ fn format_change(event: &FeedEvent, change: &Change) -> String {
 pub async fn run_watch(
     WatchArguments { database, prefix, after, limit, common }: WatchArguments,
 ) -> Result<()> {
-    let database = common.connect_client().await?.get_database(database);
-    let mut events = database.watch_changes(after, prefix).take(limit.unwrap_or(usize::MAX));
-    while let Some(result) = events.next().await {
-        match result {
-            Ok(event) if common.json => print_lines([format_text(&event)])?,
-            Ok(event) => print_lines(event.changes.iter().map(|change| format_change(&event, change)))?,
+    let connection = common.connect_with_failover(&database).await?;
+    let wait_ms = FAILOVER_DELAY.as_millis() as u32 / 2;
+    let mut request = ChangesRequest { after, limit: MAX_FEED_EVENT_COUNT, wait_ms, prefix, min_revision: 0 };
+    let mut remaining_count = limit.unwrap_or(usize::MAX);
+    while remaining_count > 0 {
+        let page = match connection.get_changes(&request).await {
             Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => {
                 bail!("the feed is trimmed: {cause}")
             }
-            Err(error) => bail!(error),
+            Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
+                tokio::time::sleep(WATCH_RETRY_DELAY).await;
+                continue;
+            }
+            result => result?,
+        };
+        for event in page.events.iter().take(remaining_count) {
+            if common.json {
+                print_lines([format_text(event)])?;
+            } else {
+                print_lines(event.changes.iter().map(|change| format_change(event, change)))?;
+            }
+            remaining_count -= 1;
         }
+        request.after = Some(page.next_after);
     }
     Ok(())
 }

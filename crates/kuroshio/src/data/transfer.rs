@@ -89,10 +89,10 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         arguments;
     let accepted_loss = AcceptedLoss { discards_expiry: discard_expiry, discards_queue: discard_queue };
     let source = ImportSource::open(&from, source_token, common.allow_plaintext, accepted_loss)?;
-    let client = common.connect_bulk_client(Some(&placement.home_region)).await?;
+    let connection = common.connect_for_transfer(&name, Some(&placement.home_region)).await?;
     let definition = DatabaseDefinition::new(&name, placement.home_region);
     let definition = DatabaseDefinition { survive: placement.survive, ..definition };
-    let summary = import_database(&client, source, definition).await?;
+    let summary = import_database(&connection, source, definition).await?;
     let record = vec![
         ("name", json!(name)),
         ("verified_key_count", json!(summary.verified_key_count)),
@@ -115,11 +115,12 @@ fn convert_manifest(manifest: &Manifest) -> Record {
 pub async fn run_backup(
     BackupArguments { name, to, follow, interval_ms, common }: BackupArguments,
 ) -> Result<()> {
-    let source = common.connect_client().await?.describe_database(&name).await?;
-    let client = common.connect_bulk_client(Some(&source.record.home_region)).await?;
+    let connection = common.connect_for_transfer(&name, None).await?;
+    // A wrong name must not create a directory.
+    connection.describe_database().await?;
     let retry_timeout = if follow { Duration::MAX } else { common.get_bulk_timeout() };
     let location = Location::create(&to)?.with_retry_timeout(retry_timeout);
-    let mut backup = Backup::create_or_extend(client.get_database(name), source, location).await?;
+    let mut backup = Backup::create_or_extend(connection, location, follow).await?;
     if follow {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -135,14 +136,15 @@ pub async fn run_backup(
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let RestoreArguments { name, from, sequence, time, home_region, survive, common } = arguments;
     let location = Location::open(&from)?.with_retry_timeout(common.get_bulk_timeout());
-    let manifest =
-        Manifest::load(&location).await?.with_context(|| format!("{from} holds no complete backup"))?;
-    let mut definition = manifest.build_definition(&name);
+    let point = sequence.map(RestorePoint::Sequence).or(time.map(RestorePoint::TimeMs));
+    let manifest = Manifest::load(&location, point)
+        .await?
+        .with_context(|| format!("{from} holds no complete backup"))?;
+    let mut definition = manifest.build_definition(&name, point);
     definition.home_region = home_region.unwrap_or(definition.home_region);
     definition.survive = survive.or(definition.survive);
-    let point = sequence.map(RestorePoint::Sequence).or(time.map(RestorePoint::TimeMs));
-    let client = common.connect_bulk_client(Some(&definition.home_region)).await?;
-    let point = restore_database(&client, &location, &manifest, point, definition).await?;
+    let connection = common.connect_for_transfer(&name, Some(&definition.home_region)).await?;
+    let point = restore_database(&connection, &location, &manifest, point, definition).await?;
     let record = vec![
         ("name", json!(name)),
         ("source", json!(manifest.database)),

@@ -5,13 +5,14 @@ use kuroshio_client::{
     generate_request_id, key,
 };
 
+use crate::backup_points::create_database_at_sequence;
 use crate::common::{assert_failure, expect_commit, resolve_repository_path};
 use crate::model::*;
 use crate::program::*;
 
-/// The backup of a database that was itself restored with sequence numbers from 2^40. Each of `FIXTURE_IDS` added 100
-/// to `["gold"]`: two before that restore, and two in the feed.
-const FIXTURE_PATH: &str = "crates/kuroshio/tests/fixtures/backup-v1-of-restored";
+/// In each backup, each of `FIXTURE_IDS` added 100 to `["gold"]`: two before the snapshot, and two in the feed. The first
+/// is of a database that was itself restored with sequence numbers from 2^40.
+const FIXTURE_NAMES: [&str; 3] = ["backup-v1-of-restored", "backup-v1-46e4bfa", "backup-v2"];
 const FIXTURE_IDS: [&str; 4] =
     ["snapshot", "0f000000-0000-7000-8000-000000000001", "feed", "0f000000-0000-7000-8000-000000000002"];
 
@@ -110,11 +111,40 @@ async fn each_restore_of_a_backup_starts_above_all_earlier_ones_on_any_cluster()
 }
 
 #[tokio::test]
-async fn backup_of_a_restored_database_in_format_version_1_keeps_its_request_ids() {
+async fn backup_of_each_release_keeps_its_request_ids() {
     let cluster = start_cluster().await;
-    let mut command = build_command(&cluster, "restore game --from");
-    command.arg(resolve_repository_path(FIXTURE_PATH));
-    expect_exit_code(&wait_for_output(command.spawn().unwrap()).await, 0);
-    let ids = FIXTURE_IDS.map(|text| text.parse().unwrap());
-    assert_deposits_apply_once(&open_database(&cluster, "game").await, &ids).await;
+    for name in FIXTURE_NAMES {
+        let mut command = build_command(&cluster, &format!("restore {name} --from"));
+        command.arg(resolve_repository_path("crates/kuroshio/tests/fixtures").join(name));
+        expect_exit_code(&wait_for_output(command.spawn().unwrap()).await, 0);
+        let ids = FIXTURE_IDS.map(|text| text.parse().unwrap());
+        assert_deposits_apply_once(&open_database(&cluster, name).await, &ids).await;
+    }
+    assert_eq!(run_json_command(&cluster, "db show backup-v2").await["max_commits_per_s"], 2000);
+}
+
+#[tokio::test]
+async fn future_id_stays_occupied_after_a_restore_by_the_first_release() {
+    let cluster = start_cluster().await;
+    let mut database = cluster.create_database("game", REGION).await;
+    let ids = [FIXTURE_IDS[1].parse().unwrap()];
+    let sequence = expect_commit(deposit_gold(&database, &ids[0]).await).versionstamp.sequence;
+    // That release restored the effect 2^40 above the backup, and left the deleted database's record of the id.
+    cluster.connect_client(REGION).await.delete_database("game").await.unwrap();
+    create_database_at_sequence(&cluster, "game", sequence + (1 << 40)).await;
+    commit_bundle(&database, BundleBuilder::new().set_value(key!["gold"], 100)).await;
+    let expected_state = read_state(&database).await;
+    for target in ["first", "second"] {
+        let location = build_path(&cluster, target);
+        run_json_command(&cluster, &format!("backup {} --to {location}", database.get_name())).await;
+        run_json_command(&cluster, &format!("restore {target} --from {location}")).await;
+        database = open_database(&cluster, target).await;
+        assert_deposits_apply_once(&database, &ids).await;
+        assert_equal_states(&read_state(&database).await, &expected_state);
+        // The first restore may have ended before the request, so neither outcome may be claimed.
+        let outcome = database.lookup(ids[0].clone()).await;
+        assert!(
+            matches!(outcome, CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::RequestIdExpired)
+        );
+    }
 }

@@ -10,11 +10,12 @@ use crate::common::{assert_failure, send_signal, wait_until};
 use crate::model::*;
 use crate::program::*;
 
-/// Returns the manifest and then the objects.
+/// Returns `manifest.json`, `origin.json` and then the objects.
 fn list_files(location: &str) -> Vec<PathBuf> {
     let list_directory = |path: PathBuf| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
-    let (directories, files): (Vec<_>, Vec<_>) =
+    let (directories, mut files): (Vec<_>, Vec<_>) =
         list_directory(location.into()).partition(|path| path.is_dir());
+    files.sort();
     files.into_iter().chain(directories.into_iter().flat_map(list_directory)).collect()
 }
 
@@ -28,12 +29,12 @@ async fn damage_to_any_file_is_refused_and_leaves_no_database() {
         run_json_command(&cluster, &format!("backup game --to {location}")).await;
     }
     let (files, restore) = (list_files(&location), format!("restore copy --from {location}"));
-    assert_eq!(files.len(), 4);
+    assert_eq!(files.len(), 5);
     for (index, path) in files.iter().enumerate() {
         let content = fs::read(path).unwrap();
         let mut flipped = content.clone();
         flipped[content.len() / 2] ^= 1;
-        let other_content = fs::read(&files[index % 3 + 1]).unwrap();
+        let other_content = fs::read(&files[(index + 2) % 3 + 2]).unwrap();
         for damaged in [Some(flipped), Some(content[..content.len() - 1].to_vec()), Some(other_content), None]
         {
             let is_manifest_missing = index == 0 && damaged.is_none();
@@ -46,8 +47,8 @@ async fn damage_to_any_file_is_refused_and_leaves_no_database() {
         fs::write(path, content).unwrap();
     }
     let manifest = fs::read_to_string(&files[0]).unwrap();
-    fs::write(&files[0], manifest.replace(r#""format_version":1"#, r#""format_version":2"#)).unwrap();
-    assert_failure(&run_command(&cluster, &restore).await, "format_version 2, expected 1");
+    fs::write(&files[0], manifest.replace(r#""format_version":2"#, r#""format_version":3"#)).unwrap();
+    assert_failure(&run_command(&cluster, &restore).await, "format_version 3, expected 1..=2");
     fs::write(&files[0], manifest).unwrap();
     run_json_command(&cluster, &restore).await;
     assert_equal_states(
@@ -101,7 +102,7 @@ async fn interrupted_restore_serves_no_client_and_is_fenced_by_the_next() {
     History::fill_database(&database).await;
     run_json_command(&cluster, &format!("backup game --to {location}")).await;
     // A page that is a named pipe blocks the restore after it has begun.
-    let page_path = list_files(&location).into_iter().skip(1).max().unwrap();
+    let page_path = list_files(&location).into_iter().skip(2).max().unwrap();
     let page = fs::read(&page_path).unwrap();
     fs::remove_file(&page_path).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&page_path).status().unwrap().success());
@@ -120,6 +121,7 @@ async fn interrupted_restore_serves_no_client_and_is_fenced_by_the_next() {
         ("POST", "read", Some(serde_json::json!({"keys": [["item", 1]], "consistency": "eventual"}))),
         ("POST", "commit", Some(serde_json::json!({"request_id": "early"}))),
         ("GET", "changes?after=now", None),
+        ("GET", "requests/early", None),
     ] {
         let (status_code, reply) =
             cluster.send_request(node_name, method, &format!("/v1/databases/copy/{path}"), body).await;

@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
+use crate::backup_locations::{is_trimmed, push_value, start_follower, stop_follower};
 use crate::common::{TestCluster, assert_failure, send_signal, wait_until};
 use crate::model::*;
 use crate::program::*;
@@ -28,6 +29,8 @@ struct Bucket {
     objects: HashMap<String, Bytes>,
     /// The answer to every request.
     outage_status_code: Option<u16>,
+    /// Whether the outage spares `GET`.
+    serves_reads: bool,
     /// The faults that precede each success of one method on one object.
     faults: Vec<Fault>,
     attempt_counts: HashMap<(Method, String), usize>,
@@ -45,7 +48,9 @@ impl Bucket {
         let attempt_count = self.attempt_counts.entry((method.clone(), path.into())).or_default();
         let fault = self.faults.get(*attempt_count % (self.faults.len() + 1)).copied();
         *attempt_count += 1;
-        if let Some(Fault::Status(status_code)) = self.outage_status_code.map(Fault::Status).or(fault) {
+        let outage_status_code =
+            self.outage_status_code.filter(|_| method != Method::GET || !self.serves_reads);
+        if let Some(Fault::Status(status_code)) = outage_status_code.map(Fault::Status).or(fault) {
             return Some((status_code, Bytes::new()));
         }
         let reply = match (method, self.objects.get(path)) {
@@ -100,7 +105,7 @@ impl MockStore {
 }
 
 /// Reads `output` until `line_count` lines have contained `text`.
-async fn wait_for_lines(
+pub async fn wait_for_lines(
     output: &mut Option<impl tokio::io::AsyncRead + Unpin>,
     text: &str,
     line_count: usize,
@@ -192,4 +197,83 @@ async fn followed_backup_outlasts_a_cluster_outage_that_exceeds_its_timeout() {
         crate::backup::read_last_sequence(&location).filter(|last| *last == commit.versionstamp.sequence)
     };
     wait_until("the backup has the commit", find_commit).await;
+}
+
+#[tokio::test]
+async fn followed_backup_buffers_the_feed_if_the_store_fails_at_its_start() {
+    let cluster = start_cluster().await;
+    let (database, backup) =
+        (cluster.create_database("game", REGION).await, format!("backup game --to {LOCATION}"));
+    let stores = [MockStore::start_server().await, MockStore::start_server().await];
+    push_value(&database).await;
+    for store in &stores {
+        expect_exit_code(&wait_for_output(store.spawn_command(&cluster, &backup)).await, 0);
+        store.set_outage(Some(503));
+    }
+    stores[0].bucket.lock().unwrap().serves_reads = true;
+    push_value(&database).await;
+    let mut followers =
+        stores.each_ref().map(|store| store.spawn_command(&cluster, &format!("{backup} --follow --json")));
+    for follower in &mut followers {
+        wait_for_lines(&mut follower.stderr, "503", 1).await;
+    }
+    run_json_command(&cluster, "db update game --feed-retention-ms 8000").await;
+    let sequence = push_value(&database).await;
+    wait_until("the feed is trimmed", async || is_trimmed(&database, sequence).await).await;
+
+    for (index, (store, mut follower)) in stores.iter().zip(followers).enumerate() {
+        store.set_outage(None);
+        wait_for_lines(&mut follower.stdout, "last_sequence", 1).await;
+        stop_follower(follower).await;
+        let restore = store.spawn_command(&cluster, &format!("restore copy-{index} --from {LOCATION}"));
+        expect_exit_code(&wait_for_output(restore).await, 0);
+        let restored = open_database(&cluster, &format!("copy-{index}")).await;
+        assert_equal_states(&read_state(&restored).await, &read_state(&database).await);
+    }
+}
+
+#[tokio::test]
+async fn followed_backup_fails_once_its_bucket_is_cleared() {
+    let (cluster, store) = (start_cluster().await, MockStore::start_server().await);
+    let database = cluster.create_database("game", REGION).await;
+    let mut follower = store.spawn_command(&cluster, &format!("backup game --to {LOCATION} --follow --json"));
+    wait_for_lines(&mut follower.stdout, "last_sequence", 1).await;
+    store.bucket.lock().unwrap().objects.clear();
+    push_value(&database).await;
+    send_signal(follower.id().unwrap(), Signal::TERM);
+    assert_failure(&wait_for_output(follower).await, "the backup was deleted");
+}
+
+#[tokio::test]
+async fn followed_backup_and_watch_outlast_the_loss_of_their_region() {
+    let cluster = TestCluster::start(&["--regions=3", "--nodes-per-region=1", "--rtt-ms=2"]).await;
+    run_json_command(&cluster, "db create game --home-region us-east --survive region").await;
+    let database = cluster.connect_client(&cluster.file.regions[1]).await.get_database("game");
+    let location = build_path(&cluster, "backup");
+    push_value(&database).await;
+    let follower = start_follower(&cluster, &location).await;
+    let mut watcher = build_command(&cluster, "watch game --after 0 --limit 2 --json").spawn().unwrap();
+    wait_for_lines(&mut watcher.stdout, "log", 1).await;
+
+    cluster.kill_node("us-east-1").await;
+    let sequence = push_value(&database).await;
+    wait_until("the backup has the commit", async || {
+        crate::backup::read_last_sequence(&location) >= Some(sequence)
+    })
+    .await;
+    stop_follower(follower).await;
+    assert_eq!(parse_lines(&wait_for_output(watcher).await, 0).len(), 1);
+}
+
+#[tokio::test]
+async fn backup_waits_for_a_cluster_that_is_down_at_its_start() {
+    let mut cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=1"]).await;
+    let sequence = push_value(&cluster.create_database("game", REGION).await).await;
+    cluster.kill_node("us-east-1").await;
+    let command_line = format!("backup game --to {} --json", build_path(&cluster, "backup"));
+    assert_failure(&run_command(&cluster, &format!("{command_line} --timeout-s 1")).await, "no gateway");
+    let mut backup = build_command(&cluster, &command_line).spawn().unwrap();
+    wait_for_lines(&mut backup.stderr, "retrying", 1).await;
+    cluster.restart_node("us-east-1");
+    assert_eq!(parse_lines(&wait_for_output(backup).await, 0)[0]["last_sequence"], sequence);
 }

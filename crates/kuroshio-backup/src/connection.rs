@@ -1,0 +1,227 @@
+//! A connection to one database that outlasts the loss of a region.
+//!
+//! While a request is unanswered, new connections probe the regions. A slow request is therefore sent again only if
+//! the first region that answers has changed.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use futures::{StreamExt, stream};
+use kuroshio_client::{Client, ClientConfig, ConnectError, DatabaseDescription};
+use kuroshio_proto::{
+    ChangesRequest, ChangesResponse, ReadRequest, ReadResponse, RequestError, Unknown, UnknownReason,
+};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+
+/// The time without an answer after which the regions are probed, and the pause between two such searches.
+pub const FAILOVER_DELAY: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_DESCRIPTION_COUNT: usize = 8;
+
+/// Returns one configuration per region, starting with the given region.
+type ConfigLister = dyn Fn(Option<&str>) -> Result<Vec<ClientConfig>> + Send + Sync;
+
+/// A connection to one database, which need not exist. It is cheap to clone.
+#[derive(Clone)]
+pub struct Connection(Arc<SharedState>);
+
+struct SharedState {
+    name: String,
+    request_timeout: Duration,
+    client: watch::Sender<Client>,
+    /// It is preferred, so that the data stays off the links between nodes.
+    home_region: watch::Sender<Option<String>>,
+    selector: Option<Mutex<RegionSelector>>,
+}
+
+struct RegionSelector {
+    list_configs: Box<ConfigLister>,
+    selected_urls: Vec<String>,
+}
+
+fn build_timeout_error(name: &str, duration: Duration) -> RequestError {
+    Unknown::new(UnknownReason::Timeout, format!("database {name:?} has not answered within {duration:?}"))
+        .into()
+}
+
+pub(crate) fn get_unknown_reason(error: &anyhow::Error) -> Option<UnknownReason> {
+    match error.downcast_ref()? {
+        RequestError::Unknown(cause) => Some(cause.reason),
+        RequestError::Invalid(_) => None,
+    }
+}
+
+pub(crate) fn is_retryable(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(ConnectError::NoGateway(causes)) => causes.iter().all(|cause| cause.reason.is_retryable()),
+        _ => get_unknown_reason(error).is_some_and(UnknownReason::is_retryable),
+    }
+}
+
+/// Waits for a description that the leader has confirmed. The calls overlap, because each may meet a silent gateway.
+async fn fetch_description(client: &Client, name: &str) -> Result<DatabaseDescription, RequestError> {
+    let mut timer = interval(RETRY_DELAY);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let ticks = stream::poll_fn(|context| timer.poll_tick(context).map(Some));
+    let mut results = pin!(
+        ticks.map(|_| client.describe_database(name)).buffer_unordered(MAX_CONCURRENT_DESCRIPTION_COUNT)
+    );
+    loop {
+        match results.next().await.expect("a timer never ends") {
+            Ok(description) if description.sequence.is_none() => {}
+            result => return result,
+        }
+    }
+}
+
+/// Connects to a region that answers for the database `name`. Also returns its home region, if it exists.
+async fn probe_region(config: ClientConfig, name: &str) -> Result<(Client, Option<String>)> {
+    let client = Client::connect(config).await?;
+    match timeout(PROBE_TIMEOUT, fetch_description(&client, name)).await {
+        Err(_) => Err(build_timeout_error(name, PROBE_TIMEOUT).into()),
+        Ok(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => {
+            Err(RequestError::from(cause).into())
+        }
+        Ok(result) => Ok((client, result.ok().map(|description| description.record.home_region))),
+    }
+}
+
+impl RegionSelector {
+    /// Returns the result of [`probe_region`] for the first region that answers.
+    async fn select_region(
+        &mut self,
+        name: &str,
+        preferred_region: Option<&str>,
+    ) -> Result<(Client, Option<String>)> {
+        let mut first_error = None;
+        for config in (self.list_configs)(preferred_region)? {
+            let urls = config.gateway_urls.clone();
+            match probe_region(config, name).await {
+                Ok(result) => {
+                    self.selected_urls = urls;
+                    return Ok(result);
+                }
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        Err(first_error.unwrap_or_else(|| anyhow!("the cluster has 0 regions, expected at least 1")))
+    }
+}
+
+impl Connection {
+    /// Connects to the first region that answers for the database `name`. `list_configs` returns one configuration per
+    /// region, starting with the given one, and is called for each search. This call and each later request are
+    /// repeated for `request_timeout`.
+    pub async fn connect(
+        name: &str,
+        mut home_region: Option<String>,
+        request_timeout: Duration,
+        list_configs: impl Fn(Option<&str>) -> Result<Vec<ClientConfig>> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let mut selector = RegionSelector { list_configs: Box::new(list_configs), selected_urls: Vec::new() };
+        let start_time = Instant::now();
+        let client = loop {
+            match selector.select_region(name, home_region.as_deref()).await {
+                Ok((_, region @ Some(_))) if home_region.is_none() => home_region = region,
+                Ok((client, _)) => break client,
+                Err(error) if is_retryable(&error) && start_time.elapsed() < request_timeout => {
+                    eprintln!("retrying: {error}");
+                    sleep(RETRY_DELAY).await;
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(home_region));
+        let selector = Some(selector.into());
+        Ok(Self(Arc::new(SharedState { name: name.into(), request_timeout, client, home_region, selector })))
+    }
+
+    /// Uses only `client`.
+    pub fn from_client(client: Client, name: &str, request_timeout: Duration) -> Self {
+        let (client, home_region) = (watch::Sender::new(client), watch::Sender::new(None));
+        Self(Arc::new(SharedState {
+            name: name.into(),
+            request_timeout,
+            client,
+            home_region,
+            selector: None,
+        }))
+    }
+
+    pub(crate) fn get_name(&self) -> &str {
+        &self.0.name
+    }
+
+    pub(crate) fn get_request_timeout(&self) -> Duration {
+        self.0.request_timeout
+    }
+
+    /// Calls `send`, which must be idempotent, again after each change of the region.
+    pub(crate) async fn send_request<T, Call: Future<Output = Result<T, RequestError>>>(
+        &self,
+        send: impl Fn(Client) -> Call,
+    ) -> Result<T, RequestError> {
+        let mut clients = self.0.client.subscribe();
+        // The allocation is made only for a slow request.
+        let failover = async {
+            sleep(FAILOVER_DELAY).await;
+            Box::pin(self.run_failover()).await
+        };
+        let mut failover = pin!(timeout(self.0.request_timeout, failover));
+        loop {
+            let client = clients.borrow_and_update().clone();
+            tokio::select! {
+                biased;
+                result = send(client) => return result,
+                _ = clients.changed() => {}
+                _ = &mut failover => return Err(build_timeout_error(&self.0.name, self.0.request_timeout)),
+            }
+        }
+    }
+
+    /// Keeps the client at the first region that answers. It never returns.
+    async fn run_failover(&self) {
+        let Some(selector) = &self.0.selector else { return std::future::pending().await };
+        let mut selector = selector.lock().await;
+        loop {
+            let (previous_urls, home_region) =
+                (selector.selected_urls.clone(), self.0.home_region.borrow().clone());
+            match selector.select_region(&self.0.name, home_region.as_deref()).await {
+                Ok((client, _)) if selector.selected_urls != previous_urls => {
+                    eprintln!("continuing through {}", selector.selected_urls.join(", "));
+                    self.0.client.send_replace(client);
+                }
+                Ok(_) => {}
+                Err(error) => eprintln!("retrying: {error:#}"),
+            }
+            sleep(FAILOVER_DELAY).await;
+        }
+    }
+
+    /// Returns a description that the database's leader has confirmed.
+    pub async fn describe_database(&self) -> Result<DatabaseDescription, RequestError> {
+        let description =
+            self.send_request(|client| async move { fetch_description(&client, &self.0.name).await }).await?;
+        self.0.home_region.send_replace(Some(description.record.home_region.clone()));
+        Ok(description)
+    }
+
+    pub(crate) async fn send_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
+        self.send_request(
+            |client| async move { client.get_database(&self.0.name).read(request.clone()).await },
+        )
+        .await
+    }
+
+    /// Reads one page of the change feed. `request.wait_ms` should be below [`FAILOVER_DELAY`].
+    pub async fn get_changes(&self, request: &ChangesRequest) -> Result<ChangesResponse, RequestError> {
+        self.send_request(|client| async move {
+            client.get_database(&self.0.name).get_changes(request.clone()).await
+        })
+        .await
+    }
+}

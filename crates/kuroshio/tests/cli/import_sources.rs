@@ -1,0 +1,141 @@
+//! Imports from a mock of KV Connect, whose replies are stale or delayed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::body::Bytes;
+use axum::routing::post;
+use denokv_proto::datapath::{KvEntry, ReadRangeOutput, SnapshotRead, SnapshotReadOutput, ValueEncoding};
+use kuroshio_client::{Value, key};
+use prost::Message;
+use serde_json::json;
+use tokio::process::Child;
+use tokio::sync::watch;
+
+use crate::common::{TestCluster, assert_failure, wait_until};
+use crate::program::*;
+
+/// A database whose only key is `["gold"]`. One pass over it takes two reads.
+struct MockSource {
+    gold: AtomicUsize,
+    read_count: AtomicUsize,
+    /// The first reads return 0 from a replica that says that it is stale.
+    stale_read_count: usize,
+    /// The reply to a read is held while its number, from 1, is listed.
+    held_reads: watch::Sender<Vec<usize>>,
+    url: String,
+}
+
+impl MockSource {
+    async fn start_server(stale_read_count: usize) -> Arc<Self> {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let metadata = json!({
+            "version": 3,
+            "databaseId": "00000000-0000-0000-0000-000000000001",
+            "token": "test",
+            "expiresAt": "2099-01-01T00:00:00Z",
+            "endpoints": [{"url": url, "consistency": "strong"}],
+        });
+        let held_reads = watch::Sender::default();
+        let source =
+            Arc::new(Self { gold: 100.into(), read_count: 0.into(), stale_read_count, held_reads, url });
+        let server = source.clone();
+        let router = axum::Router::new()
+            .route("/", post(metadata.to_string()))
+            .route("/snapshot_read", post(move |body: Bytes| async move { server.handle_read(body).await }));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        source
+    }
+
+    async fn handle_read(&self, body: Bytes) -> Vec<u8> {
+        let gold = self.gold.load(Ordering::SeqCst) as u64;
+        let read_number = self.read_count.fetch_add(1, Ordering::SeqCst) + 1;
+        let read_is_strongly_consistent = read_number > self.stale_read_count;
+        let entry = KvEntry {
+            key: key!["gold"].to_vec(),
+            value: if read_is_strongly_consistent { gold } else { 0 }.to_le_bytes().into(),
+            encoding: ValueEncoding::VeLe64.into(),
+            versionstamp: vec![0; 10],
+        };
+        let is_included = SnapshotRead::decode(body).unwrap().ranges[0].start <= entry.key;
+        let ranges = vec![ReadRangeOutput { values: is_included.then_some(entry).into_iter().collect() }];
+        self.held_reads.subscribe().wait_for(|numbers| !numbers.contains(&read_number)).await.unwrap();
+        SnapshotReadOutput { ranges, read_is_strongly_consistent, ..Default::default() }.encode_to_vec()
+    }
+
+    fn start_import(&self, cluster: &TestCluster) -> Child {
+        let flags = "--source-token test --discard-expiry --discard-queue";
+        build_command(cluster, &format!("import game --home-region {REGION} --from {} {flags}", self.url))
+            .spawn()
+            .unwrap()
+    }
+
+    async fn wait_for_read(&self, read_number: usize) {
+        wait_until("the read has arrived", async || self.read_count.load(Ordering::SeqCst) >= read_number)
+            .await;
+    }
+}
+
+async fn read_gold(cluster: &TestCluster) -> Value {
+    open_database(cluster, "game").await.get_entry(key!["gold"]).await.unwrap().unwrap().value
+}
+
+#[tokio::test]
+async fn import_uses_no_reply_that_is_not_strongly_consistent() {
+    let cluster = start_cluster().await;
+    let import = MockSource::start_server(usize::MAX).await.start_import(&cluster);
+    assert_failure(&wait_for_output(import).await, "read_is_strongly_consistent");
+    let import = MockSource::start_server(2).await.start_import(&cluster);
+    expect_exit_code(&wait_for_output(import).await, 0);
+    assert_eq!(read_gold(&cluster).await, Value::Int(100));
+}
+
+#[tokio::test]
+async fn resumed_import_fences_the_earlier_run() {
+    let (cluster, source) = (start_cluster().await, MockSource::start_server(0).await);
+    // The first run scans and copies, and is held in its comparison.
+    source.held_reads.send_replace(vec![5, 10]);
+    let first_run = source.start_import(&cluster);
+    source.wait_for_read(5).await;
+    // The second finds nothing to copy, repairs the key, and is held after its last comparison has passed the key.
+    source.gold.store(200, Ordering::SeqCst);
+    let second_run = source.start_import(&cluster);
+    source.wait_for_read(10).await;
+
+    // Like a SQLite transaction, the first run keeps its snapshot.
+    source.gold.store(100, Ordering::SeqCst);
+    source.held_reads.send_replace(vec![10]);
+    let first_output = wait_for_output(first_run).await;
+    source.held_reads.send_replace(Vec::new());
+    expect_exit_code(&wait_for_output(second_run).await, 0);
+    assert_eq!(read_gold(&cluster).await, Value::Int(200));
+    assert_failure(&first_output, "another process");
+}
+
+#[tokio::test]
+async fn load_finishes_after_a_move_and_fails_after_a_recreation() {
+    let cluster = TestCluster::start(&["--regions=2", "--nodes-per-region=1", "--rtt-ms=2"]).await;
+    let start_held_import = async || {
+        let source = MockSource::start_server(0).await;
+        source.held_reads.send_replace(vec![3]);
+        let import = source.start_import(&cluster);
+        source.wait_for_read(3).await;
+        (source, import)
+    };
+    let finish_import = async |(source, import): (Arc<MockSource>, Child)| {
+        source.held_reads.send_replace(Vec::new());
+        wait_for_output(import).await
+    };
+    let held_import = start_held_import().await;
+    run_json_command(&cluster, &format!("db move game --home-region {}", cluster.file.regions[1])).await;
+    expect_exit_code(&finish_import(held_import).await, 0);
+    assert_eq!(read_gold(&cluster).await, Value::Int(100));
+
+    let client = cluster.connect_client(REGION).await;
+    client.delete_database("game").await.unwrap();
+    let held_import = start_held_import().await;
+    client.delete_database("game").await.unwrap();
+    cluster.create_database("game", REGION).await;
+    assert_failure(&finish_import(held_import).await, "another process");
+}
