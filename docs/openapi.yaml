@@ -402,7 +402,9 @@ paths:
               type: object
               additionalProperties: false
               required: [absent_nodes]
-              properties: {absent_nodes: {type: array, items: {type: string}}}
+              properties:
+                absent_nodes: {type: array, items: {type: string}}
+                accept_data_loss: {type: boolean, description: Whether replicas continue although they lack commits.}
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}

@@ -41,8 +41,8 @@ reasoning about counterexamples; not every one has a test that fails without it.
 - **A log and a store of different ages**, or a crash during a snapshot install, need no rule of their own: the log is
   discarded down to the store's position, which makes it an old disk.
 
-Known limit: a replica with an old disk, a removed replica that never learned of it, and a removed node whose disk was
-erased together form an outdated membership with two damaged disks. The rule does not cover that.
+A limit of this rule: a replica with an old disk, a removed replica that never learned of it, and a removed node whose disk was
+erased together form an outdated membership with two damaged disks. [Watermarks and the catalog](watermarks.md) now cover that.
 
 ## Evidence
 

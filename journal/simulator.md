@@ -63,5 +63,5 @@ A fourth, a pipeline that starts before the first entry of its term is applied, 
 without end. A seed now fails at 10 million events.
 
 **Weak spots.** A stale read through a lease fails only 2 of 250 seeds, because the read must reach the old leader within
-the lease. A shard can still diverge if a former member that missed every change meets an old disk of another, and the
-third has since been wiped: that is a majority of the old membership. No seed has produced it.
+the lease. Independent faults never produced an outdated membership with two damaged disks; a
+[compound fault](watermarks.md#the-simulator) does.

@@ -16,7 +16,7 @@ use kuroshio_proto::{DatabaseId, Key};
 use parking_lot::{Mutex, RwLock};
 
 use crate::record::{CatalogUpdate, Record, RecordChange, Table};
-use crate::{DatabaseRecord, TokenRecord, Topology};
+use crate::{DatabaseRecord, Freshness, TokenRecord, Topology};
 
 pub(crate) struct CatalogCache {
     /// Includes tombstones. Its iteration order is random, so every iteration sorts its result.
@@ -38,6 +38,7 @@ struct CacheState {
     /// The database records with an unfinished move at `sequence`.
     moving_databases: BTreeMap<DatabaseId, Arc<DatabaseRecord>>,
     topology: Arc<Topology>,
+    freshness: Freshness,
 }
 
 impl CatalogCache {
@@ -52,6 +53,7 @@ impl CatalogCache {
                 pending_revisions: BTreeMap::new(),
                 moving_databases: BTreeMap::new(),
                 topology: Arc::new(founding_topology),
+                freshness: Freshness::Unverified,
             }),
             token_revision: AtomicU64::new(0),
             topology_subscribers: Mutex::default(),
@@ -132,6 +134,21 @@ impl CatalogCache {
         receiver
     }
 
+    fn notify_topology_subscribers(&self) {
+        self.topology_subscribers
+            .lock()
+            .retain_mut(|sender| !sender.try_send(()).is_err_and(|error| error.is_disconnected()));
+    }
+
+    pub(crate) fn get_freshness(&self) -> Freshness {
+        self.state.read().freshness
+    }
+
+    pub(crate) fn set_freshness(&self, freshness: Freshness) {
+        self.state.write().freshness = freshness;
+        self.notify_topology_subscribers();
+    }
+
     pub(crate) fn apply_update(&self, update: CatalogUpdate) {
         // Databases are merged before the lock is taken, so that a large update does not delay authentication.
         for change in &update.changes {
@@ -186,9 +203,7 @@ impl CatalogCache {
             let topology = Topology::from_records(state.records.values());
             if is_first_update || topology != *state.topology {
                 state.topology = Arc::new(topology);
-                self.topology_subscribers
-                    .lock()
-                    .retain_mut(|sender| !sender.try_send(()).is_err_and(|error| error.is_disconnected()));
+                self.notify_topology_subscribers();
             }
         }
     }

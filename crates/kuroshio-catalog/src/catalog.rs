@@ -129,8 +129,9 @@ impl Catalog {
     /// Bootstraps the catalog, follows, persists and serves it, and finishes abandoned changes. It never returns, and
     /// must run once per `Catalog`.
     pub async fn run_replication(&self) {
-        future::join4(
+        future::join5(
             self.run_bootstrap(),
+            self.verify_freshness(),
             self.replicate_copy(),
             self.lifecycle.run_reconciliation(),
             self.run_move_reconciliation(),

@@ -25,7 +25,7 @@ use crate::regional::RegionalDatabase;
 
 /// Covers a node's change from a silent parent to another.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(7);
-const REGIONAL_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(crate) const REGIONAL_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Carries the sequence numbers of stored copies with an unanswered request, from the replicator to the reporter.
 pub(crate) struct ConfirmationQueue {
@@ -45,28 +45,35 @@ fn build_confirmation_key(node: NodeId) -> Key {
 }
 
 impl Catalog {
-    /// Performs step 2 for `node`. It never returns. [`Self::run_placement`] includes it.
+    /// Reports the progress of the copy of `node` to its region. It never returns. `run_placement` includes it.
     pub async fn run_confirmation(&self, node: NodeId) {
+        future::join(self.answer_confirmation_requests(node), self.report_topology_versions()).await;
+    }
+
+    /// Performs step 2.
+    async fn answer_confirmation_requests(&self, node: NodeId) {
         let mut receiver = self.confirmations.receiver.lock().await;
         while let Some(mut sequence) = receiver.next().await {
             for attempt_index in 0.. {
                 while let Ok(later_sequence) = receiver.try_recv() {
                     sequence = later_sequence;
                 }
-                let Err(error) = self.write_confirmation(node, sequence).await else { break };
+                let Err(error) = self.raise_regional_counter(build_confirmation_key(node), sequence).await
+                else {
+                    break;
+                };
                 tracing::debug!(%error, sequence, "cannot confirm the copy of the catalog");
                 self.client.sleep_backoff(attempt_index).await;
             }
         }
     }
 
-    async fn write_confirmation(&self, node: NodeId, sequence: u64) -> Result<(), RequestError> {
-        let (client, region) = (&self.client, node.get_region());
+    pub(crate) async fn raise_regional_counter(&self, key: Key, value: u64) -> Result<(), RequestError> {
+        let (client, region) = (&self.client, self.node.get_region());
         RegionalDatabase::Reports.create_database(client, region, REGIONAL_TIMEOUT).await?;
         // A maximum, so that a delayed attempt cannot undo a later one.
-        let operation = CounterOperation::UnsignedMax(sequence);
-        let mutations =
-            vec![Mutation::Counter { key: build_confirmation_key(node), operation, expiry: None }];
+        let operation = CounterOperation::UnsignedMax(value);
+        let mutations = vec![Mutation::Counter { key, operation, expiry: None }];
         let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
         let route = RegionalDatabase::Reports.get_route(region);
         client.cluster.call_operation(route, &commit, REGIONAL_TIMEOUT).await.map(drop)

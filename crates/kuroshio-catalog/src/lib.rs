@@ -18,6 +18,7 @@ mod database;
 mod fence;
 #[doc(hidden)]
 pub mod fixtures;
+mod freshness;
 mod incarnation;
 mod lifecycle;
 mod membership;
@@ -40,6 +41,7 @@ pub use catalog::*;
 pub use catalog_client::{CatalogClient, build_response_type_error};
 pub use database::*;
 pub use fence::{Author, commit_fenced_records};
+pub use freshness::Freshness;
 pub use incarnation::Incarnation;
 pub use membership::*;
 pub use moves::{MoveTarget, build_step_request};

@@ -88,7 +88,7 @@ pub struct ShardRecord {
 /// What a node does with its replica of a shard when it has a new topology.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ReplicaAction {
-    /// Open it, unless it is open.
+    /// Open it, unless it is open or the node knows that it has left.
     Open,
     /// Remove it, if it is open.
     Discard,
@@ -117,8 +117,8 @@ impl ShardRecord {
     /// Returns what `node` does with its replica.
     pub fn select_replica_action(&self, node: NodeId) -> ReplicaAction {
         match self.state {
-            _ if self.members.contains(&node) => ReplicaAction::Open,
             ShardState::Abandoned => ReplicaAction::Discard,
+            _ if self.iter_nodes().any(|other| other == node) => ReplicaAction::Open,
             _ => ReplicaAction::AddPeers,
         }
     }

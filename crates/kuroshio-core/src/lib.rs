@@ -20,6 +20,7 @@ mod shard_handle;
 mod shard_loop;
 mod shards;
 mod tick;
+mod watermarks;
 
 pub use config::CoreConfig;
 pub use node_core::NodeCore;
@@ -29,3 +30,4 @@ pub use shard_handle::{ReplicaCall, ShardHandle, ShardInput, ShardReport};
 pub use shard_loop::{ShardLoop, sample_databases};
 pub use shards::{ShardOpening, TopologyView};
 pub use tick::{Pause, TickPolicy};
+pub use watermarks::{NodeWatermarks, WatermarkTable};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -24,7 +24,7 @@ use crate::output::Groups;
 use crate::replica_memory::ReplicaMemory;
 use crate::routers::{Caller, Routers};
 use crate::shards::TopologyView;
-use crate::{CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput};
+use crate::{CoreConfig, LinkState, NodeOutput, Outputs, ShardHandle, ShardInput, WatermarkTable};
 
 /// The replies that are routed under one hold of a router's lock.
 const MAX_ROUTED_REPLY_COUNT: usize = 512;
@@ -42,6 +42,9 @@ pub struct NodeCore {
     /// Its lock also serializes the changes of `shards`. The data path does not take it.
     pub(crate) view: Mutex<TopologyView>,
     pub(crate) shards: ArcSwap<BTreeMap<ShardId, Arc<ShardHandle>>>,
+    /// Whether every replica of a verified view has been opened.
+    pub(crate) has_verified_shards: AtomicBool,
+    pub(crate) watermarks: Arc<WatermarkTable>,
     routers: Routers,
     malformed_message_count: AtomicU64,
 }
@@ -59,6 +62,8 @@ impl NodeCore {
             replica_memory: config.replica_memory_bytes.map(ReplicaMemory::new),
             view: Mutex::default(),
             shards: ArcSwap::default(),
+            has_verified_shards: AtomicBool::new(false),
+            watermarks: Arc::default(),
             malformed_message_count: AtomicU64::new(0),
             config,
             store,

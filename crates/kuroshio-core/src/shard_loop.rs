@@ -6,11 +6,11 @@ use std::sync::Arc;
 use kuroshio_pipeline::DatabaseLoad;
 use kuroshio_placement::DatabaseSample;
 use kuroshio_proto::{IncomingRequest, Now, ReplyAddress};
-use kuroshio_replica::{Replica, ReplicaOutput};
+use kuroshio_replica::{Replica, ReplicaOutput, Watermark};
 use kuroshio_storage::{LogRecord, StorageError};
 
 use crate::replica_memory::MemoryShare;
-use crate::{ShardHandle, ShardInput};
+use crate::{ShardHandle, ShardInput, WatermarkTable};
 
 const REPORT_INTERVAL_US: u64 = 20_000;
 /// A loop that may wait longer than this, as a quiescent one does, reports first.
@@ -21,6 +21,9 @@ pub struct ShardLoop {
     handle: Arc<ShardHandle>,
     replica: Replica,
     memory_share: Option<MemoryShare>,
+    /// The last value that was passed to `watermarks`.
+    watermark: Watermark,
+    watermarks: Arc<WatermarkTable>,
     /// The requests of the current turn. They follow its other inputs, which may change the role.
     requests: Vec<Vec<(ReplyAddress, IncomingRequest)>>,
     next_report_us: u64,
@@ -28,9 +31,25 @@ pub struct ShardLoop {
 }
 
 impl ShardLoop {
-    pub(crate) fn new(handle: Arc<ShardHandle>, replica: Replica, memory_share: Option<MemoryShare>) -> Self {
+    pub(crate) fn new(
+        handle: Arc<ShardHandle>,
+        mut replica: Replica,
+        memory_share: Option<MemoryShare>,
+        watermarks: Arc<WatermarkTable>,
+    ) -> Self {
+        let watermark = watermarks.get_watermark(handle.shard);
+        replica.restore_watermark(&watermark);
         handle.publish_report(&replica);
-        Self { handle, replica, memory_share, requests: Vec::new(), next_report_us: 0, next_deadline_us: 0 }
+        Self {
+            handle,
+            replica,
+            memory_share,
+            watermark,
+            watermarks,
+            requests: Vec::new(),
+            next_report_us: 0,
+            next_deadline_us: 0,
+        }
     }
 
     /// Returns the inbox.
@@ -78,6 +97,9 @@ impl ShardLoop {
         }
         self.submit_requests(now);
         self.replica.poll_outputs(now, outputs)?;
+        if self.replica.raise_watermark(&mut self.watermark) {
+            self.watermarks.raise_watermark(self.handle.shard, &self.watermark);
+        }
         if let Some(share) = &mut self.memory_share {
             share.record_log_growth(outputs.iter().map(ReplicaOutput::measure_log_bytes).sum());
         }

@@ -2,16 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kuroshio_catalog::{Catalog, ReplicaAction, ShardState, Topology};
+use kuroshio_catalog::{Catalog, Freshness, ReplicaAction, ShardRecord, ShardState, Topology};
 use kuroshio_proto::{NodeId, Now, ShardId};
-use kuroshio_replica::{Replica, ReplicaConfig, Timing, should_open_replica};
+use kuroshio_replica::{
+    CatalogView, OpeningCause, Placement, Replica, ReplicaConfig, Timing, get_opening_cause,
+};
 use kuroshio_storage::{RecoveredShard, StorageError};
 
 use crate::replica_memory::MemoryShare;
-use crate::{NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput, ShardLoop, ShardReport};
+use crate::{NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput, ShardLoop, ShardReport, WatermarkTable};
 
 /// What a node knows about the cluster.
 #[derive(Clone, Default)]
@@ -20,13 +23,44 @@ pub struct TopologyView {
     pub topology: Arc<Topology>,
     /// Whether `topology` is from a copy of the catalog, and not from the node's specification.
     pub is_from_catalog: bool,
+    /// Who has confirmed that `topology` is not older than this process.
+    pub freshness: Freshness,
+    /// The shards of the specification. Their records are stable before they have had a leader.
+    pub initial_shards: Arc<BTreeSet<ShardId>>,
 }
 
 impl TopologyView {
     /// Returns the current view of `catalog`.
     pub fn from_catalog(catalog: &Catalog) -> Self {
-        // In this order, the topology is from the copy if there is one.
-        Self { is_from_catalog: catalog.is_ready(), topology: catalog.get_topology() }
+        // In this order, the topology is at least as new as the other fields state.
+        Self {
+            freshness: catalog.get_freshness(),
+            is_from_catalog: catalog.is_ready(),
+            topology: catalog.get_topology(),
+            initial_shards: Arc::new(catalog.get_spec().shards.iter().map(|shard| shard.id).collect()),
+        }
+    }
+
+    /// Returns the view of a host that runs no catalog, and whose `topology` is current.
+    pub fn from_topology(topology: Arc<Topology>) -> Self {
+        let initial_shards = Arc::new(topology.shards.keys().copied().collect());
+        Self { topology, is_from_catalog: true, freshness: Freshness::Catalog, initial_shards }
+    }
+
+    fn build_catalog_view(&self, shard: ShardId) -> CatalogView {
+        let (record, is_catalog) = (self.topology.shards.get(&shard), shard == ShardId::CATALOG);
+        CatalogView {
+            placement: Placement {
+                revision: record.map_or(0, |record| record.revision),
+                nodes: self.topology.list_replica_peers(shard, None),
+            },
+            has_commits: record.is_some_and(ShardRecord::is_founded) && !self.initial_shards.contains(&shard),
+            awaited_catalog_nodes: match is_catalog || self.freshness == Freshness::Catalog {
+                true => Vec::new(),
+                false => self.topology.list_replica_peers(ShardId::CATALOG, None),
+            },
+            drops_peer_requests: !is_catalog && !self.is_from_catalog,
+        }
     }
 }
 
@@ -36,8 +70,8 @@ pub struct ShardOpening {
     pub handle: Arc<ShardHandle>,
     /// Its content in the log.
     pub recovered: Option<RecoveredShard>,
-    /// The topology under which it opens.
-    pub topology: Arc<Topology>,
+    /// The view under which it opens.
+    pub view: TopologyView,
     /// A node that has a replica of the shard.
     sender: Option<NodeId>,
 }
@@ -60,44 +94,59 @@ impl NodeCore {
     /// removed nodes of `view`. Returns the peers that need a warm link.
     pub fn apply_topology(&self, now: Now, view: TopologyView, outputs: &mut Outputs) -> BTreeSet<NodeId> {
         *self.view.lock() = view.clone();
-        let TopologyView { topology, is_from_catalog } = view;
+        let topology = &view.topology;
         let mut warm_peers = BTreeSet::new();
         self.update_all_routers(now, outputs, |router, _| {
-            router.set_knows_removed_nodes(is_from_catalog);
+            router.set_knows_removed_nodes(view.is_from_catalog);
             warm_peers = topology.configure_router(self.config.node, router);
         });
         let open_shards = self.shards.load_full();
         for record in topology.shards.values() {
             match (record.select_replica_action(self.config.node), open_shards.get(&record.id)) {
-                (ReplicaAction::Open, _) => self.ensure_shard(record.id, None, None, outputs),
-                (_, None) => {}
+                (_, None) => self.open_listed_shard(record, outputs),
                 (ReplicaAction::Discard, Some(handle)) => handle.send_input(ShardInput::Discard, outputs),
-                (ReplicaAction::AddPeers, Some(handle)) => {
-                    let members = record.members.clone();
+                (ReplicaAction::Open | ReplicaAction::AddPeers, Some(handle)) => {
+                    let catalog_view = view.build_catalog_view(record.id);
                     handle.send_input(
-                        ShardInput::from_call(move |replica, _| replica.add_peers(&members)),
+                        ShardInput::from_call(move |replica, _| replica.set_catalog_view(catalog_view)),
                         outputs,
                     );
                 }
             }
         }
+        self.has_verified_shards.store(view.freshness != Freshness::Unverified, Ordering::Release);
         warm_peers
+    }
+
+    /// Returns whether a later [`Self::list_shard_reports`] includes every shard that may count on this node. Until
+    /// then the node is not ready, because an old disk may hide some.
+    pub fn has_opened_all_shards(&self) -> bool {
+        self.has_verified_shards.load(Ordering::Acquire)
+            && self.shards.load().values().all(|handle| handle.get_report().is_some())
+    }
+
+    /// Returns the watermarks, which the host restores before [`Self::restore_shards`] and stores after each change.
+    pub fn get_watermark_table(&self) -> &WatermarkTable {
+        &self.watermarks
     }
 
     /// Opens a replica, which reads the store and the log. `seed` is a random number.
     pub fn open_shard(&self, now: Now, opening: ShardOpening, seed: u64) -> Result<ShardLoop, StorageError> {
-        let ShardOpening { handle, recovered, topology, sender } = opening;
+        let ShardOpening { handle, recovered, view, sender } = opening;
+        let topology = &view.topology;
         let (founders, peers) =
             (topology.get_founders(handle.shard), topology.list_replica_peers(handle.shard, sender));
         let mut config = ReplicaConfig::new(handle.shard, self.config.node, self.config.disk, seed);
-        config.timing = Timing::for_round_trip(measure_max_rtt(&topology, &peers));
+        config.timing = Timing::for_round_trip(measure_max_rtt(topology, &peers));
         if !self.config.has_several_cores() {
             config.pipeline.parallel_bundle_count = usize::MAX;
         }
         (self.config.adjust_replica_config)(&mut config);
         let (store, log_reader, budget) = (self.store.clone(), self.log_reader.clone(), self.budget.clone());
-        let replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
-        Ok(ShardLoop::new(handle, replica, self.replica_memory.clone().map(MemoryShare::new)))
+        let mut replica = Replica::open(config, founders, &peers, recovered, store, log_reader, budget, now)?;
+        replica.set_catalog_view(view.build_catalog_view(handle.shard));
+        let memory_share = self.replica_memory.clone().map(MemoryShare::new);
+        Ok(ShardLoop::new(handle, replica, memory_share, self.watermarks.clone()))
     }
 
     /// Closes a removed replica. Its last records must be in the log's queue, because a successor may open at once.
@@ -105,8 +154,13 @@ impl NodeCore {
         let shard = shard_loop.get_handle().shard;
         drop(shard_loop);
         self.update_all_routers(now, outputs, |router, _| router.remove_local_group(shard));
-        let _view = self.view.lock();
-        self.change_shards(|shards| drop(shards.remove(&shard)));
+        let topology = {
+            let view = self.view.lock();
+            self.change_shards(|shards| drop(shards.remove(&shard)));
+            view.topology.clone()
+        };
+        // The record may have come to list this node during the removal.
+        topology.shards.get(&shard).inspect(|record| self.open_listed_shard(record, outputs));
     }
 
     /// Drops `input` if the shard has no replica here; routers send requests again.
@@ -153,18 +207,29 @@ impl NodeCore {
     ) {
         if let Some(handle) = self.shards.load().get(&shard) {
             handle.send_input(ShardInput::Message(sender, message), outputs);
-        } else if should_open_replica(&message) && self.permits_empty_replica(shard) {
+        } else if get_opening_cause(&message).is_some_and(|cause| self.permits_empty_replica(shard, cause)) {
             self.ensure_shard(shard, None, Some(sender), outputs);
             self.send_shard_input(shard, ShardInput::Message(sender, message), outputs);
         }
     }
 
-    /// A node whose copy of the catalog lacks `shard` may be one of its founders, and must not answer as a replica that
-    /// has lost its data.
-    fn permits_empty_replica(&self, shard: ShardId) -> bool {
+    /// A node whose copy of the catalog lacks a new `shard` may be one of its founders, and must not answer as a replica
+    /// that has lost its data.
+    fn permits_empty_replica(&self, shard: ShardId, cause: OpeningCause) -> bool {
         let view = self.view.lock();
         let state = view.topology.shards.get(&shard).map(|record| record.state);
-        state.map_or(!view.is_from_catalog, |state| state != ShardState::Abandoned)
+        state.map_or(!view.is_from_catalog || cause == OpeningCause::ExistingShard, |state| {
+            state != ShardState::Abandoned
+        })
+    }
+
+    fn open_listed_shard(&self, record: &ShardRecord, outputs: &mut Outputs) {
+        let node = self.config.node;
+        if record.select_replica_action(node) == ReplicaAction::Open
+            && !self.watermarks.get_watermark(record.id).proves_departure(node, record.revision)
+        {
+            self.ensure_shard(record.id, None, None, outputs);
+        }
     }
 
     fn ensure_shard(
@@ -176,8 +241,8 @@ impl NodeCore {
     ) {
         let view = self.view.lock();
         if !self.shards.load().contains_key(&shard) {
-            let (handle, topology) = (ShardHandle::new(shard), view.topology.clone());
-            let opening = ShardOpening { handle: handle.clone(), recovered, topology, sender };
+            let handle = ShardHandle::new(shard);
+            let opening = ShardOpening { handle: handle.clone(), recovered, view: view.clone(), sender };
             outputs.actions.push(NodeOutput::OpenShard(Box::new(opening)));
             self.change_shards(|shards| drop(shards.insert(shard, handle)));
         }

@@ -175,7 +175,7 @@ fn requests_and_replies_of_the_catalog_precede_those_of_tenants() {
             revision: 0,
         };
         let topology = Arc::new(Topology { shards: [(shard, record)].into(), ..Topology::default() });
-        core.apply_topology(now, TopologyView { topology, is_from_catalog: true }, &mut outputs);
+        core.apply_topology(now, TopologyView::from_topology(topology), &mut outputs);
         let request = ShardRequest::new(Route { shard, database: DatabaseId::CATALOG }, &Operation::Describe);
         core.submit_requests(
             now,

@@ -26,6 +26,9 @@ type TopologyResult = Result<Json<serde_json::Value>, HttpError>;
 struct ForcedRecovery {
     /// The names of the nodes for which this node's replicas stop waiting.
     absent_nodes: Vec<String>,
+    /// Whether replicas continue although they are known to lack commits.
+    #[serde(default)]
+    accept_data_loss: bool,
 }
 
 pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
@@ -53,12 +56,17 @@ async fn get_cluster_status(State(node): State<Arc<Node>>) -> Json<Arc<ClusterSt
 }
 
 async fn force_recovery(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
-    let ForcedRecovery { absent_nodes } = parse_body(&body)?;
+    let ForcedRecovery { absent_nodes, accept_data_loss } = parse_body(&body)?;
     let absent_ids = node.find_nodes("absent_nodes", &absent_nodes)?;
-    tracing::warn!(?absent_nodes, "the operator overrides the restart rule");
+    tracing::warn!(?absent_nodes, accept_data_loss, "the operator overrides the restart rule");
     node.broadcast_shard_input(|| {
         let absent_ids = absent_ids.clone();
-        ShardInput::Call(Box::new(move |replica, now| replica.force_recovery(now, &absent_ids)))
+        ShardInput::from_call(move |replica, now| {
+            if accept_data_loss {
+                replica.accept_data_loss(now);
+            }
+            replica.force_recovery(now, &absent_ids);
+        })
     });
     get_status(node).await
 }

@@ -32,6 +32,9 @@ pub struct NodeConfig {
     pub spec_file: PathBuf,
     /// The directory of the log and the state store.
     pub data_directory: PathBuf,
+    /// The directory of the files by which the node recognizes an old `data_directory`. It belongs on another disk.
+    #[serde(default = "get_default_watermark_directory")]
+    pub watermark_directory: PathBuf,
     /// The address for clients: HTTP/JSON, gRPC and KV Connect.
     pub client_listen_address: SocketAddr,
     /// The address for other nodes, on both TCP and UDP.
@@ -83,6 +86,10 @@ pub struct NodeConfig {
     /// Emulated delays and faults, for tests.
     #[serde(default)]
     pub testing: TestingConfig,
+}
+
+fn get_default_watermark_directory() -> PathBuf {
+    "watermarks".into()
 }
 
 /// The PEM files for mutual TLS between nodes.
@@ -161,13 +168,14 @@ impl NodeConfig {
     pub fn load_file(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml_file(path)?;
         config.validate_fields().with_context(|| format!("{} is invalid", path.display()))?;
-        let Self { spec_file, data_directory, peer_tls, client_tls, .. } = &mut config;
+        let Self { spec_file, data_directory, watermark_directory, peer_tls, client_tls, .. } = &mut config;
         let PeerTlsConfig { authority_file, certificate_file, key_file } = peer_tls;
         let client_files =
             client_tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
-        for file in [spec_file, data_directory, authority_file, certificate_file, key_file]
-            .into_iter()
-            .chain(client_files)
+        for file in
+            [spec_file, data_directory, watermark_directory, authority_file, certificate_file, key_file]
+                .into_iter()
+                .chain(client_files)
         {
             *file = path.parent().unwrap_or(path).join(&file);
         }

@@ -19,7 +19,10 @@ impl Node {
     /// Tells the transport and the core about the nodes and shards.
     pub(crate) fn apply_topology(&self) {
         let (view, transport) = (TopologyView::from_catalog(self.get_catalog()), self.get_transport());
-        transport.set_revoked_peers(view.topology.removed_nodes.clone());
+        // The watermarks add the removals that the copy of the catalog on an old or empty disk lacks.
+        transport.set_revoked_peers(
+            self.core.get_watermark_table().record_removed_nodes(&view.topology.removed_nodes),
+        );
         for (&id, record) in &view.topology.nodes {
             transport.set_peer_address(id, record.spec.peer_address.clone());
         }

@@ -27,6 +27,7 @@ impl ReplicaReport {
             voters: list_names(&status.voters),
             is_ready: status.is_ready,
             waiting_for: list_names(&status.waiting_for),
+            lacks_commits: status.lacks_commits,
             unhealthy_members: list_names(&status.unhealthy_members),
             domain_deficit,
             commit_index: status.commit_index,
@@ -36,12 +37,13 @@ impl ReplicaReport {
 
     fn describe_problem(&self) -> Option<String> {
         let Self { shard, role, .. } = self;
+        let suffix = if self.lacks_commits { ", and this node's disk lacks commits of it" } else { "" };
         match &self.leader {
             _ if self.is_ready => None,
             _ if !self.waiting_for.is_empty() => {
-                Some(format!("shard {shard} is {role} and waits for {}", self.waiting_for.join(", ")))
+                Some(format!("shard {shard} is {role} and waits for {}{suffix}", self.waiting_for.join(", ")))
             }
-            None => Some(format!("shard {shard} has no leader (local role: {role})")),
+            None => Some(format!("shard {shard} has no leader (local role: {role}){suffix}")),
             Some(leader) => {
                 Some(format!("shard {shard} has not caught up with {leader} (local role: {role})"))
             }
@@ -63,9 +65,11 @@ fn list_latency_reports(topology: &Topology, window: &ActivityWindow) -> Vec<Lat
 impl Node {
     pub(crate) fn collect_status(&self) -> NodeStatus {
         let topology = self.get_catalog().get_topology();
-        let (replicas, window) = (self.list_replica_reports(&topology), self.activity.get_recent_window());
+        let ((replicas, problems), window) =
+            (self.inspect_replicas(&topology), self.activity.get_recent_window());
         let disk = *self.disk.lock();
         let mut warnings = self.credentials.list_warnings(self.clock.read_now().wall_ms);
+        warnings.extend(self.describe_watermark_error());
         if disk.is_full() {
             warnings.push(format!(
                 "the disk has {} MiB free, expected at least {} MiB; its shards refuse writes that grow a database",
@@ -77,7 +81,7 @@ impl Node {
             name: self.config.name.clone(),
             zone: topology.nodes.get(&self.id).map(|node| node.spec.zone.clone()).unwrap_or_default(),
             version: env!("CARGO_PKG_VERSION").into(),
-            problems: self.list_problems(&topology, &replicas),
+            problems,
             warnings,
             used_cores: window.compute_used_cores(),
             memory_bytes: read_memory_bytes(),
@@ -106,10 +110,18 @@ impl Node {
         self.get_catalog().assess_voters(shard, voters, self.config.allow_fewer_zones)
     }
 
-    fn list_problems(&self, topology: &Topology, replicas: &[ReplicaReport]) -> Vec<String> {
+    /// Returns the replicas, and the reasons for which the node is not ready.
+    fn inspect_replicas(&self, topology: &Topology) -> (Vec<ReplicaReport>, Vec<String>) {
+        let has_opened_all_shards = self.core.has_opened_all_shards();
+        let replicas = self.list_replica_reports(topology);
         let mut problems: Vec<_> = replicas.iter().filter_map(ReplicaReport::describe_problem).collect();
         if !self.get_catalog().is_ready() {
             problems.push("the node has no copy of the catalog yet".into());
+        } else if !has_opened_all_shards && problems.is_empty() {
+            problems.push(
+                "the node has not verified its list of shards with the catalog or the control shard yet"
+                    .into(),
+            );
         }
         if topology.removed_nodes.contains(&self.id) {
             problems.push("the node was removed from the cluster".into());
@@ -117,7 +129,7 @@ impl Node {
         if self.is_stopping.load(Ordering::Relaxed) {
             problems.push("the node is stopping".into());
         }
-        problems
+        (replicas, problems)
     }
 
     fn list_link_reports(&self, topology: &Topology) -> Vec<LinkReport> {
@@ -152,7 +164,7 @@ impl Node {
 impl NodeInspector for Node {
     fn get_readiness(&self) -> Result<(), String> {
         let topology = self.get_catalog().get_topology();
-        let problems = self.list_problems(&topology, &self.list_replica_reports(&topology));
+        let (_, problems) = self.inspect_replicas(&topology);
         if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
     }
 

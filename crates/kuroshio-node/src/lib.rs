@@ -38,6 +38,7 @@ mod status_survey;
 mod store;
 mod tick;
 mod watchdog;
+mod watermark_files;
 
 pub use config::*;
 pub use credentials::CredentialsDigest;

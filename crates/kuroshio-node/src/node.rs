@@ -36,6 +36,7 @@ use crate::status::DiskReport;
 use crate::status_survey::StatusSurvey;
 use crate::store::NodeStore;
 use crate::tick::Ticker;
+use crate::watermark_files::WatermarkErrors;
 
 pub(crate) type RecoveredShards = BTreeMap<ShardId, RecoveredShard>;
 
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     /// The latest measurement.
     pub disk: Mutex<DiskReport>,
     pub survey: StatusSurvey,
+    pub watermark_errors: Mutex<WatermarkErrors>,
     /// The catalog and the transport both call back into the node, so they are set after its construction.
     catalog: OnceLock<Arc<Catalog>>,
     pub move_driver: OnceLock<MoveDriver>,
@@ -152,6 +154,7 @@ impl Node {
             activity: Activity::default(),
             disk: Mutex::default(),
             survey: StatusSurvey::default(),
+            watermark_errors: Mutex::default(),
             catalog: OnceLock::new(),
             move_driver: OnceLock::new(),
             transport: OnceLock::new(),

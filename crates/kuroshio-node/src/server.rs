@@ -69,12 +69,15 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
         format!("cannot listen on client_listen_address {}", config.client_listen_address)
     })?;
 
+    node.load_watermarks()?;
     let view = TopologyView::from_catalog(node.get_catalog());
+    let revoked_peers = node.core.get_watermark_table().record_removed_nodes(&view.topology.removed_nodes);
     node.update_core(|core, _, outputs| core.restore_shards(recovered_shards, view, outputs));
     let transport_config = TransportConfig {
         node: node.id,
         listen_address: config.peer_listen_address,
         credentials: node.credentials.get_peer_credentials(),
+        revoked_peers,
         redundancy: config.redundancy.clone(),
         max_queued_bytes: node.memory.send_queue_bytes,
         emulation: config.testing.network.clone(),
@@ -100,6 +103,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
         .await
     });
     spawn_task(&node, |node| async move { node.follow_topology().await });
+    spawn_task(&node, |node| async move { node.store_watermarks().await });
     spawn_task(&node, |node| async move { node.monitor_disk().await });
     spawn_task(&node, |node| async move { node.monitor_memory(release_freed_memory).await });
     spawn_task(&node, |node| async move { node.reclaim_disk_space().await });

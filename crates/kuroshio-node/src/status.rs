@@ -80,6 +80,8 @@ pub struct ReplicaReport {
     pub is_ready: bool,
     /// The names of the nodes whose answer the restart rule still requires.
     pub waiting_for: Vec<String>,
+    /// Whether its log ends before an entry that is known to be committed, as on an old or empty disk.
+    pub lacks_commits: bool,
     /// On a leader, the names of the nodes whose replicas do not answer or have not caught up.
     pub unhealthy_members: Vec<String>,
     /// On a leader, a zone or region whose loss would leave no majority of the voters.

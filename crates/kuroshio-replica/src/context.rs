@@ -51,6 +51,11 @@ impl Context {
         self.raft.store().get_last()
     }
 
+    /// Returns the position of the last committed entry of the log.
+    pub fn get_commit_position(&self) -> EntryPosition {
+        self.raft.store().get_position(self.raft.raft_log.committed).unwrap_or_default()
+    }
+
     pub fn is_voter(&self) -> bool {
         self.membership.has_voter(self.raft.id)
     }

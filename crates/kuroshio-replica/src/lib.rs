@@ -12,7 +12,7 @@
 //! | `leader` | Runs the pipeline, replicates its entries, changes the membership, and detects its own stall |
 //! | `follower` | Reorders and acknowledges a leader's appends |
 //! | `replica::{consensus, election, transitions}` | Steps Raft, and persists its state before messages depend on it |
-//! | `replica::recovery` | Treats every start as a possible loss of acknowledged state |
+//! | `replica::recovery`, `watermark` | Treats every start as a possible loss of acknowledged state |
 //! | `replica::lifecycle`, `membership` | Joins and leaves the shard |
 //! | `replica::{apply, flush, truncation, startup}` | Keeps the state store and the log consistent with each other |
 //! | `failure_detector` | Adapts the timeouts to observed delays |
@@ -42,11 +42,13 @@ mod snapshot_download;
 mod snapshot_source;
 mod store;
 mod throttle;
+mod watermark;
 mod write_queue;
 
 pub use config::{ReplicaConfig, Timing};
 pub use inspection::{EntryContent, decode_log_entry};
 pub use job::{Job, JobKind, JobResult};
-pub use message::{OutgoingMessage, should_open_replica};
+pub use message::{OpeningCause, OutgoingMessage, get_opening_cause};
 pub use outbox::{MessagePriority, ReplicaOutput};
 pub use replica::{Replica, ReplicaMetrics, ReplicaStatus, Role};
+pub use watermark::{CatalogView, Placement, Watermark};

@@ -51,6 +51,11 @@ impl Membership {
         self.iter_members().any(|member| member.node == node)
     }
 
+    /// Returns whether `node` is neither a member nor a target.
+    pub fn excludes_node(&self, node: NodeId) -> bool {
+        !self.has_node(node) && !self.target.contains(&node)
+    }
+
     /// Iterates over the target nodes that have no member.
     pub fn iter_absent_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.target.iter().copied().filter(|&node| !self.has_node(node))

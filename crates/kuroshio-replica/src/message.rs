@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kuroshio_proto::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
+use crate::Placement;
 use crate::entry_log::{Entry, EntryPosition};
 use crate::membership::{Address, Membership, ReplicaId};
 use crate::records::AppliedState;
@@ -78,6 +79,8 @@ pub(crate) enum Body {
     /// Asks the leader to add the sender as a learner in exactly the membership `first_version`.
     Join {
         first_version: u64,
+        /// The last entry of the sender's log that it regards as committed.
+        committed: EntryPosition,
     },
 }
 
@@ -190,6 +193,8 @@ pub(crate) struct Recover {
     pub first_version: u64,
     /// Asks a lost replica to draw an id that the membership with this version can add.
     pub replacement_version: Option<u64>,
+    /// Whether the sender's log shows that the shard has had a leader.
+    pub is_founded: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -201,6 +206,9 @@ pub(crate) struct RecoverReply {
     pub last: EntryPosition,
     pub committed: Option<Membership>,
     pub pending: Option<Membership>,
+    /// The newest position that the sender knows to be committed, whether or not it has the entry.
+    pub committed_position: EntryPosition,
+    pub placement: Placement,
 }
 
 /// The reason that a message is dropped.
@@ -214,9 +222,18 @@ pub(crate) enum MessageError {
     Inconsistent(Header),
 }
 
-/// Returns whether a node that does not host the shard of `message` must open a replica to answer it.
-pub fn should_open_replica(message: &[u8]) -> bool {
-    message.get(1) == Some(&1)
+/// The reason that a node which does not host the shard of a message must open a replica to answer it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpeningCause {
+    /// The shard may be new, and the node one of its founders.
+    Founding,
+    /// The shard has had a leader, so every founder has answered before.
+    ExistingShard,
+}
+
+/// Returns `None` if a node that does not host the shard of `message` drops it.
+pub fn get_opening_cause(message: &[u8]) -> Option<OpeningCause> {
+    codec::decode_prefix::<(u8, Option<OpeningCause>)>(message).ok()?.0.1
 }
 
 /// A message whose serialized form is the input of `Replica::handle_message`. It shares the entries of an append, so the
@@ -224,24 +241,27 @@ pub fn should_open_replica(message: &[u8]) -> bool {
 #[derive(Debug, Serialize)]
 pub struct OutgoingMessage {
     version: u8,
-    opens_replica: bool,
+    opening_cause: Option<OpeningCause>,
     header: Header,
     body: Box<Body>,
 }
 
 impl OutgoingMessage {
     pub(crate) fn new(header: Header, body: &Body) -> Self {
-        let opens_replica = matches!(
-            body,
-            Body::Heartbeat(_) | Body::Recover(_) | Body::MembershipNotice { is_invitation: true, .. }
-        );
-        Self { version: WIRE_VERSION, opens_replica, header, body: Box::new(body.clone()) }
+        let opening_cause = match body {
+            Body::Recover(Recover { is_founded: false, .. }) => Some(OpeningCause::Founding),
+            Body::Heartbeat(_) | Body::Recover(_) | Body::MembershipNotice { is_invitation: true, .. } => {
+                Some(OpeningCause::ExistingShard)
+            }
+            _ => None,
+        };
+        Self { version: WIRE_VERSION, opening_cause, header, body: Box::new(body.clone()) }
     }
 }
 
 /// The entries of an append are slices of `input`.
 pub(crate) fn decode_message(input: &Bytes) -> Result<(Header, Body), MessageError> {
-    let ((version, _opens_replica), remainder): ((u8, u8), _) = codec::decode_prefix(input)?;
+    let ((version, _), remainder): ((u8, Option<OpeningCause>), _) = codec::decode_prefix(input)?;
     if version != WIRE_VERSION {
         return Err(MessageError::UnsupportedVersion(version));
     }
@@ -279,8 +299,10 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
             [&range.start].into_iter().chain(remainder_starts).chain([&range.end]).is_sorted_by(|a, b| a < b)
                 && iter_chunk_items(items).all(|item| item.is_some())
         }
-        Body::RecoverReply(RecoverReply { last, committed, pending, .. }) => {
-            is_position_valid(*last) && committed.iter().chain(pending).all(Membership::is_valid)
+        Body::RecoverReply(RecoverReply { last, committed, pending, committed_position, .. }) => {
+            is_position_valid(*last)
+                && committed_position.term < MAX_NUMBER
+                && committed.iter().chain(pending).all(Membership::is_valid)
         }
         Body::MembershipNotice { membership, .. } => membership.is_valid(),
         Body::AppendAccepted { .. }

@@ -29,9 +29,9 @@ use self::consensus::StateVersion;
 use self::election::Election;
 use self::flush::Flush;
 use self::follower_reads::FollowerReads;
-use self::handover::Handover;
+use self::handover::{Handover, RequestOutage};
 use self::lifecycle::Lifecycle;
-use self::recovery::Recovery;
+use self::recovery::{Recovery, RollbackGuard};
 use self::requests::Requests;
 use self::snapshot_receiver::IncomingSnapshot;
 pub use self::status::{ReplicaMetrics, ReplicaStatus, Role};
@@ -60,11 +60,14 @@ pub struct Replica {
     /// Identifies the last `HardState` that was queued for the log, if the log has one.
     written_state: Option<StateVersion>,
     recovery: Recovery,
+    rollback_guard: RollbackGuard,
     lifecycle: Lifecycle,
     election: Election,
     stalls: StallHistory,
     /// Present once the host is shutting down.
     handover: Option<Handover>,
+    /// Present while the host drops the requests of other nodes.
+    request_outage: Option<RequestOutage>,
 
     apply: Apply,
     flush: Flush,
@@ -116,8 +119,10 @@ impl Replica {
             Body::MembershipNotice { membership, is_invitation } => {
                 self.handle_membership_notice(sender, membership, is_invitation);
             }
-            Body::Join { first_version } => {
-                self.with_leader(|leader, context| leader.handle_join(context, sender, first_version));
+            Body::Join { first_version, committed } => {
+                self.with_leader(|leader, context| {
+                    leader.handle_join(context, sender, first_version, committed)
+                });
             }
             Body::Heartbeat(_) if !is_addressed || self.check_recovery_overdue() => {
                 self.context.outbox.send_message_as(

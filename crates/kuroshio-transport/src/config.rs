@@ -1,5 +1,6 @@
 //! Configuration of a transport.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::net::SocketAddr;
 
@@ -20,6 +21,8 @@ pub struct TransportConfig {
     pub listen_address: SocketAddr,
     /// The certificates and the private key.
     pub credentials: NodeCredentials,
+    /// The nodes that are refused from the start.
+    pub revoked_peers: BTreeSet<NodeId>,
     /// The parameters of links between regions.
     pub redundancy: RedundancyConfig,
     /// The memory of the send queues of all peers together.

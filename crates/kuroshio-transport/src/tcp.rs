@@ -109,6 +109,7 @@ pub(crate) async fn connect_to_peer(
         Ok::<_, ConnectionError>(stream)
     };
     let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    context.check_revocation(peer.node)?;
     Connection::start_task(context, peer.clone(), channel, stream.into(), true);
     Ok(())
 }

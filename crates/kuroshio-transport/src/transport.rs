@@ -102,7 +102,7 @@ impl Transport {
             peers: RwLock::default(),
             queue_usage: QueueUsage::new(config.max_queued_bytes),
             blocked_peers: RwLock::default(),
-            revoked_peers: RwLock::default(),
+            revoked_peers: RwLock::new(config.revoked_peers.clone()),
             wan_connect_requests,
             runtime: tokio::runtime::Handle::current(),
             tasks: Mutex::new(Some(JoinSet::new())),
@@ -255,6 +255,7 @@ mod tests {
             redundancy: RedundancyConfig::default(),
             emulation: None,
             max_queued_bytes: 128 << 20,
+            revoked_peers: Default::default(),
         };
         Transport::start(config, Arc::new(DiscardingHandler)).unwrap()
     }

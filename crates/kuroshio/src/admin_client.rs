@@ -61,11 +61,15 @@ impl<'a> AdminClient<'a> {
         )
     }
 
-    pub async fn force_recovery(&self, node: &ClusterNode, absent_names: &[String]) -> Result<()> {
+    pub async fn force_recovery(
+        &self,
+        node: &ClusterNode,
+        absent_names: &[String],
+        accept_data_loss: bool,
+    ) -> Result<()> {
         let request = self.http.post(format!("{}/v1/node/force-recovery", node.url));
-        self.send_request(node, request.json(&serde_json::json!({"absent_nodes": absent_names})))
-            .await
-            .map(drop)
+        let body = serde_json::json!({"absent_nodes": absent_names, "accept_data_loss": accept_data_loss});
+        self.send_request(node, request.json(&body)).await.map(drop)
     }
 
     async fn send_request(&self, node: &ClusterNode, request: RequestBuilder) -> Result<NodeStatus> {

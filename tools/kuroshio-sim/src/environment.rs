@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kuroshio_catalog::{ClusterSpec, Topology};
+use kuroshio_catalog::{ClusterSpec, ShardRecord, Topology};
 use kuroshio_proto::{NodeId, ShardId};
 use rand::{Rng, SeedableRng};
 
@@ -20,8 +20,8 @@ pub(crate) struct Environment {
     pub config: SimulationConfig,
     pub spec: Arc<ClusterSpec>,
     pub founding_topology: Arc<Topology>,
-    /// The members that the operator has set, in order. They take precedence over the topology.
-    pub announced_members: Vec<(ShardId, Vec<NodeId>)>,
+    /// The records of the shards whose members the operator has set. They take precedence over the topology.
+    pub announced_shards: BTreeMap<ShardId, ShardRecord>,
     /// The specification of each node that joined later.
     pub joined_specs: BTreeMap<NodeId, Arc<ClusterSpec>>,
     /// The nodes that never start again.
@@ -45,7 +45,7 @@ impl Environment {
         Self {
             spec: Arc::new(config.spec.clone()),
             founding_topology: Arc::new(Topology::from_spec(&config.spec)),
-            announced_members: Vec::new(),
+            announced_shards: BTreeMap::new(),
             joined_specs: BTreeMap::new(),
             destroyed_nodes: BTreeSet::new(),
             time_us: 0,

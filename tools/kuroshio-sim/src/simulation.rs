@@ -80,6 +80,11 @@ impl Simulation {
         Some(&self.get_process(node)?.replicas.get(&shard)?.status)
     }
 
+    /// Returns whether `/readyz` of `node` would succeed.
+    pub fn is_node_ready(&self, node: NodeId) -> bool {
+        self.get_process(node).is_some_and(Process::is_ready)
+    }
+
     /// Returns the metrics of the replica of `shard` on `node`, if a process hosts one.
     pub fn get_metrics(&self, shard: ShardId, node: NodeId) -> Option<ReplicaMetrics> {
         Some(self.get_process(node)?.replicas.get(&shard)?.shard_loop.get_replica().get_metrics())

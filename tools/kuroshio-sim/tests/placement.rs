@@ -81,7 +81,15 @@ fn crash_during_replacement(
     let load = start_load(&mut simulation, "game", HOME, Survive::Zone);
     simulation.run_for(SECOND);
     let (old_node, new_node) = (NodeId::new(HOME, 0), simulation.join_node(HOME, "zone-0"));
-    simulation.change_membership(MembershipChange::DrainNode(format!("node-{old_node}"))).unwrap();
+    // The call returns only once the copy of its own node has the change, which may be after many steps.
+    let (catalog, drain) =
+        (simulation.get_catalog(old_node).unwrap(), MembershipChange::DrainNode(format!("node-{old_node}")));
+    simulation.spawn_task(Some(old_node), async move { catalog.change_membership(&drain).await });
+    simulation.wait_until("a node knows of the drain", |simulation| {
+        let knows_drain =
+            |node| simulation.get_catalog(node).unwrap().get_topology().nodes[&old_node].is_draining;
+        simulation.list_nodes().into_iter().any(knows_drain)
+    });
     if !run_to_step(&mut simulation, crash_step, 3 * SECOND, describe_progress) {
         return false;
     }

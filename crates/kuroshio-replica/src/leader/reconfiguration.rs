@@ -14,7 +14,7 @@ use kuroshio_proto::{
 use super::Leader;
 use super::replication::Peer;
 use crate::context::Context;
-use crate::entry_log::Entry;
+use crate::entry_log::{Entry, EntryPosition};
 use crate::membership::{Address, MAX_TARGET_COUNT, Membership};
 use crate::outbox::build_unknown_reply;
 
@@ -28,6 +28,8 @@ pub(super) struct Reconfiguration {
     waiters: Vec<(ReplyAddress, u64)>,
     /// A replica that asked to be added, and the membership version that may add it.
     joining_replica: Option<(Address, u64)>,
+    /// The last replica that was refused because its history has diverged.
+    diverged_replica: Option<Address>,
     /// The members at the last review, and the time of the next.
     reviewed_nodes: Vec<NodeId>,
     reviewed_version: u64,
@@ -53,8 +55,24 @@ impl Peer {
 }
 
 impl Leader {
-    pub fn handle_join(&mut self, context: &mut Context, sender: Address, first_version: u64) {
-        if first_version == context.membership.version + 1 {
+    pub fn handle_join(
+        &mut self,
+        context: &mut Context,
+        sender: Address,
+        first_version: u64,
+        committed: EntryPosition,
+    ) {
+        // After an accepted loss of commits, the sender's store may hold entries that the shard no longer has. Only a
+        // snapshot would replace them.
+        let log = context.raft.store();
+        if committed.index >= log.get_base().index && !log.contains_position(committed) {
+            if self.reconfiguration.diverged_replica.replace(sender) != Some(sender) {
+                tracing::warn!(
+                    shard = %context.config.shard, node = %sender.node, ?committed,
+                    "refusing a replica that has committed an entry which the leader lacks"
+                );
+            }
+        } else if first_version == context.membership.version + 1 {
             self.reconfiguration.joining_replica = Some((sender, first_version));
             context.outages.record_reply(sender.node, context.clock.age_us);
         }

@@ -70,13 +70,13 @@ impl Leader {
         }
     }
 
-    /// Begins a transfer if the leader has stalled or `is_stopping`, or returns why it must step down without one.
+    /// Begins a transfer if the leader has stalled or `should_transfer`, or returns why it must step down without one.
     #[must_use]
     pub fn check_health(
         &mut self,
         context: &mut Context,
         stalls: &mut StallHistory,
-        is_stopping: bool,
+        should_transfer: bool,
     ) -> Option<StepDownReason> {
         let (timing, time_us) = (context.config.timing, context.clock.time_us);
         let has_quorum = context.membership.has_quorum(|voter| {
@@ -96,7 +96,7 @@ impl Leader {
             stalls.exponent = 0;
         }
         let timeout_us = timing.stall_timeout_us << stalls.exponent;
-        if job_delay_us.max(storage_delay_us) < timeout_us && !is_stopping {
+        if job_delay_us.max(storage_delay_us) < timeout_us && !should_transfer {
             return None;
         }
         let recent_delay_us = stalls
@@ -109,7 +109,7 @@ impl Leader {
             .filter(|_| storage_delay_us >= timeout_us);
         let is_stalled = is_job_stalled || faster_successor.is_some();
         let successor = faster_successor
-            .or_else(|| self.find_successor(context, u64::MAX).filter(|_| is_job_stalled || is_stopping));
+            .or_else(|| self.find_successor(context, u64::MAX).filter(|_| is_job_stalled || should_transfer));
         if is_stalled {
             tracing::warn!(shard = %context.config.shard, job_delay_us, storage_delay_us, "the leader has stalled");
             context.metrics.stall_count += 1;

@@ -99,7 +99,10 @@ impl Replica {
         }
         let reply = HeartbeatReply {
             round: heartbeat.round,
-            can_lead: self.can_campaign() && self.handover.is_none() && !self.context.is_storage_stalled(),
+            can_lead: self.can_campaign()
+                && self.handover.is_none()
+                && self.request_outage.is_none()
+                && !self.context.is_storage_stalled(),
             storage_delay_us: self.context.get_recent_storage_delay_us(),
             install: self.get_install_state(),
             is_disk_full: self.context.budget.is_disk_full() && !self.is_install_paused(),

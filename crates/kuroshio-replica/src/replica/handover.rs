@@ -2,7 +2,8 @@
 //!
 //! A voter that is stopping tells its leader. The leader permits the stop once its membership is committed and every
 //! member has answered a later heartbeat round. It removes those that do not answer (`outage`), so a member that died
-//! just before the stop is covered too. A leader that is stopping also transfers the leadership (`transfer`).
+//! just before the stop is covered too. A leader that is stopping also transfers the leadership (`transfer`), as does
+//! one whose host drops the requests of other nodes.
 
 use kuroshio_proto::Now;
 
@@ -16,7 +17,32 @@ pub(super) struct Handover {
     round: u64,
 }
 
+/// The time for which a leader that gets no requests of other nodes keeps its role beside a voter that would. The nodes
+/// of a new cluster get their copies of the catalog within this time of each other.
+const REQUEST_OUTAGE_TIMEOUT_US: u64 = 2_000_000;
+
+#[derive(Default)]
+pub(super) struct RequestOutage {
+    /// The time since which this replica has been a leader with a successor.
+    successor_us: Option<u64>,
+}
+
 impl Replica {
+    pub(super) fn set_drops_peer_requests(&mut self, drops_peer_requests: bool) {
+        self.request_outage = drops_peer_requests.then(|| self.request_outage.take().unwrap_or_default());
+    }
+
+    /// Returns whether this replica should transfer the leadership because its host drops requests.
+    pub(super) fn check_request_outage(&mut self) -> bool {
+        let (Some(outage), time_us) = (&mut self.request_outage, self.context.clock.time_us) else {
+            return false;
+        };
+        let successor =
+            self.role.as_leader().and_then(|leader| leader.find_successor(&self.context, u64::MAX));
+        outage.successor_us = successor.map(|_| outage.successor_us.unwrap_or(time_us));
+        outage.successor_us.is_some_and(|start_us| time_us - start_us >= REQUEST_OUTAGE_TIMEOUT_US)
+    }
+
     /// Prepares a shutdown. The host waits, with a timeout, for `ReplicaStatus::can_stop`, and for a leader's role
     /// to change.
     pub fn begin_handover(&mut self, now: Now) {

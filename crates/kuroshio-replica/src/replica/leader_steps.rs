@@ -74,6 +74,7 @@ impl Replica {
 
     pub(super) fn advance_leader(&mut self) -> Result<(), StorageError> {
         let is_stopping = self.handover.is_some();
+        let should_transfer = self.check_request_outage() || is_stopping;
         let Some(leader) = self.role.as_leader_mut() else { return Ok(()) };
         self.context.throttle.is_bypassed = leader.is_quorum_lagging(&self.context);
         leader.limit_proposals(&self.context);
@@ -81,7 +82,7 @@ impl Replica {
         self.process_raft_changes();
 
         let Some(leader) = self.role.as_leader_mut() else { return Ok(()) };
-        if let Some(reason) = leader.check_health(&mut self.context, &mut self.stalls, is_stopping) {
+        if let Some(reason) = leader.check_health(&mut self.context, &mut self.stalls, should_transfer) {
             self.step_down(reason);
             return Ok(());
         }

@@ -46,12 +46,6 @@ impl Lifecycle {
 }
 
 impl Replica {
-    /// Adds nodes to ask for the membership. The host passes the shard's members whenever it learns them, because
-    /// every node that an isolated replica knows may have left the shard.
-    pub fn add_peers(&mut self, nodes: &[NodeId]) {
-        nodes.iter().for_each(|&node| self.lifecycle.record_peer(node));
-    }
-
     pub(super) fn handle_membership_notice(
         &mut self,
         sender: Address,
@@ -67,10 +61,11 @@ impl Replica {
                 self.replace_identity(Some(first_version));
             }
             if self.identity.first_version == Some(first_version) {
+                let committed = self.context.get_commit_position();
                 self.context.writes.hold_message(
                     sender,
                     self.context.raft.term,
-                    Body::Join { first_version },
+                    Body::Join { first_version, committed },
                 );
             }
         }
@@ -130,9 +125,12 @@ impl Replica {
             _ if self.lifecycle.has_stored_data => 0,
             _ => QUERY_INTERVAL_US,
         };
+        // The voters may count on a replica that this node has lost, so it stays open and keeps the node from being ready.
+        let placement = &self.rollback_guard.placement;
+        let may_be_member = placement.revision > committed.revision && placement.nodes.contains(&node);
         self.identity.first_version.is_none()
-            && !committed.target.contains(&node)
-            && !committed.has_node(node)
+            && committed.excludes_node(node)
+            && !may_be_member
             && self.context.clock.time_us >= earliest_us
     }
 

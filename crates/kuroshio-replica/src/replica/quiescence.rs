@@ -43,6 +43,7 @@ impl Replica {
             && self.context.is_caught_up()
             && self.can_campaign()
             && self.handover.is_none()
+            && self.request_outage.is_none()
             && self.get_leader().is_some()
             && !self.has_request_backlog()
             && self.context.outgoing_snapshots.is_empty()

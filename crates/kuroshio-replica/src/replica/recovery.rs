@@ -11,7 +11,9 @@
 //! 4. That position may be uncommitted and may disappear, so it repeats the round while its log is older and
 //!    there is no leader.
 //! 5. One of two voters also repeats the round while there is no leader, to learn whether the other is lost.
+//! 6. Watermarks and the catalog add conditions for disks that are older than the answers can show (`rollback`).
 
+mod rollback;
 mod survivor;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use kuroshio_proto::{NodeId, Now};
 use rand::Rng;
 
+pub(super) use self::rollback::RollbackGuard;
 use crate::Replica;
 use crate::entry_log::EntryPosition;
 use crate::membership::{Address, Identity, Membership, ReplicaId};
@@ -111,7 +114,7 @@ impl Replica {
     }
 
     pub(super) fn handle_recover(&mut self, sender: Address, request: Recover) {
-        let Recover { nonce, first_version, replacement_version } = request;
+        let Recover { nonce, first_version, replacement_version, .. } = request;
         if (Identity { id: sender.id, first_version: Some(first_version) })
             .is_retired(&self.context.history.committed)
         {
@@ -150,17 +153,23 @@ impl Replica {
         let committed = Some(self.context.history.committed.clone()).filter(Membership::is_valid);
         let pending = self.context.history.pending.clone().map(|(_, membership)| membership);
         let first_version = self.identity.first_version;
-        let reply = Body::RecoverReply(RecoverReply { nonce, first_version, last, committed, pending });
-        self.context.writes.hold_message(sender, self.context.raft.term, reply);
+        let (committed_position, placement) =
+            (self.get_committed_position(), self.rollback_guard.placement.clone());
+        let reply =
+            RecoverReply { nonce, first_version, last, committed, pending, committed_position, placement };
+        self.context.writes.hold_message(sender, self.context.raft.term, Body::RecoverReply(reply));
     }
 
     pub(super) fn handle_recover_reply(&mut self, sender: Address, term: u64, reply: RecoverReply) {
-        let RecoverReply { nonce, first_version, last, committed, pending } = reply;
+        let RecoverReply { nonce, first_version, last, committed, pending, committed_position, placement } =
+            reply;
         let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) else { return };
         round.answers.insert(
             sender.node,
             Answer { identity: Identity { id: sender.id, first_version }, term, last, pending },
         );
+        self.record_committed_position(committed_position);
+        self.record_placement(placement);
         self.adopt_membership(committed.unwrap_or_default());
     }
 
@@ -200,6 +209,7 @@ impl Replica {
                 .map(|learner| learner.node)
                 .filter(|node| !round.answers.contains_key(node)),
         );
+        awaited_nodes.extend(self.list_possible_voters(round));
         awaited_nodes.into_iter().collect()
     }
 
@@ -225,11 +235,14 @@ impl Replica {
         }
         self.advance_survivor();
         let awaited_nodes = self.list_awaited_nodes();
+        let is_complete = awaited_nodes.is_empty()
+            && self.recovery.round.as_ref().is_some_and(|round| !self.is_membership_superseded(round))
+            && self.get_awaited_catalog_nodes().is_empty();
         let (Some(round), Some(first_version)) = (&mut self.recovery.round, self.identity.first_version)
         else {
             return;
         };
-        if awaited_nodes.is_empty() {
+        if is_complete {
             return self.complete_round();
         }
         for node in awaited_nodes {
@@ -241,17 +254,18 @@ impl Replica {
                 round.request_times_us.insert(node, time_us);
                 let is_lost = round.lost_voter.is_some_and(|voter| voter.node == node);
                 let replacement_version = is_lost.then(|| self.context.history.get_latest().version + 1);
-                let request = Recover { nonce: round.nonce, first_version, replacement_version };
+                let is_founded = self.context.get_last_position().index > 0;
+                let request = Recover { nonce: round.nonce, first_version, replacement_version, is_founded };
                 self.context.outbox.send_to_node(node, self.context.raft.term, &Body::Recover(request));
             }
         }
     }
 
-    /// Returns the newest position that a voter has reported in `round`.
+    /// Returns the newest position that a voter has reported in `round`, or that is known to be committed.
     fn find_newest_position(&self, round: &Round) -> EntryPosition {
         let is_voter = |id| self.iter_relevant_memberships(round).any(|membership| membership.has_voter(id));
         let answers = round.answers.values().filter(|answer| is_voter(answer.identity.id));
-        answers.map(|answer| answer.last).max().unwrap_or_default()
+        answers.map(|answer| answer.last).fold(self.get_required_position(), Ord::max)
     }
 
     fn complete_round(&mut self) {

@@ -49,6 +49,8 @@ pub struct ReplicaStatus {
     pub is_installing_snapshot: bool,
     /// The nodes whose answer the recovery needs.
     pub waiting_for: Vec<NodeId>,
+    /// Whether the log ends before an entry that a watermark shows to be committed.
+    pub lacks_commits: bool,
     /// On a leader, the members and target nodes that do not answer or have not caught up.
     pub unhealthy_members: Vec<NodeId>,
     /// On a leader, whether another voter could take over.
@@ -160,6 +162,8 @@ impl Replica {
             .iter_peers()
             .filter(|&peer| leader.is_some_and(|leader| !leader.is_member_healthy(&self.context, peer)));
         let absent_nodes = self.context.membership.iter_absent_nodes().filter(|_| self.role.is_leader());
+        let catalog_nodes =
+            self.get_awaited_catalog_nodes().iter().copied().filter(|&node| node != self.context.config.node);
         ReplicaStatus {
             role: self.get_role(),
             replica_id: self.context.raft.id,
@@ -169,7 +173,8 @@ impl Replica {
             voters: self.context.membership.voters.iter().map(|voter| voter.node).collect(),
             is_ready: self.context.is_caught_up() && self.context.is_voter() && has_recent_leader,
             is_installing_snapshot: self.context.store.is_installing,
-            waiting_for: self.list_awaited_nodes(),
+            waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),
+            lacks_commits: self.lacks_commits(),
             unhealthy_members: unhealthy_peers.map(|peer| peer.node).chain(absent_nodes).collect(),
             can_stop: self.can_stop(),
             has_successor: leader.and_then(|leader| leader.find_successor(&self.context, u64::MAX)).is_some(),

@@ -133,10 +133,10 @@ fn build_view(founder_count: usize) -> TopologyView {
         departing_nodes: Vec::new(),
         revision: 0,
     };
-    TopologyView {
-        topology: Arc::new(Topology { shards: [(SHARD, record)].into(), ..Topology::default() }),
-        is_from_catalog: true,
-    }
+    TopologyView::from_topology(Arc::new(Topology {
+        shards: [(SHARD, record)].into(),
+        ..Topology::default()
+    }))
 }
 
 impl Cluster {

@@ -15,13 +15,14 @@ use crate::founding::{
 };
 
 /// The fields of `node.toml` that a new node does not inherit.
-const INDIVIDUAL_FIELDS: [&str; 6] = [
+const INDIVIDUAL_FIELDS: [&str; 7] = [
     "name",
     "client_listen_address",
     "peer_listen_address",
     "memory_mib",
     "worker_thread_count",
     "data_directory",
+    "watermark_directory",
 ];
 
 #[derive(clap::Args)]

@@ -6,6 +6,7 @@ mod backlogs;
 mod common;
 mod failover;
 mod ledger;
+mod old_disks;
 mod outages;
 mod restart;
 mod second_failure;

@@ -15,7 +15,7 @@ use crate::ledger::Ledger;
 const OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
 /// Asserts that no strong read succeeds through `names`, and that none of them is ready.
-async fn assert_unavailable(cluster: &TestCluster, ledger: &Ledger, names: [&str; 2]) {
+pub async fn assert_unavailable(cluster: &TestCluster, ledger: &Ledger, names: [&str; 2]) {
     for name in names {
         cluster.read_status(name).await;
         let client = cluster.connect_gateway(name, OUTAGE_DURATION).await;

@@ -11,7 +11,7 @@ use crate::common::{TestCluster, run_program, wait_until};
 use crate::ledger::Ledger;
 
 /// Starts three nodes, in one region or in one each, and commits to a ledger.
-async fn start_cluster(survive: Survive) -> (TestCluster, Arc<Ledger>) {
+pub async fn start_cluster(survive: Survive) -> (TestCluster, Arc<Ledger>) {
     let flags = match survive {
         Survive::Zone => ["--regions=1", "--nodes-per-region=3"],
         Survive::Region => ["--regions=3", "--nodes-per-region=1"],
@@ -22,7 +22,7 @@ async fn start_cluster(survive: Survive) -> (TestCluster, Arc<Ledger>) {
     (cluster, ledger)
 }
 
-async fn wait_for_removal(cluster: &TestCluster, dead: &str) {
+pub async fn wait_for_removal(cluster: &TestCluster, dead: &str) {
     for name in cluster.list_node_names().iter().filter(|name| *name != dead) {
         wait_until(&format!("{name} knows that {dead} is no voter"), async || {
             let replicas = cluster.read_status(name).await.replicas;

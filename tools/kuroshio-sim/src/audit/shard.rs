@@ -29,7 +29,7 @@ pub(crate) struct ShardAudit {
     shard: ShardId,
     /// The voters, the learners and the target of the last committed membership.
     pub voters: Vec<NodeId>,
-    learners: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
     pub target: Vec<NodeId>,
     /// The nodes that have ever been the only voter.
     pub sole_voters: Vec<NodeId>,

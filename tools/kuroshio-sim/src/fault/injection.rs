@@ -229,8 +229,14 @@ impl Simulation {
         node.disk.restore_image(image, scope, &mut environment.random);
     }
 
-    /// Stops `node`, and gives it an empty data directory.
+    /// Stops `node`, and gives it an empty data directory and no watermarks, as on a new machine.
     pub fn erase_disk(&mut self, node: NodeId) {
+        self.erase_data_disk(node);
+        self.get_node(node).0.disk.watermarks = Default::default();
+    }
+
+    /// Stops `node`, and gives it an empty data directory.
+    pub fn erase_data_disk(&mut self, node: NodeId) {
         self.cut_power(node);
         tracing::info!("erasing the disk");
         self.record_damage(node);

@@ -15,13 +15,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Simulation {
     /// Sets the target members of `shard`, repeats the request until it is acknowledged, and then tells every
-    /// node. A shard has one such request at a time.
+    /// node. It keeps the shard's record as a controller does. A shard has one such request at a time.
     pub fn set_members(&mut self, shard: ShardId, nodes: Vec<NodeId>) {
         tracing::info!(%shard, ?nodes, "setting the members");
         let previous = self.environment.fault_model.requested_targets.insert(shard, nodes.clone());
         assert_eq!(previous, None, "shard {shard} has an unacknowledged SetMembers");
-        let operation =
-            Operation::Shard(ShardOperation::SetMembers { revision: self.get_time_us() + 1, nodes });
+        let (revision, environment) = (self.get_time_us() + 1, &mut self.environment);
+        let founding_record = &environment.founding_topology.shards[&shard];
+        let record = environment.announced_shards.entry(shard).or_insert_with(|| founding_record.clone());
+        record.departing_nodes = record.iter_nodes().filter(|node| !nodes.contains(node)).collect();
+        (record.revision, record.members) = (revision, nodes.clone());
+        let operation = Operation::Shard(ShardOperation::SetMembers { revision, nodes });
         let (handle, gateways) = (self.get_handle(), self.list_nodes());
         let task = self.spawn_task(None, async move {
             let (route, mut random) = (Route { shard, database: DatabaseId(0) }, handle.fork_random());
@@ -81,9 +85,31 @@ impl Simulation {
                 simulation.announce_members(shard, request)
             });
         }
-        let nodes =
-            self.environment.fault_model.requested_targets.remove(&shard).expect("the request is recorded");
-        self.environment.announced_members.push((shard, nodes));
+        self.environment.fault_model.requested_targets.remove(&shard).expect("the request is recorded");
+        self.broadcast_topology();
+        self.announce_departures(shard, self.environment.announced_shards[&shard].revision);
+    }
+
+    /// Removes the departing nodes from the record with `revision`, once they have all left.
+    fn announce_departures(&mut self, shard: ShardId, revision: u64) {
+        let record = self.environment.announced_shards.get_mut(&shard);
+        let Some(record) =
+            record.filter(|record| record.revision == revision && !record.departing_nodes.is_empty())
+        else {
+            return;
+        };
+        let audit = self.environment.auditor.get_shard(shard);
+        if audit.voters.iter().chain(&audit.learners).all(|node| record.members.contains(node)) {
+            record.departing_nodes.clear();
+            self.broadcast_topology();
+        } else {
+            self.schedule_action(POLL_INTERVAL, move |simulation| {
+                simulation.announce_departures(shard, revision)
+            });
+        }
+    }
+
+    fn broadcast_topology(&mut self) {
         for node in self.list_nodes() {
             self.send_input(node, ProcessInput::ApplyTopology);
         }

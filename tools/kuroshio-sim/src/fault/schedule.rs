@@ -2,8 +2,8 @@
 //! many times and others mix all. Half of the faults hit a leader, and some closely follow a replica's transition.
 
 mod second_failure;
+mod staggered_restart;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kuroshio_proto::{NodeId, ShardId};
@@ -54,6 +54,8 @@ pub enum FaultKind {
     StoreCorruption,
     EmptyDisk,
     RolledBackDisk,
+    StaggeredRestart,
+    OutdatedMembership,
     ClockJump,
     ClockDrift,
     MembershipChange,
@@ -85,7 +87,6 @@ pub(crate) struct FaultSchedule {
     kinds: Vec<FaultKind>,
     max_gap_us: u64,
     max_duration_us: u64,
-    images: BTreeMap<NodeId, Vec<DiskImage>>,
 }
 
 /// The parameters that every kind of fault may use.
@@ -129,8 +130,7 @@ impl Simulation {
         let max_duration_us = random.choose_value(&[400_000, 2_000_000, *FAULT_DURATION_US.end()]);
         self.environment.transition_fault_probability = random.choose_value(&[0.0, 0.03, 0.1]);
         tracing::info!(?kinds, max_gap_us, max_duration_us, "starting the faults");
-        self.fault_schedule =
-            Some(FaultSchedule { kinds, max_gap_us, max_duration_us, images: BTreeMap::new() });
+        self.fault_schedule = Some(FaultSchedule { kinds, max_gap_us, max_duration_us });
         self.schedule_next_fault();
     }
 
@@ -159,11 +159,9 @@ impl Simulation {
 
     /// Saves images for rollbacks.
     fn save_disk_images(&mut self) {
-        let Some(schedule) = &mut self.fault_schedule else { return };
-        for node in self.nodes.values().filter(|_| schedule.kinds.contains(&FaultKind::RolledBackDisk)) {
-            if !node.has_corruption_fault && !node.disk.is_marked_corrupt {
-                schedule.images.entry(node.id).or_default().push(node.disk.take_image());
-            }
+        let is_rollback = |kind| matches!(kind, &FaultKind::RolledBackDisk | &FaultKind::StaggeredRestart);
+        if self.fault_schedule.as_ref().is_some_and(|schedule| schedule.kinds.iter().any(is_rollback)) {
+            self.nodes.values_mut().for_each(|node| node.images.extend(node.take_intact_image()));
         }
     }
 
@@ -200,6 +198,11 @@ impl Simulation {
                 self.inject_destructive_fault(kind, target)?
             }
             SecondFailure => self.inject_second_failure(target),
+            StaggeredRestart => {
+                let image = self.choose_disk_image(target.node);
+                self.inject_staggered_restart(target, image)?
+            }
+            OutdatedMembership => self.inject_outdated_membership(target)?,
             ClockJump | ClockDrift => self.inject_clock_fault(kind, target),
             MembershipChange | LeadershipTransfer | ForcedRecovery => {
                 self.inject_operator_action(kind, target)?
@@ -363,30 +366,38 @@ impl Simulation {
                 self.schedule_restart(node, duration);
             }
             FaultKind::EmptyDisk => {
-                self.erase_disk(node);
+                match self.get_random().random_ratio(1, 4) {
+                    true => self.erase_data_disk(node),
+                    false => self.erase_disk(node),
+                }
                 self.schedule_start(node, duration);
             }
             _ => {
-                // A sole voter commits without a witness, so its disk is a majority for all that follows.
-                let was_sole_voter = self
-                    .environment
-                    .auditor
-                    .iter_shards()
-                    .any(|(_, audit)| audit.sole_voters.contains(&node));
-                (!was_sole_voter).then_some(())?;
+                self.permits_rollback(node).then_some(())?;
+                let image = self.choose_disk_image(node);
                 let random = &mut self.environment.random;
-                let image = random.choose_value(self.fault_schedule.as_ref()?.images.get(&node)?);
                 let is_partial = image.id == self.nodes[&node].disk.id && random.random_ratio(1, 3);
-                let partial_scope = random.choose_value(&[RollbackScope::Log, RollbackScope::Store]);
-                self.roll_back_disk(
-                    node,
-                    image,
-                    if is_partial { partial_scope } else { RollbackScope::Directory },
-                );
+                let scope = match is_partial {
+                    true => random.choose_value(&[RollbackScope::Log, RollbackScope::Store]),
+                    false if random.random_ratio(1, 4) => RollbackScope::DataDisk,
+                    false => RollbackScope::Directory,
+                };
+                self.roll_back_disk(node, image, scope);
                 self.schedule_start(node, duration);
             }
         }
         Some(())
+    }
+
+    /// An image of the catalog's sole voter names no node that could reveal its age.
+    fn permits_rollback(&mut self, node: NodeId) -> bool {
+        self.permits_damage(node)
+            && !(self.environment.auditor.iter_shards())
+                .any(|(shard, audit)| shard == ShardId::CATALOG && audit.sole_voters.contains(&node))
+    }
+
+    fn choose_disk_image(&mut self, node: NodeId) -> DiskImage {
+        self.environment.random.choose_value(&self.nodes[&node].images)
     }
 
     fn inject_clock_fault(&mut self, kind: FaultKind, Target { node, duration, .. }: Target) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_catalog::{ControlStorage, MemoryControlStorage};
+use kuroshio_core::NodeWatermarks;
 use kuroshio_pipeline::decode_history_time_ms;
 use kuroshio_proto::DiskId;
 use kuroshio_storage::{
@@ -22,16 +23,19 @@ pub struct DiskImage {
     store: MemoryStoreImage,
     history: FileSystemImage,
     catalog_frames: Vec<Bytes>,
+    watermarks: NodeWatermarks,
 }
 
 /// The parts of a data directory that a rollback replaces.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RollbackScope {
-    /// All of it.
+    /// All of it, and the node's watermarks, as an image of the whole machine does.
     Directory,
-    /// The log alone.
+    /// All of it. The node keeps its watermarks.
+    DataDisk,
+    /// The log and the watermarks.
     Log,
-    /// The state store alone.
+    /// The state store and the watermarks.
     Store,
 }
 
@@ -42,6 +46,8 @@ pub(crate) struct Disk {
     /// The directory of the store's segments.
     pub history: MemoryFileSystem,
     pub catalog_storage: MemoryControlStorage,
+    /// They are outside the data directory.
+    pub watermarks: NodeWatermarks,
     /// Whether the next start discards the content.
     pub is_marked_corrupt: bool,
 }
@@ -54,8 +60,13 @@ impl Disk {
             store: Arc::default(),
             history: MemoryFileSystem::new(random.random()),
             catalog_storage: MemoryControlStorage::default(),
+            watermarks: NodeWatermarks::default(),
             is_marked_corrupt: false,
         }
+    }
+
+    pub fn erase_data(&mut self, id: DiskId, random: &mut Random) {
+        *self = Self { watermarks: std::mem::take(&mut self.watermarks), ..Self::new(id, random) };
     }
 
     pub fn take_image(&self) -> DiskImage {
@@ -65,12 +76,16 @@ impl Disk {
             store: self.store.take_image(),
             history: self.history.take_image(),
             catalog_frames: self.catalog_storage.load_frames().expect("memory storage cannot fail"),
+            watermarks: self.watermarks.clone(),
         }
     }
 
     pub fn restore_image(&mut self, image: DiskImage, scope: RollbackScope, random: &mut Random) {
-        if scope == RollbackScope::Directory {
-            *self = Self::new(image.id, random);
+        if scope != RollbackScope::DataDisk {
+            self.watermarks = image.watermarks;
+        }
+        if matches!(scope, RollbackScope::Directory | RollbackScope::DataDisk) {
+            self.erase_data(image.id, random);
             // The memory storage writes when it is called, so its futures need no polling.
             image.catalog_frames.into_iter().for_each(|frame| drop(self.catalog_storage.append_frame(frame)));
         }

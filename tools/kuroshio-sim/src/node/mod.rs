@@ -45,6 +45,8 @@ pub(crate) struct Node {
     pub id: NodeId,
     pub clock: Arc<Mutex<Clock>>,
     pub disk: Disk,
+    /// The earlier contents of the disk, beginning with the one that was installed.
+    pub images: Vec<DiskImage>,
     pub process: Option<Process>,
     pub start_count: u64,
     /// The factor by which the cores are slower than nominal.
@@ -66,10 +68,12 @@ pub(crate) struct Node {
 
 impl Node {
     pub fn new(spec: &NodeSpec, environment: &mut Environment) -> Self {
+        let disk = Disk::new(spec.disk, &mut environment.random);
         Self {
             id: spec.id,
             clock: Arc::default(),
-            disk: Disk::new(spec.disk, &mut environment.random),
+            images: vec![disk.take_image()],
+            disk,
             process: None,
             start_count: 0,
             cpu_slowdown: environment.config.cpu_slowdown,
@@ -87,6 +91,11 @@ impl Node {
     pub fn list_opened_shards(&self) -> BTreeSet<ShardId> {
         let current_shards = self.process.iter().flat_map(|process| &process.opened_shards);
         self.former_shards.iter().chain(current_shards).copied().collect()
+    }
+
+    /// Returns an image of the disk, unless it may be corrupt.
+    pub fn take_intact_image(&self) -> Option<DiskImage> {
+        (!self.has_corruption_fault && !self.disk.is_marked_corrupt).then(|| self.disk.take_image())
     }
 
     pub fn is_paused(&self) -> bool {
@@ -135,6 +144,7 @@ impl Node {
 
     /// Kills the process. The page cache survives, and the peers in the region see their connections reset.
     pub fn kill_process(&mut self, environment: &mut Environment) {
+        self.process.iter_mut().for_each(Process::store_watermarks);
         if self.drop_process(environment) {
             self.refused_peers = Some(BTreeSet::new());
             let (spec, region) = (environment.spec.clone(), self.id.get_region());
@@ -154,7 +164,7 @@ impl Node {
 
     /// Gives the stopped node an empty data directory.
     pub fn replace_disk(&mut self, environment: &mut Environment) {
-        self.disk = Disk::new(DiskId(environment.random.random()), &mut environment.random);
+        self.disk.erase_data(DiskId(environment.random.random()), &mut environment.random);
     }
 
     pub fn pause_process(&mut self, stops_clock: bool, environment: &mut Environment) {
@@ -201,6 +211,7 @@ impl Node {
         let Some(mut process) = self.process.take() else { return false };
         process.record_coverage(environment);
         self.former_shards.append(&mut process.opened_shards);
+        self.disk.watermarks = process.stored_watermarks;
         self.pause = None;
         environment.executor.drop_tasks(self.id);
         if environment.random.random() {

@@ -9,8 +9,8 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 use kuroshio_catalog::{Catalog, ReplicaAction, ShardRecord};
 use kuroshio_core::{
-    CoreConfig, NodeCore, NodeOutput, Outputs, ShardHandle, ShardInput, ShardOpening, TopologyView,
-    sample_databases,
+    CoreConfig, NodeCore, NodeOutput, NodeWatermarks, Outputs, ShardHandle, ShardInput, ShardOpening,
+    TopologyView, sample_databases,
 };
 use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
@@ -118,6 +118,8 @@ pub(crate) struct Process {
     pub opened_shards: BTreeSet<ShardId>,
     /// The requests that its replica of the catalog has received.
     pub catalog_request_count: u64,
+    /// The watermarks that survive a power loss.
+    pub stored_watermarks: NodeWatermarks,
     move_driver: Arc<MoveDriver>,
     clock: Arc<Mutex<Clock>>,
     disk: DiskId,
@@ -151,6 +153,7 @@ impl Process {
         let meter = WorkMeter::default();
         let core =
             NodeCore::new(core_config, meter.wrap_store(store.clone()), log.get_reader(), budget.clone());
+        core.get_watermark_table().restore_watermarks(&disk.watermarks);
         let mut process = Self {
             id,
             replicas: BTreeMap::new(),
@@ -166,6 +169,7 @@ impl Process {
             job_faults: BTreeMap::new(),
             opened_shards: BTreeSet::new(),
             catalog_request_count: 0,
+            stored_watermarks: disk.watermarks.clone(),
             clock,
             disk: disk.id,
             store,
@@ -193,6 +197,14 @@ impl Process {
     pub fn record_coverage(&self, environment: &mut Environment) {
         environment.coverage.record_router(&self.core.get_router_metrics());
         self.replicas.values().for_each(|host| host.record_coverage(environment));
+    }
+
+    pub fn store_watermarks(&mut self) {
+        self.stored_watermarks = self.core.get_watermark_table().get_watermarks();
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.core.has_opened_all_shards() && self.replicas.values().all(|host| host.status.is_ready)
     }
 
     /// Returns the number of requests for which the router has no result yet.
@@ -347,6 +359,7 @@ impl Process {
                     environment.coverage.record_path(RarePath::LogPinned);
                 }
                 core.release_disk_space(self.budget.is_disk_full(), outputs);
+                self.store_watermarks();
                 self.store.maintain_tail()?;
                 self.store.reclaim_segments(now.monotonic_us / 1000)?;
                 if self.store.get_statistics().rewritten_bytes > 0 {
@@ -513,7 +526,12 @@ impl Process {
         environment: &mut Environment,
     ) -> Result<(), StorageError> {
         let shard = opening.handle.shard;
-        if opening.topology.shards.get(&shard).is_some_and(|record| environment.auditor.record_shard(record))
+        if opening
+            .view
+            .topology
+            .shards
+            .get(&shard)
+            .is_some_and(|record| environment.auditor.record_shard(record))
         {
             environment.fault_model.extend_damage(shard);
         }
@@ -546,13 +564,10 @@ impl Process {
 
     /// Returns the catalog's view, or the founding one in a run without a catalog, with the members that the operator set.
     fn load_view(&self, environment: &mut Environment) -> TopologyView {
-        let founding_view =
-            TopologyView { topology: environment.founding_topology.clone(), is_from_catalog: true };
+        let founding_view = TopologyView::from_topology(environment.founding_topology.clone());
         let mut view = self.catalog.as_deref().map_or(founding_view, TopologyView::from_catalog);
-        for (shard, members) in &environment.announced_members {
-            let record =
-                Arc::make_mut(&mut view.topology).shards.get_mut(shard).expect("the shard is founded");
-            record.members.clone_from(members);
+        for (&shard, record) in &environment.announced_shards {
+            Arc::make_mut(&mut view.topology).shards.insert(shard, record.clone());
         }
         let is_discarded =
             |record: &&ShardRecord| record.select_replica_action(self.id.node) == ReplicaAction::Discard;

@@ -8,6 +8,7 @@ mod feed;
 mod lost_regions;
 mod membership;
 mod moves;
+mod old_disks;
 mod overload;
 mod reads;
 mod restarts;

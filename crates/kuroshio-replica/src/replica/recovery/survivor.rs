@@ -62,7 +62,8 @@ impl Replica {
             self.begin_round(None);
         } else if round.lost_voter != Some(lost_voter) {
             self.begin_round(Some(lost_voter));
-        } else if self.holds_every_commit(round, lost_voter)
+        } else if !self.is_membership_superseded(round)
+            && self.holds_every_commit(round, lost_voter)
             && let Some(membership) = self.plan_survivor_membership(round, lost_voter)
         {
             self.complete_round();

@@ -46,7 +46,7 @@ impl Simulation {
     }
 
     /// Runs `action` after `delay`, unless the faults have ended.
-    fn schedule_fault(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
+    pub(super) fn schedule_fault(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
         self.schedule_action(delay, |simulation| {
             if simulation.fault_schedule.is_some() {
                 action(simulation);

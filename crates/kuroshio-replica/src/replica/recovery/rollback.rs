@@ -1,0 +1,117 @@
+//! Keeps a replica from resuming an earlier history when the answers of the voters that it knows cannot show that.
+//!
+//! | The replica | Waits for |
+//! |---|---|
+//! | Has a log that is older than its node's watermark, or that of a node that answers | A leader |
+//! | Knows only memberships that the catalog's record supersedes | A later membership, from the nodes of the record |
+//! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
+
+use kuroshio_proto::{NodeId, Now};
+
+use super::Round;
+use crate::entry_log::EntryPosition;
+use crate::{CatalogView, Placement, Replica, Watermark};
+
+/// It outlives the replica's ids.
+#[derive(Default)]
+pub(in crate::replica) struct RollbackGuard {
+    /// The newest position that another source than the log knows to be committed.
+    committed_position: EntryPosition,
+    /// The position up to which the operator has accepted the loss of commits.
+    waived_position: EntryPosition,
+    /// The newest record that the host or an answer has reported.
+    pub placement: Placement,
+    awaited_catalog_nodes: Vec<NodeId>,
+}
+
+impl Replica {
+    /// Takes the watermark that the host has stored. It precedes the first [`Self::poll_outputs`].
+    pub fn restore_watermark(&mut self, watermark: &Watermark) {
+        self.record_committed_position(watermark.position);
+        self.adopt_membership(watermark.membership.clone());
+    }
+
+    /// Raises `watermark` to what this replica knows, and returns whether it has changed.
+    pub fn raise_watermark(&self, watermark: &mut Watermark) -> bool {
+        watermark.merge_parts(self.get_committed_position(), &self.context.history.committed)
+    }
+
+    /// Takes the host's view, before the first [`Self::poll_outputs`] and after each change.
+    pub fn set_catalog_view(&mut self, view: CatalogView) {
+        if view.has_commits {
+            self.record_committed_position(EntryPosition { term: 1, index: 1 });
+        }
+        self.record_placement(view.placement);
+        self.rollback_guard.awaited_catalog_nodes = view.awaited_catalog_nodes;
+        self.set_drops_peer_requests(view.drops_peer_requests);
+    }
+
+    /// Lets a replica without a leader continue although its log lacks committed entries. If it is elected, they are lost.
+    pub fn accept_data_loss(&mut self, now: Now) {
+        self.context.update_time(now);
+        if self.lacks_commits() && self.get_leader().is_none() && self.context.is_voter() {
+            let (position, last) = (self.get_committed_position(), self.context.get_last_position());
+            tracing::warn!(shard = %self.context.config.shard, ?position, ?last, "the operator accepts the loss of commits");
+            self.rollback_guard.waived_position = position;
+            // The entries of the next term then exceed the watermarks of all nodes.
+            self.adopt_term(position.term);
+            self.begin_round(None);
+        }
+    }
+
+    pub(super) fn record_committed_position(&mut self, position: EntryPosition) {
+        self.rollback_guard.committed_position = self.rollback_guard.committed_position.max(position);
+    }
+
+    /// Its nodes are also asked for the membership, because every node that an isolated replica knows may have left.
+    pub(super) fn record_placement(&mut self, placement: Placement) {
+        placement.nodes.iter().for_each(|&node| self.lifecycle.record_peer(node));
+        if placement.is_newer_than(&self.rollback_guard.placement) {
+            self.rollback_guard.placement = placement;
+        }
+    }
+
+    pub(super) fn get_committed_position(&self) -> EntryPosition {
+        self.context.get_commit_position().max(self.rollback_guard.committed_position)
+    }
+
+    /// Returns the position that the log of the next leader must have reached.
+    pub(super) fn get_required_position(&self) -> EntryPosition {
+        let RollbackGuard { committed_position, waived_position, .. } = self.rollback_guard;
+        if committed_position > waived_position { committed_position } else { EntryPosition::default() }
+    }
+
+    pub(in crate::replica) fn lacks_commits(&self) -> bool {
+        self.context.get_last_position() < self.get_required_position()
+    }
+
+    pub(super) fn is_membership_superseded(&self, round: &Round) -> bool {
+        let placement = &self.rollback_guard.placement;
+        self.iter_relevant_memberships(round).all(|membership| placement.supersedes_membership(membership))
+    }
+
+    /// Returns the nodes that may have become voters without the knowledge of any voter that `round` asks.
+    pub(super) fn list_possible_voters(&self, round: &Round) -> Vec<NodeId> {
+        let (latest, placement) = (self.context.history.get_latest(), &self.rollback_guard.placement);
+        let mut nodes = Vec::new();
+        if self.is_membership_superseded(round) {
+            nodes.extend(&placement.nodes);
+        } else if latest.is_sole_voter(self.context.raft.id) {
+            nodes.extend(&latest.target);
+            nodes.extend(placement.nodes.iter().filter(|_| placement.revision > latest.revision));
+            nodes.retain(|node| !self.recovery.waived_nodes.contains(node));
+        }
+        nodes.retain(|node| *node != self.context.config.node && !round.answers.contains_key(node));
+        nodes
+    }
+
+    /// Returns the nodes of the catalog, if only it can tell whether the shard has had further voters.
+    pub(in crate::replica) fn get_awaited_catalog_nodes(&self) -> &[NodeId] {
+        let (latest, nodes) = (self.context.history.get_latest(), &self.rollback_guard.awaited_catalog_nodes);
+        let is_awaited = self.role.is_recovering()
+            && latest.is_sole_voter(self.context.raft.id)
+            && latest.target == [self.context.config.node]
+            && !nodes.iter().any(|node| self.recovery.waived_nodes.contains(node));
+        if is_awaited { nodes } else { &[] }
+    }
+}

@@ -1,0 +1,106 @@
+//! The watermarks, by which nodes recognize old data directories that the restart rule alone would accept.
+
+use std::fs;
+use std::sync::Arc;
+
+use kuroshio_client::Survive;
+use kuroshio_proto::{Consistency, Value};
+use kuroshio_verify::{copy_directory, reset_directory};
+
+use crate::common::{TestCluster, WAIT_TIMEOUT, assert_failure, run_program, wait_until};
+use crate::ledger::{AMOUNT, Ledger};
+use crate::restart::assert_unavailable;
+use crate::second_failure::{start_cluster, wait_for_removal};
+
+/// Returns a stopped cluster with 200 additions, its two voters and its removed node. The second voter has a data
+/// directory with only 100 additions.
+async fn stop_with_old_voter() -> (TestCluster, Arc<Ledger>, [String; 3]) {
+    let (mut cluster, ledger) = start_cluster(Survive::Zone).await;
+    let [current, old, removed] = cluster.list_roles().await;
+    cluster.kill_node(&removed).await;
+    wait_for_removal(&cluster, &removed).await;
+    let image_directory = cluster.directory.path().join("image");
+    cluster.kill_node(&old).await;
+    copy_directory(cluster.get_data_directory(&old), &image_directory).unwrap();
+    cluster.restart_node(&old);
+    wait_for_removal(&cluster, &removed).await;
+    ledger.commit_additions(100).await;
+    tokio::join!(cluster.kill_node(&current), cluster.kill_node(&old));
+    copy_directory(&image_directory, cluster.get_data_directory(&old)).unwrap();
+    (cluster, ledger, [current, old, removed])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_and_old_disk_wait_for_the_disk_that_has_the_commits() {
+    let (mut cluster, ledger, names) = stop_with_old_voter().await;
+    let [erased, old, _] = &names;
+    let original_directory = cluster.directory.path().join("original");
+    copy_directory(cluster.get_data_directory(erased), &original_directory).unwrap();
+    reset_directory(cluster.get_data_directory(erased)).unwrap();
+    names.iter().for_each(|name| cluster.restart_node(name));
+    assert_unavailable(&cluster, &ledger, [old, erased]).await;
+    let problems = cluster.read_status(old).await.problems;
+    assert!(problems.iter().any(|problem| problem.contains("disk lacks commits")), "{problems:?}");
+
+    cluster.kill_node(erased).await;
+    copy_directory(&original_directory, cluster.get_data_directory(erased)).unwrap();
+    cluster.restart_node(erased);
+    cluster.wait_until_ready().await;
+    ledger.check_ledger().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn override_resumes_from_an_old_disk_only_if_the_operator_accepts_the_loss() {
+    let (mut cluster, ledger, [absent, old, removed]) = stop_with_old_voter().await;
+    [&old, &removed].into_iter().for_each(|name| cluster.restart_node(name));
+    assert_unavailable(&cluster, &ledger, [&old, &removed]).await;
+    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
+    let run_override = |flag| run_program(&["force-recovery", &cluster_flag, "--absent", &absent, flag]);
+    assert_failure(&run_override("--confirm-current-disks"), "lack acknowledged commits");
+
+    let output = run_override("--accept-data-loss");
+    assert!(output.status.success(), "{output:?}");
+    wait_until("the removed node is a voter again", async || cluster.is_node_ready(&removed).await).await;
+    let client = cluster.connect_gateway(&old, WAIT_TIMEOUT).await;
+    assert_eq!(ledger.read_total(&client, Consistency::Strong).await.unwrap(), Value::Int(100 * AMOUNT));
+
+    // The store of the absent node has the lost commits, so the leader may admit it only with a snapshot.
+    cluster.restart_node(&absent);
+    wait_until("the absent node is refused or has caught up", async || {
+        let has_refused =
+            |name| fs::read_to_string(cluster.get_log_path(name)).unwrap().contains("refusing a replica");
+        has_refused(&old) || has_refused(&removed) || cluster.is_node_ready(&absent).await
+    })
+    .await;
+    let client = cluster.connect_gateway(&absent, WAIT_TIMEOUT).await;
+    assert_eq!(ledger.read_total(&client, Consistency::Eventual).await.unwrap(), Value::Int(100 * AMOUNT));
+
+    cluster.kill_node(&absent).await;
+    reset_directory(cluster.get_data_directory(&absent)).unwrap();
+    cluster.restart_node(&absent);
+    cluster.wait_until_ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_an_empty_disk_still_refuses_a_removed_node() {
+    let placement = "--set=placement = { interval_ms = 200, repair_delay_ms = 2000 }";
+    let mut cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=4", placement]).await;
+    let (ledger, names) = (Ledger::create(&cluster).await, cluster.list_node_names());
+    // The first node shares its zone with the last, and the second is in every shard.
+    let (removed, erased) = (&names[0], &names[1]);
+    cluster.kill_node(removed).await;
+    let directory_flag = format!("--directory={}", cluster.directory.path().display());
+    for command in ["drain", "remove"] {
+        let output = run_program(&["cluster", &directory_flag, command, removed]);
+        assert!(output.status.success(), "{output:?}");
+    }
+    ledger.commit_additions(100).await;
+    futures::future::join_all(names[1..].iter().map(|name| cluster.kill_node(name))).await;
+
+    reset_directory(cluster.get_data_directory(erased)).unwrap();
+    [removed, erased].into_iter().for_each(|name| cluster.restart_node(name));
+    assert_unavailable(&cluster, &ledger, [removed, erased]).await;
+    let replicas = cluster.read_status(removed).await.replicas;
+    let has_no_answer = replicas.iter().all(|replica| replica.waiting_for.contains(erased));
+    assert!(!replicas.is_empty() && has_no_answer, "{replicas:?}");
+}
