@@ -281,7 +281,9 @@ impl Dispatcher {
         let mut requests = Vec::with_capacity(gateway.queue.len().min(MAX_BATCH_REQUEST_COUNT));
         let (mut batch_bytes, mut deadline_ms) = (0, now_ms);
         while let Some(tag) = gateway.queue.front() {
+            // The timer of a call whose future was dropped removes it.
             if let Some(call) = self.calls.get_mut(tag).filter(|call| call.state == CallState::Queued(index))
+                && !call.sender.is_closed()
             {
                 batch_bytes += call.request.len();
                 if requests.len() == MAX_BATCH_REQUEST_COUNT
@@ -671,6 +673,15 @@ mod tests {
         send_reply(&mut dispatcher, 0, refusal, credit_count);
         receivers.extend((2..4).map(|tag| start_commit(&mut dispatcher, 0, tag)));
         (dispatcher, receivers)
+    }
+
+    #[test]
+    fn call_whose_future_was_dropped_is_not_sent() {
+        let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"], "token"));
+        drop(start_commit(&mut dispatcher, 0, 0));
+        let _receiver = start_commit(&mut dispatcher, 0, 1);
+        dispatcher.handle_connected(600, 0, 0);
+        assert_eq!(take_sent_tags(&mut dispatcher, 600), [1]);
     }
 
     #[test]

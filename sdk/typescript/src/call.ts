@@ -21,6 +21,8 @@ export interface CallRequest extends HttpRequest {
   feedDatabase?: string;
   /** The request as a line of a batch, unless it must be sent alone. */
   batchLine?: string;
+  /** With `batchLine`, whether the request has no `path`, because URLs drop the segments `.` and `..`. */
+  isBatchOnly?: boolean;
   /** With `batchLine`, names the database and the class whose calls share credits. */
   throttleKey?: string;
 }

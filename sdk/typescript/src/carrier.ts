@@ -50,7 +50,7 @@ export class HttpCarrier implements Carrier {
     this.#calls = calls;
     this.#unansweredCount = this.#waitingCount = calls.length;
     for (const call of calls) call.startAttempt(this);
-    this.#isBatch = calls.length > 1 || calls[0]!.throttleStartMs !== undefined;
+    this.#isBatch = calls.length > 1 || calls[0]!.throttleStartMs !== undefined || !!calls[0]!.request.isBatchOnly;
     this.#exchange = this.#isBatch ? this.#startBatch(calls) : context.startExchange(gateway.url, calls[0]!.request);
     this.#exchange.response.then(
       (response) => this.#handleResponse(response),

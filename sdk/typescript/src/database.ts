@@ -125,9 +125,12 @@ export class Database {
   /** Returns the recorded outcome of `requestId`, or `unknown` with the reason `not_seen`. Changes nothing. */
   async lookup(requestId: string): Promise<CommitOutcome> {
     checkArgumentCount("lookup", arguments.length, 1);
-    const path = `${this.#path}/requests/${encodeURIComponent(parsePathSegment("requestId", requestId))}`;
+    const isBatchOnly = requestId === "." || requestId === "..";
+    const path = isBatchOnly
+      ? ""
+      : `${this.#path}/requests/${encodeURIComponent(parsePathSegment("requestId", requestId))}`;
     const batchForm = this.#buildBatchForm("lookup", "strong", JSON.stringify({ request_id: requestId }));
-    return await this.#requestOutcome(requestId, { method: "GET", path, ...batchForm }, false);
+    return await this.#requestOutcome(requestId, { method: "GET", path, isBatchOnly, ...batchForm }, false);
   }
 
   #buildBatchForm(operation: string, requestClass: RequestClass, body: string) {

@@ -51,6 +51,19 @@ function formatLargeInteger(integer: bigint): string {
   return `${sign}${digits[0]}${fraction}e+${digits.length - 1}`;
 }
 
+/** Returns a token that `parseJson` reads as exactly `number`. */
+function formatParsedNumber(number: number | bigint): string {
+  if (typeof number === "bigint") return String(number);
+  if (Math.abs(number) <= Number.MAX_SAFE_INTEGER) return Object.is(number, -0) ? "-0" : String(number);
+  return Number.isFinite(number) ? `${BigInt(number)}.0` : `${Math.sign(number)}e${MAX_EXPANDED_ZERO_COUNT + 1}`;
+}
+
+export interface FormatOptions {
+  shouldSortFields?: boolean;
+  /** Whether the document came from `parseJson`, which must read the text as an equal one. */
+  isParsed?: boolean;
+}
+
 /** Parses an object or array. Large integers pass through marked strings; other text takes the runtime's fast path. */
 export function parseJson(text: string): unknown {
   if (!POSSIBLE_LARGE_INTEGER.test(text)) return JSON.parse(text);
@@ -70,7 +83,11 @@ export function parseJson(text: string): unknown {
  * Returns the JSON text of `document`. Like `JSON.stringify`, it calls the `toJSON` of an object and omits an
  * `undefined` field. It throws for every other part that would not be read back. The server stores sorted fields.
  */
-export function formatDocument(parameter: string, document: unknown, shouldSortFields: boolean): string {
+export function formatDocument(
+  parameter: string,
+  document: unknown,
+  { shouldSortFields, isParsed }: FormatOptions,
+): string {
   const ancestors: object[] = [];
   const path: (string | number)[] = [];
   const describeInvalidPart = (description: string, expected: string) =>
@@ -105,6 +122,7 @@ export function formatDocument(parameter: string, document: unknown, shouldSortF
   };
   const formatPrimitive = (part: unknown): string => {
     if (typeof part === "string") return formatString(part);
+    if (isParsed && (typeof part === "number" || typeof part === "bigint")) return formatParsedNumber(part);
     if (part === null || typeof part === "boolean" || (typeof part === "number" && Number.isFinite(part)))
       return String(part);
     if (typeof part !== "bigint") {

@@ -139,6 +139,28 @@ function convertToOrdinal(part: KeyPart): bigint {
   return bits < 0n ? bits ^ (2n ** 63n - 1n) : bits;
 }
 
+/** Returns the smallest part that sorts after `part`, unless it is `true`. */
+function computeNextPart(part: KeyPart): KeyPart | undefined {
+  if (part instanceof Uint8Array) return Uint8Array.of(...part, 0);
+  if (typeof part === "string") return `${part}\0`;
+  if (typeof part === "bigint") return part + 1n;
+  if (typeof part === "boolean") return part ? undefined : true;
+  const ordinal = convertToOrdinal(part) + 1n;
+  if (ordinal === 2n ** 63n) return false;
+  const view = new DataView(new ArrayBuffer(8));
+  view.setBigInt64(0, ordinal < 0n ? ordinal ^ (2n ** 63n - 1n) : ordinal);
+  const number = view.getFloat64(0);
+  if (Number.isNaN(number)) return { number: `NaN:${view.getBigUint64(0).toString(16)}` };
+  return { number: Object.is(number, -0) ? "-0.0" : String(number) };
+}
+
+/** Returns the smallest key that sorts after all keys that begin with `prefix`, if there is one. */
+export function computePrefixEnd(prefix: Key): Key | undefined {
+  if (prefix.length === 0) return undefined;
+  const nextPart = computeNextPart(prefix.at(-1)!);
+  return nextPart === undefined ? computePrefixEnd(prefix.slice(0, -1)) : [...prefix.slice(0, -1), nextPart];
+}
+
 function compareParts(left: KeyPart, right: KeyPart): number {
   if (left === right) return 0;
   const rankDifference = getTypeRank(left) - getTypeRank(right);

@@ -1,7 +1,7 @@
 /** Values and entries, and their JSON forms. */
 
 import { decodeBase64, encodeBase64 } from "./bytes.js";
-import { formatDocument, quoteString, type JsonValue } from "./json.js";
+import { formatDocument, quoteString, type FormatOptions, type JsonValue } from "./json.js";
 import { decodeKey, type Key, type WireKey } from "./key.js";
 import { describeMismatch, isOrdinaryObject, parseFields, parseSigned, parseString } from "./validation.js";
 
@@ -47,7 +47,7 @@ function formatBytes(parameter: string, bytes: unknown): string {
 }
 
 /** Validates `value`, and returns the JSON text of its `WireValue`. */
-export function formatValue(value: Value, { shouldSortFields = false } = {}): string {
+export function formatValue(value: Value, options: FormatOptions = {}): string {
   if (typeof value === "bigint") return formatCounter(parseSigned("value", value));
   if (typeof value === "string") return `{"string":${quoteString(parseString("value", value))}}`;
   if (value instanceof Uint8Array) return `{"bytes":${formatBytes("value", value)}}`;
@@ -55,7 +55,7 @@ export function formatValue(value: Value, { shouldSortFields = false } = {}): st
     const type = value === null ? "null" : typeof value;
     throw new TypeError(`value has the type ${type}, expected a bigint, string, Uint8Array, { json } or { v8 }`);
   }
-  const formatJson = (parameter: string, document: unknown) => formatDocument(parameter, document, shouldSortFields);
+  const formatJson = (parameter: string, document: unknown) => formatDocument(parameter, document, options);
   const { json, v8 } = parseFields("value", value, {}, { json: formatJson, v8: formatBytes });
   if (!json === !v8) throw new TypeError(`value has ${json ? 2 : 0} fields, expected either json or v8`);
   return json ? `{"json":${json}}` : `{"v8":${v8}}`;

@@ -325,3 +325,11 @@ test("a re-sent or delayed copy of a rotation leaves the returned token valid", 
   assert.equal(await cluster.connectClient({ token }).getDatabase(database.name).getEntry(["key"]), null);
   await client.revokeToken(id);
 });
+
+test("a lookup of an id that no URL path can hold is sent as a batch", async () => {
+  const { database } = await cluster.createDatabase();
+  for (const requestId of [".", ".."]) {
+    const outcome = await database.commit(new BundleBuilder().addToCounter(["gold"], 1), requestId);
+    assert.deepEqual(await database.lookup(requestId), { ...outcome, status: "committed" });
+  }
+});

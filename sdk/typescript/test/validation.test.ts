@@ -241,7 +241,7 @@ test("a request never ignores a field", async () => {
     ["commit", [new BundleBuilder(), { requestId: "id" }], /requestId is \[object Object\]/],
     ["commit", [new BundleBuilder(), null], /requestId is null/],
     ["lookup", [undefined], /requestId is undefined/],
-    ["lookup", [".."], /requestId is "\.\."/],
+    ["lookup", [""], /requestId is ""/],
     ["read", [{ key: KEY }], /unknown field key/],
     ["read", [{ keys: KEY }], /request.keys\[0\] is "key"/],
     ["read", [{ ranges: [{ ...RANGE, limit: null }] }], /ranges\[0\].limit is null/],

@@ -13,6 +13,7 @@ mod write_set;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::{self, AbortHandle, Abortable};
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
     Bounds, Bundle, Commit, CounterOperation, Expiry, InvalidRequest, Key, KeyRange, Mutation,
@@ -30,6 +31,9 @@ use crate::{CommitOutcome, Database, NotCommitted};
 
 /// A stale cache explains the first conflict. Later ones mean contention, which a random delay reduces.
 const UNDELAYED_RUN_COUNT: u32 = 3;
+/// A run's reads are validated after this many, and whenever their number has doubled, because a function may loop for
+/// ever on values that no committed state has.
+const FIRST_VALIDATION_READ_COUNT: u64 = 256;
 
 /// The result of a successful [`Database::transact`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -71,9 +75,29 @@ pub struct Transaction {
     writes: WriteSet,
     /// Ends the transaction even if the function ignores the error.
     read_error: Option<RequestError>,
+    read_count: u64,
+    /// Drops the future of the run.
+    abort_handle: AbortHandle,
 }
 
 impl Transaction {
+    /// Counts a read. It does not return if it discards the run.
+    async fn begin_read(&mut self) -> Result<(), RequestError> {
+        self.read_count += 1;
+        if self.read_count >= FIRST_VALIDATION_READ_COUNT
+            && self.read_count.is_power_of_two()
+            && !self
+                .reads
+                .validate_reads()
+                .await
+                .inspect_err(|error| self.read_error = Some(error.clone()))?
+        {
+            self.abort_handle.abort();
+            future::pending().await
+        }
+        Ok(())
+    }
+
     /// Returns the value of `key`.
     pub async fn get_value(&mut self, key: Key) -> Result<Option<Value>, RequestError> {
         Ok(self.get_values(&[key]).await?.remove(0))
@@ -81,6 +105,7 @@ impl Transaction {
 
     /// Returns the values of `keys`, in at most one round trip.
     pub async fn get_values(&mut self, keys: &[Key]) -> Result<Vec<Option<Value>>, RequestError> {
+        self.begin_read().await?;
         let stored_keys = keys.iter().filter(|key| !self.writes.is_replaced(key)).cloned().collect();
         self.reads.load_keys(stored_keys).await.inspect_err(|error| self.read_error = Some(error.clone()))?;
         Ok(keys.iter().map(|key| self.writes.apply_to_value(key, self.reads.get_value(key))).collect())
@@ -94,26 +119,35 @@ impl Transaction {
         limit: usize,
         reverse: bool,
     ) -> Result<Vec<(Key, Value)>, RequestError> {
-        let mut values = Vec::new();
+        self.begin_read().await?;
+        let (mut values, mut stored_count) = (Vec::new(), 0_usize);
         let mut remainder = Some(range);
         while let Some(mut range) = remainder.filter(|_| values.len() < limit) {
-            let deleted_count = self.writes.count_deleted_keys(&range).unwrap_or(usize::MAX);
-            let page_limit =
-                (limit - values.len()).saturating_add(deleted_count).min(MAX_READ_ENTRY_COUNT as usize);
-            let read =
-                RangeRead { range: range.clone(), limit: page_limit as u32, reverse, count_only: false };
-            let page = self
-                .reads
-                .load_page(read)
-                .await
-                .inspect_err(|error| self.read_error = Some(error.clone()))?;
-            remainder = page.remainder;
+            let stored_range = self.writes.skip_deleted_ranges(range.clone(), reverse);
+            let (mut entries, is_deleted) = (Vec::new(), stored_range.is_empty() && !range.is_empty());
+            remainder = None;
+            if !is_deleted {
+                // The keys that earlier pages had in vain double the size of the next.
+                let deleted_count =
+                    self.writes.count_deleted_keys(&stored_range) + stored_count.saturating_sub(values.len());
+                let page_limit =
+                    (limit - values.len()).saturating_add(deleted_count).min(MAX_READ_ENTRY_COUNT as usize);
+                let read =
+                    RangeRead { range: stored_range, limit: page_limit as u32, reverse, count_only: false };
+                let page = self
+                    .reads
+                    .load_page(read)
+                    .await
+                    .inspect_err(|error| self.read_error = Some(error.clone()))?;
+                (entries, remainder) = (page.entries, page.remainder);
+            }
+            stored_count += entries.len();
             match &remainder {
                 Some(remainder) if reverse => range.start = remainder.end.clone(),
                 Some(remainder) => range.end = remainder.start.clone(),
                 None => {}
             }
-            let mut page_values = self.writes.apply_to_range(&range, page.entries);
+            let mut page_values = self.writes.apply_to_range(&range, entries);
             if reverse {
                 page_values.reverse();
             }
@@ -221,17 +255,25 @@ impl Database {
         mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<TransactionOutput<T>, TransactionError<E>> {
         let max_run_count = self.client.0.config.max_transaction_run_count.max(1);
-        let mut transaction =
-            Transaction { reads: ReadSet::new(self.clone()), writes: WriteSet::default(), read_error: None };
+        let mut transaction = Transaction {
+            reads: ReadSet::new(self.clone()),
+            writes: WriteSet::default(),
+            read_error: None,
+            read_count: 0,
+            abort_handle: AbortHandle::new_pair().0,
+        };
         for run_index in 0..max_run_count {
             if let Some(failure_count) = run_index.checked_sub(UNDELAYED_RUN_COUNT) {
                 sleep(draw_backoff(failure_count)).await;
                 // What the last rejection carried is stale after the delay.
                 transaction.reads.refresh_reads().await.map_err(TransactionError::Read)?;
             }
-            transaction.reads.start_run();
+            transaction.reads.start_run(run_index);
             transaction.writes = WriteSet::default();
-            let result = function(&mut transaction).await;
+            let (abort_handle, registration) = AbortHandle::new_pair();
+            (transaction.abort_handle, transaction.read_count, transaction.read_error) =
+                (abort_handle, 0, None);
+            let Ok(result) = Abortable::new(function(&mut transaction), registration).await else { continue };
             let unvalidated_result = match (transaction.read_error.take(), result) {
                 // A stale value can lead to an invalid key.
                 (Some(error @ RequestError::Invalid(_)), _) => Err(TransactionError::Read(error)),

@@ -4,13 +4,21 @@
 //! confirmed or carried. Each observation records the sequence number at which this call last saw it to be
 //! true. If all observations of a run share that number, they form one snapshot that was current during the call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kuroshio_proto::limits::MAX_RANGE_KEY_COUNT;
-use kuroshio_proto::{Check, Key, RangeRead, RangeResult, ReadRequest, Rejection, RequestError, Value};
+use futures::future::try_join_all;
+use kuroshio_proto::limits::{
+    MAX_RANGE_KEY_COUNT, MAX_READ_ENTRY_COUNT, MAX_READ_KEY_COUNT, MAX_READ_RANGE_COUNT,
+};
+use kuroshio_proto::{
+    ChangesRequest, Check, Key, RangeRead, RangeResult, ReadRequest, Rejection, RequestError, UnknownReason,
+    Value,
+};
 
 use super::cache::{KeyState, convert_to_state};
 use crate::Database;
+
+const FEED_PAGE_EVENT_COUNT: u64 = 1000;
 
 struct Observation<T> {
     content: T,
@@ -24,38 +32,67 @@ pub(super) struct ReadSet {
     database: Database,
     keys: BTreeMap<Key, Observation<KeyState>>,
     pages: Vec<(RangeRead, Observation<RangeResult>)>,
+    /// After a conflict the cache is suspect, and a function could meet one further stale key in each run.
+    uses_cache: bool,
 }
 
 impl ReadSet {
     pub(super) fn new(database: Database) -> Self {
-        Self { database, keys: BTreeMap::new(), pages: Vec::new() }
+        Self { database, keys: BTreeMap::new(), pages: Vec::new(), uses_cache: true }
     }
 
-    pub(super) fn start_run(&mut self) {
+    pub(super) fn start_run(&mut self, run_index: u32) {
+        self.uses_cache = run_index == 0;
         self.keys.values_mut().for_each(|observation| observation.is_used = false);
         self.pages.iter_mut().for_each(|(_, observation)| observation.is_used = false);
     }
 
-    /// Makes the run depend on `keys`, and reads those that are neither observed nor cached, in one request.
+    /// Makes the run depend on `keys`, and reads those that are neither observed nor cached, in one round trip.
     pub(super) async fn load_keys(&mut self, keys: Vec<Key>) -> Result<(), RequestError> {
         let mut missing_keys = Vec::new();
         for key in keys {
             if let Some(observation) = self.keys.get_mut(&key) {
                 observation.is_used = true;
-            } else if let Some(content) = self.database.client.0.cache.get_state(&self.database.name, &key) {
+            } else if self.uses_cache
+                && let Some(content) = self.database.client.0.cache.get_state(&self.database.name, &key)
+            {
                 self.keys.insert(key, Observation { content, confirmed_sequence: None, is_used: true });
             } else {
                 missing_keys.push(key);
             }
         }
-        if !missing_keys.is_empty() {
-            let request = ReadRequest { keys: missing_keys.clone(), ..ReadRequest::default() };
-            let response = self.database.read(request).await?;
-            for (key, entry) in missing_keys.into_iter().zip(response.entries) {
-                self.record_state(key, convert_to_state(entry), response.sequence);
+        self.read_in_parts(missing_keys, Vec::new()).await.map(drop)
+    }
+
+    /// Records the states of `keys`, and returns the result and the sequence number of each range. It sends as many
+    /// concurrent requests as the limits of a read require.
+    async fn read_in_parts(
+        &mut self,
+        keys: Vec<Key>,
+        ranges: Vec<RangeRead>,
+    ) -> Result<Vec<(RangeResult, u64)>, RequestError> {
+        let build_request = |keys: &[Key]| ReadRequest { keys: keys.to_vec(), ..ReadRequest::default() };
+        let mut requests: Vec<_> = keys.chunks(MAX_READ_KEY_COUNT).map(build_request).collect();
+        for range in ranges {
+            let has_capacity = |request: &&mut ReadRequest| {
+                request.ranges.len() < MAX_READ_RANGE_COUNT
+                    && request.ranges.iter().map(|other| other.limit).sum::<u32>() + range.limit
+                        <= MAX_READ_ENTRY_COUNT
+            };
+            match requests.last_mut().filter(has_capacity) {
+                Some(request) => request.ranges.push(range),
+                None => requests.push(ReadRequest { ranges: vec![range], ..ReadRequest::default() }),
             }
         }
-        Ok(())
+        let reads: Vec<_> = requests.into_iter().map(|request| self.database.read(request)).collect();
+        let (mut keys, mut range_results) = (keys.into_iter(), Vec::new());
+        for response in try_join_all(reads).await? {
+            for (entry, key) in response.entries.into_iter().zip(&mut keys) {
+                self.record_state(key, convert_to_state(entry), response.sequence);
+            }
+            range_results.extend(response.ranges.into_iter().map(|result| (result, response.sequence)));
+        }
+        Ok(range_results)
     }
 
     pub(super) fn get_value(&self, key: &Key) -> Option<Value> {
@@ -119,37 +156,74 @@ impl ReadSet {
             };
             self.record_state(key, content, rejection.sequence);
         }
-        self.confirm_pages(rejection.sequence, |index, _| find_failure(key_count + index).is_none());
+        self.confirm_pages(|index, _| {
+            find_failure(key_count + index).is_none().then_some(rejection.sequence)
+        });
     }
 
-    /// Confirms each used page for which `is_unchanged(index among the used pages, page)`, and discards the others.
-    fn confirm_pages(&mut self, sequence: u64, is_unchanged: impl Fn(usize, &RangeResult) -> bool) {
+    /// `get_sequence(index among the used pages, page)` returns the sequence number at which a used page is unchanged.
+    /// The other used pages are discarded.
+    fn confirm_pages(&mut self, get_sequence: impl Fn(usize, &RangeResult) -> Option<u64>) {
         let mut used_count = 0;
         self.pages.retain_mut(|(_, observation)| {
             if !observation.is_used {
                 return true;
             }
-            observation.confirmed_sequence = Some(sequence);
+            observation.confirmed_sequence = get_sequence(used_count, &observation.content);
             used_count += 1;
-            is_unchanged(used_count - 1, &observation.content)
+            observation.confirmed_sequence.is_some()
         });
     }
 
     /// Returns whether the run read one snapshot that was current during the call. If that is not yet known,
     /// one strong read decides it, and supplies the values for the next run.
     pub(super) async fn validate_reads(&mut self) -> Result<bool, RequestError> {
-        let key_sequences = self.iter_used_keys().map(|(_, observation)| observation.confirmed_sequence);
-        let sequences: Vec<_> =
-            key_sequences.chain(self.iter_used_pages().map(|page| page.confirmed_sequence)).collect();
-        if sequences.iter().all(|sequence| sequence.is_some() && *sequence == sequences[0]) {
+        let sequences = self.list_used_sequences();
+        if sequences.len() <= 1 && !sequences.contains(&None) {
             return Ok(true);
         }
         let checks = self.build_checks();
         self.refresh_reads().await?;
-        Ok(self.build_checks() == checks)
+        Ok(self.build_checks() == checks && !self.has_change_between_reads().await?)
     }
 
-    /// Reads the used keys again, and discards the used pages that have changed, in one request.
+    fn list_used_sequences(&self) -> BTreeSet<Option<u64>> {
+        let key_sequences = self.iter_used_keys().map(|(_, observation)| observation.confirmed_sequence);
+        key_sequences.chain(self.iter_used_pages().map(|page| page.confirmed_sequence)).collect()
+    }
+
+    /// Returns whether a used key or page may have changed between the snapshots of the requests that confirmed them.
+    async fn has_change_between_reads(&self) -> Result<bool, RequestError> {
+        let sequences = self.list_used_sequences();
+        let (Some(&Some(mut after)), Some(&Some(last_sequence))) = (sequences.first(), sequences.last())
+        else {
+            return Ok(false);
+        };
+        while after < last_sequence {
+            let limit = (last_sequence - after).min(FEED_PAGE_EVENT_COUNT) as u32;
+            let request =
+                ChangesRequest { after: Some(after), limit, wait_ms: 0, prefix: None, min_revision: 0 };
+            let page = match self.database.get_changes(request).await {
+                Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => {
+                    return Ok(true);
+                }
+                result => result?,
+            };
+            let is_used = |key: &Key| {
+                self.keys.get(key).is_some_and(|observation| observation.is_used)
+                    || self.iter_used_pages().any(|page| page.content.token.range.contains_key(key))
+            };
+            if page.events.is_empty()
+                || page.events.iter().flat_map(|event| &event.changes).any(|change| is_used(&change.key))
+            {
+                return Ok(true);
+            }
+            after = page.next_after;
+        }
+        Ok(false)
+    }
+
+    /// Reads the used keys again, and discards the used pages that have changed, in one round trip.
     pub(super) async fn refresh_reads(&mut self) -> Result<(), RequestError> {
         let keys = self.list_used_keys();
         let recount_page = |page: &Observation<RangeResult>| RangeRead {
@@ -159,14 +233,10 @@ impl ReadSet {
             count_only: true,
         };
         let ranges = self.iter_used_pages().map(recount_page).collect();
-        let response =
-            self.database.read(ReadRequest { keys: keys.clone(), ranges, ..ReadRequest::default() }).await?;
-        for (key, entry) in keys.into_iter().zip(response.entries) {
-            self.record_state(key, convert_to_state(entry), response.sequence);
-        }
-        self.confirm_pages(response.sequence, |index, page| {
-            let current = &response.ranges[index];
-            current.remainder.is_none() && current.token.digest == page.token.digest
+        let range_results = self.read_in_parts(keys, ranges).await?;
+        self.confirm_pages(|index, page| {
+            let (current, sequence) = &range_results[index];
+            (current.remainder.is_none() && current.token.digest == page.token.digest).then_some(*sequence)
         });
         Ok(())
     }

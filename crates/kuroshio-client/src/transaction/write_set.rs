@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use kuroshio_proto::{CounterOperation, Entry, Key, KeyRange, Mutation, Value};
 
+/// The keys by which a first page is extended if it may reach into a deleted range.
+const ESTIMATED_RANGE_KEY_COUNT: usize = 64;
+
 /// The combined effect of a run's mutations on one key.
 #[derive(Clone)]
 enum PendingWrite {
@@ -86,13 +89,28 @@ impl WriteSet {
         stored_values.into_iter().filter_map(apply_writes).collect()
     }
 
-    /// Returns the number of keys in `range` that the run has deleted, or `None` if a range deletion overlaps it.
-    pub(super) fn count_deleted_keys(&self, range: &KeyRange) -> Option<usize> {
+    /// Returns the number of keys in `range` that the run has deleted, with an estimate for its range deletions.
+    pub(super) fn count_deleted_keys(&self, range: &KeyRange) -> usize {
         let overlaps_range = |deleted: &KeyRange| deleted.start < range.end && range.start < deleted.end;
         let is_deletion = |(key, write): &(&Key, &PendingWrite)| {
             range.contains_key(key) && matches!(write, PendingWrite::Replace(None))
         };
-        (!self.deleted_ranges.iter().any(overlaps_range))
-            .then(|| self.writes.iter().filter(is_deletion).count())
+        self.writes.iter().filter(is_deletion).count()
+            + usize::from(self.deleted_ranges.iter().any(overlaps_range)) * ESTIMATED_RANGE_KEY_COUNT
+    }
+
+    /// Returns `range` without the deleted ranges at which a read of it would begin.
+    pub(super) fn skip_deleted_ranges(&self, mut range: KeyRange, reverse: bool) -> KeyRange {
+        loop {
+            let is_next = |deleted: &&KeyRange| match reverse {
+                true => deleted.start < range.end && range.end <= deleted.end,
+                false => deleted.contains_key(&range.start),
+            };
+            match self.deleted_ranges.iter().find(is_next) {
+                Some(deleted) if reverse => range.end = deleted.start.clone(),
+                Some(deleted) => range.start = deleted.end.clone(),
+                None => return range,
+            }
+        }
     }
 }

@@ -28,6 +28,12 @@ impl MockDatabase {
             Operation::Read(request) => {
                 Ok(Response::Read(self.serial.serve_read(request, self.max_page_length)))
             }
+            Operation::Changes(ChangesRequest { after: Some(after), limit, .. }) => {
+                let events = Vec::from_iter(
+                    self.serial.feed.iter().skip(*after as usize).take(*limit as usize).cloned(),
+                );
+                Ok(Response::Changes(ChangesResponse { next_after: after + events.len() as u64, events }))
+            }
             _ => panic!("unexpected operation {operation:?}"),
         }
     }

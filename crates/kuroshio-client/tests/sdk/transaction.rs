@@ -361,3 +361,89 @@ async fn read_refuses_the_fields_that_it_cannot_send() {
         assert!(matches!(fixture.database.read(request).await, Err(RequestError::Invalid(_))));
     }
 }
+
+fn list_slot_keys(indexes: std::ops::Range<u32>) -> Vec<Key> {
+    indexes.map(|index| key!["slot", index]).collect()
+}
+
+#[tokio::test]
+async fn chain_of_stale_keys_causes_one_conflict() {
+    let fixture = Fixture::start(|config| config.max_transaction_run_count = 2).await;
+    let keys = list_slot_keys(0..30);
+    fixture.database.transact(async |transaction| transaction.get_values(&keys).await).await.unwrap();
+    keys[..25].iter().for_each(|key| fixture.set_value(key.clone(), 1));
+    let output = fixture.database.transact(async |transaction| {
+        let mut index = 0;
+        while transaction.get_value(keys[index].clone()).await?.is_some() {
+            index += 1;
+        }
+        transaction.set_value(keys[index].clone(), 1);
+        Ok::<_, RequestError>(index)
+    });
+    assert_eq!(output.await.unwrap().value, 25);
+}
+
+#[tokio::test]
+async fn run_that_loops_on_stale_values_is_discarded() {
+    let fixture = Fixture::start(|_| {}).await;
+    let find_leader = async |transaction: &mut Transaction| {
+        let mut player = 1;
+        for _ in 0..100_000 {
+            match get_counter(transaction.get_value(key!["follows", player]).await.unwrap()) {
+                0 => return Ok(player),
+                next_player => player = next_player as u32,
+            }
+        }
+        panic!("the run follows a cycle that no committed state has");
+    };
+    fixture.set_value(key!["follows", 1], 2);
+    fixture
+        .database
+        .transact(async |transaction| transaction.get_value(key!["follows", 1]).await)
+        .await
+        .unwrap();
+    fixture.set_value(key!["follows", 1], 0);
+    fixture.set_value(key!["follows", 2], 1);
+    assert_eq!(fixture.count_trips(find_leader).await.0, Ok(1));
+}
+
+#[tokio::test]
+async fn reads_beyond_one_request_are_validated_as_one_snapshot() {
+    let mut cluster = MockCluster::start(1, None);
+    let keys = list_slot_keys(0..1200);
+    let (mut model, mut read_count) = (MockDatabase::default(), 0);
+    // After each read, one unit moves between the two requests' keys. Later, only an unrelated key changes.
+    cluster.answer_attempts(move |attempt| {
+        attempt.send_result(model.apply_operation(&attempt.operation));
+        read_count += 1;
+        let bundle = match read_count {
+            ..=5 => {
+                BundleBuilder::new().add_to_counter(key!["slot", 0], -1).add_to_counter(key!["slot", 1199], 1)
+            }
+            _ => BundleBuilder::new().add_to_counter(key!["other"], 1),
+        };
+        model.apply_bundle(&bundle.into());
+    });
+    let database = cluster.connect_client(|_| {}).await.get_database("game");
+    for _ in 0..2 {
+        let output = database.transact(async |transaction| transaction.get_values(&keys).await).await;
+        assert_eq!(output.unwrap().value.into_iter().map(get_counter).sum::<i64>(), 0);
+    }
+}
+
+#[tokio::test]
+async fn list_after_a_range_deletion_depends_only_on_nearby_keys() {
+    for (reverse, deleted_indexes, expected_index) in [(false, 0..300, 300), (true, 700..1000, 699)] {
+        let fixture = Fixture::start(|_| {}).await;
+        list_slot_keys(0..1000).into_iter().for_each(|key| fixture.set_value(key, 1));
+        let result = fixture.count_trips(async |transaction| {
+            let [start, end] = [deleted_indexes.start, deleted_indexes.end].map(|index| key!["slot", index]);
+            transaction.delete_range(KeyRange { start, end });
+            let values =
+                transaction.list_values(KeyRange::from_prefix(&key!["slot"]), 1, reverse).await.unwrap();
+            fixture.set_value(key!["slot", 500], 2);
+            Ok(values[0].0.clone())
+        });
+        assert_eq!(result.await.0, Ok(key!["slot", expected_index]));
+    }
+}

@@ -9,11 +9,19 @@
 
 import type { BundleBuilder } from "../bundle.js";
 import type { Database } from "../database.js";
+import { RequestError } from "../errors.js";
+import { compareValidKeys, containsKey, type Key } from "../key.js";
 import type { MutationResult, Rejected } from "../outcome.js";
 import { formatReadRequest, type RangeRead } from "../read.js";
 import { formatValue, type Entry } from "../value.js";
 import type { KeyState, ValueCache } from "./cache.js";
 import { formatKey, parseKey, type KeyText, type ValueText } from "./text.js";
+
+/** The limits of one read request. */
+const MAX_READ_KEY_COUNT = 1000;
+const MAX_READ_RANGE_COUNT = 100;
+export const MAX_PAGE_ENTRY_COUNT = 10_000;
+const FEED_PAGE_EVENT_COUNT = 1000;
 
 interface Observation<T> {
   content: T;
@@ -31,11 +39,17 @@ export interface Page {
 }
 
 function convertToState(entry: Entry | null | undefined): KeyState {
-  return entry ? { value: formatValue(entry.value), versionstamp: entry.versionstamp } : null;
+  return entry ? { value: formatValue(entry.value, { isParsed: true }), versionstamp: entry.versionstamp } : null;
 }
 
 function listUsed<T>(observations: Map<string, Observation<T>>): [string, Observation<T>][] {
   return [...observations].filter(([, observation]) => observation.isUsed);
+}
+
+/** A page with a cursor covers its range up to its last key. */
+function isKeyInPage({ read, values, cursor }: Page, key: Key): boolean {
+  if (!containsKey(read, key)) return false;
+  return cursor === null || compareValidKeys(key, parseKey(values.at(-1)![0])) * (read.reverse ? -1 : 1) <= 0;
 }
 
 export class ReadSet {
@@ -44,6 +58,7 @@ export class ReadSet {
   readonly #pages = new Map<string, Observation<Page>>();
   /** The keys that the next read request will contain. */
   #batch?: { keys: Set<KeyText>; completion: Promise<void> };
+  #runCount = 0;
 
   constructor(
     private readonly database: Database,
@@ -51,15 +66,17 @@ export class ReadSet {
   ) {}
 
   startRun(): void {
+    this.#runCount++;
     for (const observation of [...this.#keys.values(), ...this.#pages.values()]) observation.isUsed = false;
   }
 
-  /** Makes the run depend on `keys`. Calls in the same microtask read their missing keys with one request. */
+  /** Makes the run depend on `keys`. Calls in the same microtask read their missing keys in one round trip. */
   async loadKeys(keys: KeyText[]): Promise<void> {
     let completion;
     for (const key of keys) {
       const observation = this.#keys.get(key);
-      const content = observation ? undefined : this.cache.getState(this.database.name, key);
+      // After a conflict the cache is suspect, and a function could meet one further stale key in each run.
+      const content = observation || this.#runCount > 1 ? undefined : this.cache.getState(this.database.name, key);
       if (observation) {
         observation.isUsed = true;
       } else if (content !== undefined) {
@@ -76,10 +93,32 @@ export class ReadSet {
   async #readBatch(): Promise<void> {
     const keys = [...this.#batch!.keys];
     this.#batch = undefined;
-    const { entries, sequence } = await this.database.read({ keys: keys.map(parseKey) });
-    keys.forEach((key, index) => {
-      if (!this.#keys.has(key)) this.recordState(key, convertToState(entries[index]), sequence);
-    });
+    for (const [key, content, sequence] of (await this.#readInParts(keys, [])).states) {
+      if (!this.#keys.has(key)) this.recordState(key, content, sequence);
+    }
+  }
+
+  /** Sends as many concurrent requests as the limits of a read require. Each result has its own sequence number. */
+  async #readInParts(keys: KeyText[], ranges: (RangeRead & { limit: number })[]) {
+    const requests: { keys: Key[]; ranges: typeof ranges }[] = [];
+    for (let start = 0; start < keys.length; start += MAX_READ_KEY_COUNT) {
+      requests.push({ keys: keys.slice(start, start + MAX_READ_KEY_COUNT).map(parseKey), ranges: [] });
+    }
+    for (const range of ranges) {
+      const lastRanges = requests.at(-1)?.ranges;
+      const hasCapacity =
+        lastRanges &&
+        lastRanges.length < MAX_READ_RANGE_COUNT &&
+        lastRanges.reduce((sum, { limit }) => sum + limit, range.limit) <= MAX_PAGE_ENTRY_COUNT;
+      if (hasCapacity) lastRanges.push(range);
+      else requests.push({ keys: [], ranges: [range] });
+    }
+    const results = await Promise.all(requests.map((request) => this.database.read(request)));
+    const entries = results.flatMap(({ entries, sequence }) => entries.map((entry) => ({ entry, sequence })));
+    return {
+      states: entries.map(({ entry, sequence }, index) => [keys[index]!, convertToState(entry), sequence] as const),
+      tokens: results.flatMap(({ ranges, sequence }) => ranges.map(({ rangeToken }) => ({ rangeToken, sequence }))),
+    };
   }
 
   getValue(key: KeyText): ValueText | null {
@@ -92,7 +131,7 @@ export class ReadSet {
     if (!this.#pages.has(readText)) {
       const { ranges, sequence } = await this.database.read({ ranges: [read] });
       const { entries, cursor, rangeToken } = ranges[0]!;
-      const values = entries.map(({ key, value }) => [formatKey(key), formatValue(value)] as const);
+      const values = entries.map(({ key, value }) => [formatKey(key), formatValue(value, { isParsed: true })] as const);
       const loaded = { content: { read, values, cursor, rangeToken }, confirmedSequence: sequence, isUsed: true };
       this.#pages.set(readText, this.#pages.get(readText) ?? loaded);
     }
@@ -131,15 +170,18 @@ export class ReadSet {
     states.forEach(([key, state], index) => {
       this.recordState(key, failures.has(index) ? convertToState(failures.get(index)) : state, sequence);
     });
-    this.#confirmPages(sequence, (index) => !failures.has(states.length + index));
+    this.#confirmPages((index) => (failures.has(states.length + index) ? undefined : sequence));
   }
 
-  /** Confirms each used page that is unchanged and discards the others. Returns whether all were unchanged. */
-  #confirmPages(sequence: bigint, isUnchanged: (index: number, page: Page) => boolean): boolean {
+  /**
+   * `getSequence` returns the sequence number at which a used page is unchanged. The other used pages are discarded.
+   * Returns whether all were unchanged.
+   */
+  #confirmPages(getSequence: (index: number, page: Page) => bigint | undefined): boolean {
     const pageCount = this.#pages.size;
     listUsed(this.#pages).forEach(([readText, observation], index) => {
-      observation.confirmedSequence = sequence;
-      if (!isUnchanged(index, observation.content)) this.#pages.delete(readText);
+      observation.confirmedSequence = getSequence(index, observation.content);
+      if (observation.confirmedSequence === undefined) this.#pages.delete(readText);
     });
     return this.#pages.size === pageCount;
   }
@@ -149,12 +191,37 @@ export class ReadSet {
    * read decides it, and supplies the values for the next run.
    */
   async validateReads(): Promise<boolean> {
-    const observations = [...listUsed(this.#keys), ...listUsed(this.#pages)];
-    const sequences = new Set(observations.map(([, observation]) => observation.confirmedSequence));
-    return (sequences.size <= 1 && !sequences.has(undefined)) || (await this.refreshReads());
+    const sequences = this.#listUsedSequences();
+    if (sequences.size <= 1 && !sequences.has(undefined)) return true;
+    return (await this.refreshReads()) && !(await this.#hasChangeBetweenReads());
   }
 
-  /** Reads the used keys again and recounts the used pages, in one request. Returns whether nothing has changed. */
+  #listUsedSequences(): Set<bigint | undefined> {
+    const observations = [...listUsed(this.#keys), ...listUsed(this.#pages)];
+    return new Set(observations.map(([, observation]) => observation.confirmedSequence));
+  }
+
+  /** Returns whether a used key or page may have changed between the snapshots of the requests that confirmed them. */
+  async #hasChangeBetweenReads(): Promise<boolean> {
+    const sequences = [...this.#listUsedSequences()].sort((left, right) => Number(left! - right!));
+    const [pages, lastSequence] = [listUsed(this.#pages), sequences.at(-1) ?? 0n];
+    const isUsed = (key: Key) =>
+      this.#keys.get(formatKey(key))?.isUsed || pages.some(([, { content }]) => isKeyInPage(content, key));
+    try {
+      for (let after = sequences[0] ?? 0n; after < lastSequence;) {
+        const limit = Math.min(Number(lastSequence - after), FEED_PAGE_EVENT_COUNT);
+        const { events, nextAfter } = await this.database.getChanges({ after, limit });
+        if (events.length === 0 || events.some(({ changes }) => changes.some(({ key }) => isUsed(key)))) return true;
+        after = nextAfter;
+      }
+      return false;
+    } catch (error) {
+      if (error instanceof RequestError && error.reason === "feed_trimmed") return true;
+      throw error;
+    }
+  }
+
+  /** Reads the used keys again and recounts the used pages, in one round trip. Returns whether nothing has changed. */
   async refreshReads(): Promise<boolean> {
     const states = this.listUsedStates();
     // A count of as many keys as the page had yields the same token if the page is unchanged.
@@ -163,12 +230,16 @@ export class ReadSet {
       limit: Math.max(content.values.length, 1),
       count: true,
     }));
-    const result = await this.database.read({ keys: states.map(([key]) => parseKey(key)), ranges });
-    states.forEach(([key], index) => this.recordState(key, convertToState(result.entries[index]), result.sequence));
-    const isPageUnchanged = (index: number, page: Page) => result.ranges[index]?.rangeToken === page.rangeToken;
+    const current = await this.#readInParts(
+      states.map(([key]) => key),
+      ranges,
+    );
+    for (const state of current.states) this.recordState(...state);
+    const getPageSequence = (index: number, page: Page) =>
+      current.tokens[index]?.rangeToken === page.rangeToken ? current.tokens[index].sequence : undefined;
     return (
-      this.#confirmPages(result.sequence, isPageUnchanged) &&
-      states.every(([, state], index) => state?.versionstamp === result.entries[index]?.versionstamp)
+      this.#confirmPages(getPageSequence) &&
+      states.every(([, state], index) => state?.versionstamp === current.states[index]![1]?.versionstamp)
     );
   }
 }

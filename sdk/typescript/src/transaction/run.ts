@@ -53,11 +53,12 @@ export async function runTransaction<T>(
     const run = new TransactionRun(reads);
     let result: { value: T } | { error: unknown };
     try {
-      result = { value: await transactionFunction(run) };
+      result = { value: (await Promise.race([transactionFunction(run), run.cancellation])) as T };
     } catch (error) {
       result = { error };
     }
     const bundle = await run.finishRun();
+    if (run.isDiscarded) continue;
     if (run.readError) {
       // A stale value can lead to an invalid key, so only that error needs validation.
       if (run.readError.reason !== "invalid_request") throw run.readError;

@@ -6,11 +6,15 @@ import { compareValidKeys, containsKey, copyRange, encodeKeys, type Key, type Ke
 import type { Committed, MutationResult } from "../outcome.js";
 import { allowUndefined, checkArgumentCount, parseBoolean, parseFields, parseTotalLimit } from "../validation.js";
 import { formatValue, type Integer, type Value } from "../value.js";
-import type { ReadSet } from "./read-set.js";
+import { MAX_PAGE_ENTRY_COUNT, type Page, type ReadSet } from "./read-set.js";
 import { formatKey, parseKey, parseValue, type KeyText } from "./text.js";
 import { applyWrite, createAddition, isReplacement, WriteSet } from "./write-set.js";
 
-const MAX_PAGE_ENTRY_COUNT = 10_000;
+/**
+ * A run's reads are validated after this many, and whenever their number has doubled, because a function may loop for
+ * ever on values that no committed state has.
+ */
+const FIRST_VALIDATION_READ_COUNT = 256;
 
 /** A read sees the writes that the run made before it, except those of `pushValue`. Writes are buffered. */
 export interface Transaction {
@@ -49,6 +53,14 @@ export class TransactionRun implements Transaction {
   readonly #readCompletions: Promise<unknown>[] = [];
   readonly #reads: ReadSet;
   #isFinished = false;
+  #completedReadCount = 0;
+  #nextValidationReadCount = FIRST_VALIDATION_READ_COUNT;
+  /** While a validation runs, new reads wait for this. It never resolves if the run is discarded. */
+  #validation?: Promise<void>;
+  #discardRun!: () => void;
+  /** Resolves if a validation discards the run, whose function then never resumes. */
+  readonly cancellation = new Promise<void>((resolve) => (this.#discardRun = resolve));
+  isDiscarded = false;
 
   constructor(reads: ReadSet) {
     this.#reads = reads;
@@ -91,13 +103,22 @@ export class TransactionRun implements Transaction {
 
   async #readPages(range: KeyRange, limit: number, reverse: boolean, writes: WriteSet) {
     const isBeyond = (key: Key, bound: Key) => compareValidKeys(key, bound) * (reverse ? -1 : 1) > 0;
-    const deletedCount = writes.countDeletedKeys(range);
     const values = [];
+    let storedRange: KeyRange | undefined = range;
+    let storedCount = 0;
     let cursor: string | null | undefined;
     let previousLastKey: Key | undefined;
-    while (cursor !== null && values.length < limit) {
-      const pageLimit = Math.min(limit - values.length + deletedCount, MAX_PAGE_ENTRY_COUNT);
-      const page = await this.#reads.loadPage({ ...range, limit: pageLimit, reverse, cursor });
+    while (storedRange && cursor !== null && values.length < limit) {
+      const remainingRange = writes.skipDeletedRanges(storedRange, reverse, previousLastKey);
+      if (remainingRange !== storedRange) [storedRange, cursor] = [remainingRange, undefined];
+      let page: Pick<Page, "values" | "cursor"> = { values: [], cursor: null };
+      if (storedRange) {
+        // The keys that earlier pages had in vain double the size of the next.
+        const deletedCount = writes.countDeletedKeys(storedRange) + Math.max(storedCount - values.length, 0);
+        const pageLimit = Math.min(limit - values.length + deletedCount, MAX_PAGE_ENTRY_COUNT);
+        page = await this.#reads.loadPage({ ...storedRange, limit: pageLimit, reverse, cursor });
+      }
+      storedCount += page.values.length;
       // A page with a cursor covers the range up to its last key.
       const lastKey = page.cursor === null ? undefined : parseKey(page.values.at(-1)![0]);
       const isCovered = (key: Key) =>
@@ -162,7 +183,7 @@ export class TransactionRun implements Transaction {
    */
   async finishRun(): Promise<BundleBuilder<MutationResult[]> | undefined> {
     this.#isFinished = true;
-    await Promise.all(this.#readCompletions);
+    await Promise.race([Promise.all(this.#readCompletions), this.cancellation]);
     if (this.#counterKeys.length === 0) return undefined;
     this.#reads.appendChecks(this.#bundle);
     return this.#bundle;
@@ -191,10 +212,22 @@ export class TransactionRun implements Transaction {
 
   #trackRead<T>(startRead: () => Promise<T>): Promise<T> {
     this.#requireUnfinished();
-    const result = startRead();
+    if (this.#completedReadCount >= this.#nextValidationReadCount) {
+      this.#nextValidationReadCount = 2 * this.#completedReadCount;
+      this.#validation ??= this.#validateReads();
+    }
+    const result = this.#validation ? this.#validation.then(startRead) : startRead();
     const recordError = (error: unknown) => error instanceof RequestError && (this.readError = error);
-    this.#readCompletions.push(result.catch(recordError));
+    this.#readCompletions.push(result.then(() => this.#completedReadCount++, recordError));
     return result;
+  }
+
+  async #validateReads(): Promise<void> {
+    // A read that is in flight would add observations that the validation has not confirmed.
+    await Promise.all(this.#readCompletions.splice(0));
+    this.isDiscarded = !(await this.#reads.validateReads());
+    if (this.isDiscarded) await new Promise(() => this.#discardRun());
+    this.#validation = undefined;
   }
 
   #requireUnfinished(): void {

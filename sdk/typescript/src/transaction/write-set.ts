@@ -1,9 +1,12 @@
 /** An index of a run's mutations that lets the run read its own writes. */
 
 import type { CounterBounds } from "../bundle.js";
-import { compareValidKeys, containsKey, type Key, type KeyRange } from "../key.js";
+import { compareValidKeys, computePrefixEnd, containsKey, type Key, type KeyRange } from "../key.js";
 import { formatCounter } from "../value.js";
 import { parseKey, parseValue, type KeyText, type ValueText } from "./text.js";
+
+/** The keys by which a first page is extended if it may reach into a deleted range. */
+const ESTIMATED_RANGE_KEY_COUNT = 64;
 
 /** Returns the result of one mutation of a counter, which is `undefined` if the key is absent. */
 export type CounterUpdate = (counter: bigint | undefined) => bigint;
@@ -90,22 +93,48 @@ export class WriteSet {
     return view.sort((left, right) => compareValidKeys(left.key, right.key));
   }
 
-  /** Returns the number of keys in `range` that the run has deleted, or infinity if a range deletion overlaps it. */
+  /** Returns the number of keys in `range` that the run has deleted, with an estimate for its range deletions. */
   countDeletedKeys(range: KeyRange): number {
-    if (this.deletedRanges.some((deletedRange) => canOverlap(deletedRange, range))) return Infinity;
-    return this.#listKeysIn(range).filter((key) => applyWrite(this.findWrite(key), formatCounter(0n)) === null).length;
+    const hasOverlap = this.deletedRanges.some((deletedRange) => canOverlap(deletedRange, range));
+    const keys = this.#listKeysIn(range).filter((key) => applyWrite(this.findWrite(key), formatCounter(0n)) === null);
+    return keys.length + (hasOverlap ? ESTIMATED_RANGE_KEY_COUNT : 0);
   }
+
+  /**
+   * Returns the part of `range` beyond the deleted ranges at which a read of it begins, or has arrived with `lastKey`.
+   * That is `range` itself if there are none, and `undefined` if no part remains.
+   */
+  skipDeletedRanges(range: KeyRange, reverse: boolean, lastKey: Key | undefined): KeyRange | undefined {
+    const position = lastKey ?? (reverse ? getEnd(range) : getStart(range));
+    const deletedRange = this.deletedRanges.find((deleted) =>
+      reverse
+        ? compareBounds(getStart(deleted), position) < 0 && compareBounds(position, getEnd(deleted)) <= 0
+        : containsKey(deleted, position!),
+    );
+    if (!deletedRange) return range;
+    const [start, end] = reverse ? [getStart(range), getStart(deletedRange)] : [getEnd(deletedRange), getEnd(range)];
+    if (compareBounds(start, end) >= 0) return undefined;
+    return this.skipDeletedRanges(reverse ? { ...range, end: end! } : { ...range, start: start! }, reverse, undefined);
+  }
+}
+
+/** `undefined` sorts after every key. */
+function compareBounds(left: Key | undefined, right: Key | undefined): number {
+  return left && right ? compareValidKeys(left, right) : Number(!left) - Number(!right);
+}
+
+function getStart({ prefix, start = [] }: KeyRange): Key {
+  // The empty bytes part is the smallest part, so this is the first key under a prefix.
+  const firstKey = prefix ? [...prefix, new Uint8Array()] : start;
+  return compareBounds(firstKey, start) > 0 ? firstKey : start;
+}
+
+function getEnd({ prefix = [], end }: KeyRange): Key | undefined {
+  const prefixEnd = computePrefixEnd(prefix);
+  return compareBounds(prefixEnd, end) < 0 ? prefixEnd : end;
 }
 
 /** Returns false only if no key lies in both ranges. */
 function canOverlap(left: KeyRange, right: KeyRange): boolean {
-  // The empty bytes part is the smallest part, so this is the first key under a prefix.
-  const getFirstKey = (prefix?: Key) => prefix && [...prefix, new Uint8Array()];
-  const lowerBounds = [left.start, right.start, getFirstKey(left.prefix), getFirstKey(right.prefix)];
-  const firstCommonKey =
-    lowerBounds
-      .filter((key) => key !== undefined)
-      .sort(compareValidKeys)
-      .at(-1) ?? [];
-  return containsKey(left, firstCommonKey) && containsKey(right, firstCommonKey);
+  return compareBounds(getStart(left), getEnd(right)) < 0 && compareBounds(getStart(right), getEnd(left)) < 0;
 }

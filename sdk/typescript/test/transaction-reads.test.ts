@@ -1,0 +1,136 @@
+/** `transact` with a stale cache, with more reads than one request holds, and with unusual documents. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { BundleBuilder, requireCommitted } from "@kuroshio/client";
+import type { Database, Key, KeyPart, MutationResult } from "@kuroshio/client";
+
+import { createRange, useCluster } from "./harness.js";
+
+const cluster = await useCluster(["--regions=1"]);
+
+function listSlotKeys(count: number): Key[] {
+  return createRange(count).map((index) => ["slot", index]);
+}
+
+async function setKeys(database: Database, keys: Key[]): Promise<void> {
+  for (let start = 0; start < keys.length; start += 1000) {
+    const bundle = new BundleBuilder<MutationResult[]>();
+    for (const key of keys.slice(start, start + 1000)) bundle.setValue(key, 1n);
+    requireCommitted(await database.commit(bundle));
+  }
+}
+
+test("a chain of stale keys causes one conflict", async () => {
+  const { database, otherDatabase } = await cluster.createDatabase();
+  await database.transact((transaction) => transaction.getValues(listSlotKeys(30)));
+  await setKeys(otherDatabase, listSlotKeys(25));
+  let runCount = 0;
+  const { value } = await database.transact(async (transaction) => {
+    runCount++;
+    let index = 0;
+    while ((await transaction.getValue(["slot", index])) !== null) index++;
+    transaction.setValue(["slot", index], 1n);
+    return index;
+  });
+  assert.deepEqual([value, runCount], [25, 2]);
+});
+
+test("a run that loops on stale values is discarded", async () => {
+  const { database, otherDatabase } = await cluster.createDatabase();
+  await database.transact((transaction) => transaction.setValue(["follows", 1n], 2n));
+  await otherDatabase.commit(new BundleBuilder().deleteKey(["follows", 1n]).setValue(["follows", 2n], 1n));
+  let readCount = 0;
+  const { value } = await database.transact(async (transaction) => {
+    for (let player = 1n; ++readCount < 100_000;) {
+      const nextPlayer = await transaction.getValue(["follows", player]);
+      if (nextPlayer === null) return player;
+      player = nextPlayer as bigint;
+    }
+    return null;
+  });
+  assert.ok(value === 1n && readCount < 1000, `${value} after ${readCount} reads`);
+});
+
+test("reads beyond one request are validated beside a writer of other keys", async () => {
+  const { database, otherDatabase } = await cluster.createDatabase();
+  const keys = listSlotKeys(2500);
+  let isWriting = true;
+  const writer = (async () => {
+    while (isWriting) await otherDatabase.commit(new BundleBuilder().addToCounter(["other"], 1));
+  })();
+  try {
+    for (const expectedCount of [0, 0, 1200]) {
+      await setKeys(otherDatabase, listSlotKeys(expectedCount));
+      const { value } = await database.transact((transaction) =>
+        Promise.all(keys.map((key) => transaction.getValue(key))),
+      );
+      assert.equal(value.filter((element) => element !== null).length, expectedCount);
+    }
+  } finally {
+    isWriting = false;
+    await writer;
+  }
+});
+
+test("a list after a range deletion reads few keys", async () => {
+  const { database } = await cluster.createDatabase();
+  await setKeys(database, listSlotKeys(15_000));
+  for (const [reverse, start, end, expectedIndex] of [
+    [false, 0, 6000, 6000],
+    [true, 9000, 15_000, 8999],
+  ] as const) {
+    const { value } = await database.transact((transaction) => {
+      transaction.deleteRange({ start: ["slot", start], end: ["slot", end] });
+      return transaction.listValues({ prefix: ["slot"] }, { limit: 1, reverse });
+    });
+    assert.deepEqual(value, [{ key: ["slot", expectedIndex], value: 1n }]);
+  }
+});
+
+test("a list continues at the first key after a deleted prefix of any type", async () => {
+  const { database } = await cluster.createDatabase();
+  const parts: KeyPart[] = [
+    Uint8Array.of(1),
+    Uint8Array.of(1, 0),
+    "a",
+    "a\0",
+    1n,
+    2n,
+    1,
+    1 + Number.EPSILON,
+    false,
+    true,
+  ];
+  await setKeys(
+    database,
+    parts.flatMap((part) => [[part], ...createRange(100).map((index) => [part, index])]),
+  );
+  for (const [index, part] of parts.entries()) {
+    const { value } = await database.transact((transaction) => {
+      transaction.deleteRange({ prefix: [part] });
+      transaction.setValue([part, 80], 2n);
+      return transaction.listValues({ prefix: [], start: [part] }, { limit: 3 });
+    });
+    const nextKeys = parts.slice(index + 1, index + 2).map((nextPart) => [nextPart]);
+    assert.deepEqual(
+      value.map(({ key }) => key),
+      [[part], [part, 80], ...nextKeys],
+    );
+  }
+});
+
+test("a transaction reads every stored number as getEntry does", async () => {
+  const { database } = await cluster.createDatabase();
+  const document = "[12345678901234567.89, 1e2000, -1e2000, 1e200, 1e30, 12345678901234567890]";
+  const body = `{"request_id": "first", "mutations": [{"op": "set", "key": ["profile"], "value": {"json": ${document}}}]}`;
+  const headers = { authorization: `Bearer ${cluster.admin_token}` };
+  await fetch(`${cluster.nodes[0]!.url}/v1/databases/${database.name}/commit`, { method: "POST", headers, body });
+  const expected = (await database.getEntry(["profile"]))!.value;
+  const { value } = await database.transact(async (transaction) => [
+    await transaction.getValue(["profile"]),
+    (await transaction.listValues({ prefix: [] }, { limit: 1 }))[0]!.value,
+  ]);
+  assert.deepEqual(value, [expected, expected]);
+});
