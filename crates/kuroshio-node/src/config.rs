@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use kuroshio_catalog::ClusterSpec;
 use kuroshio_gateway::KvWritePolicy;
 use kuroshio_placement::PlacementConfig;
 use kuroshio_routing::RouterConfig;
 use kuroshio_transport::{Emulation, RedundancyConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::files::read_toml_file;
+use crate::file_sync::read_synced_file;
+use crate::files::{parse_toml_file, parse_versioned_file};
 
 /// The smallest `memory_mib` that a node can keep under load.
 pub const MIN_MEMORY_MIB: usize = 512;
@@ -164,9 +166,9 @@ pub struct TestingConfig {
 }
 
 impl NodeConfig {
-    /// Reads and validates the file at `path`.
+    /// Reads, syncs and validates the file at `path`.
     pub fn load_file(path: &Path) -> Result<Self> {
-        let mut config: Self = read_toml_file(path)?;
+        let mut config: Self = parse_toml_file(path, &read_synced_file(path)?)?;
         config.validate_fields().with_context(|| format!("{} is invalid", path.display()))?;
         let Self { spec_file, data_directory, watermark_directory, peer_tls, client_tls, .. } = &mut config;
         let PeerTlsConfig { authority_file, certificate_file, key_file } = peer_tls;
@@ -180,6 +182,11 @@ impl NodeConfig {
             *file = path.parent().unwrap_or(path).join(&file);
         }
         Ok(config)
+    }
+
+    /// Reads and syncs `spec_file`.
+    pub(crate) fn load_spec(&self) -> Result<ClusterSpec> {
+        parse_versioned_file(&self.spec_file, &read_synced_file(&self.spec_file)?)
     }
 
     pub(crate) fn get_kv_write_policy(&self) -> KvWritePolicy {

@@ -1,7 +1,8 @@
 //! The certificates and admin token hashes of a node, which SIGHUP replaces.
 //!
-//! A reload reads and validates every file before it changes anything, so a damaged or half-copied set leaves the
-//! previous one in use. Established connections continue; later handshakes use the new certificates.
+//! A reload reads, syncs and validates every file before it changes anything. So a damaged or half-copied set leaves the
+//! previous one in use, and a set whose digest the node reports survives a power loss.
+//! Established connections continue; later handshakes use the new certificates.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::config::{ClientTlsConfig, NodeConfig};
-use crate::files::{read_text_file, read_versioned_file};
+use crate::file_sync::read_synced_file;
 use crate::node::Node;
 
 const DAY_S: i64 = 24 * 3600;
@@ -70,9 +71,9 @@ fn parse_chain(path: &Path, pem: &str) -> Result<(Vec<CertificateDer<'static>>, 
 /// Returns the key with the hash of its certificate, and the Unix time of its expiry.
 fn load_client_key(config: &ClientTlsConfig) -> Result<((Arc<CertifiedKey>, String), i64)> {
     let ClientTlsConfig { certificate_file, key_file } = config;
-    let pem = read_text_file(certificate_file)?;
+    let pem = read_synced_file(certificate_file)?;
     let (chain, expiry_s) = parse_chain(certificate_file, &pem)?;
-    let key = PrivateKeyDer::from_pem_file(key_file)
+    let key = PrivateKeyDer::from_pem_slice(read_synced_file(key_file)?.as_bytes())
         .with_context(|| format!("cannot read {}", key_file.display()))?;
     let key = CertifiedKey::from_der(chain, key, &create_provider())
         .context("certificate_file and key_file do not form a valid pair")?;
@@ -94,7 +95,7 @@ impl Certificates {
         let load_peer_credentials = || {
             let [authority_pem, certificate_pem, key_pem] =
                 [&files.authority_file, &files.certificate_file, &files.key_file]
-                    .map(|path| read_text_file(path));
+                    .map(|path| read_synced_file(path));
             let peer = NodeCredentials {
                 authority_pem: authority_pem?,
                 certificate_pem: certificate_pem?,
@@ -178,8 +179,10 @@ impl ResolvesServerCert for Credentials {
 
 impl Node {
     /// Reads the certificates and the admin token hashes again.
-    pub(crate) fn reload_credentials(&self) {
-        let error = self.replace_credentials().err().map(|error| format!("{error:#}"));
+    pub(crate) async fn reload_credentials(&self) {
+        let node = self.share_node();
+        let result = tokio::task::spawn_blocking(move || node.replace_credentials()).await;
+        let error = result.unwrap_or_else(|error| Err(error.into())).err().map(|error| format!("{error:#}"));
         match &error {
             None => tracing::info!("reloaded the certificates and the admin token"),
             Some(error) => tracing::error!(error, "keeping the previous certificates and admin token"),
@@ -188,7 +191,7 @@ impl Node {
     }
 
     fn replace_credentials(&self) -> Result<()> {
-        let spec: ClusterSpec = read_versioned_file(&self.config.spec_file)?;
+        let spec = self.config.load_spec()?;
         let certificates = Certificates::load_files(&self.config, &spec)?;
         let transport = self.get_transport();
         transport

@@ -14,6 +14,7 @@ use kuroshio_storage::{create_directory, sync_directory};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::file_sync::sync_entries;
 use crate::files::{read_json_file, write_json_file, write_private_file};
 
 const FORMAT_VERSION: u32 = 1;
@@ -24,6 +25,10 @@ const CORRUPTION_FILE: &str = "corruption.txt";
 const LOG_DIRECTORY: &str = "log";
 const STORE_DIRECTORY: &str = "store";
 const CATALOG_FILE: &str = "catalog";
+const CONTENT_NAMES: [&str; 5] =
+    [IDENTITY_FILE, LOG_DIRECTORY, STORE_DIRECTORY, CATALOG_FILE, CORRUPTION_FILE];
+/// Collects the content during a reset, and then becomes `corrupt-TIME`.
+const PENDING_QUARANTINE_DIRECTORY: &str = "quarantine.tmp";
 
 /// The node to which a data directory belongs.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +102,7 @@ impl DataDirectory {
         lock_file
             .try_lock()
             .with_context(|| format!("another process uses data_directory {}", path.display()))?;
+        sync_entries(path, &CONTENT_NAMES)?;
         let identity = Identity::new(FORMAT_VERSION, owner, DiskId(0));
         let mut directory = Self { path: path.to_owned(), identity, _lock_file: lock_file };
         if let Some(format_version) = Identity::read_format_version(&path.join(IDENTITY_FILE)) {
@@ -126,8 +132,12 @@ impl DataDirectory {
             }
             Err(error) => directory.reset_directory(&format!("{error:#}"))?,
         }
-        if let Ok(cause) = fs::read_to_string(path.join(CORRUPTION_FILE)) {
-            directory.reset_directory(&cause)?;
+        if path.join(CORRUPTION_FILE).try_exists()? {
+            let cause = fs::read_to_string(path.join(CORRUPTION_FILE));
+            directory
+                .reset_directory(&cause.unwrap_or_else(|error| format!("{CORRUPTION_FILE}: {error}")))?;
+        } else if path.join(PENDING_QUARANTINE_DIRECTORY).try_exists()? {
+            directory.reset_directory("an earlier quarantine was interrupted")?;
         }
         Ok(directory)
     }
@@ -135,18 +145,21 @@ impl DataDirectory {
     /// Moves the content aside and assigns a new disk id. The identity moves first, so that a crash in
     /// between repeats the reset.
     pub(crate) fn reset_directory(&mut self, cause: &str) -> Result<()> {
-        let quarantine_path =
-            self.path.join(format!("corrupt-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis()));
-        for name in [IDENTITY_FILE, LOG_DIRECTORY, STORE_DIRECTORY, CATALOG_FILE, CORRUPTION_FILE] {
+        let pending_path = self.path.join(PENDING_QUARANTINE_DIRECTORY);
+        for name in CONTENT_NAMES {
             if self.path.join(name).try_exists()? {
-                create_directory(&quarantine_path)
-                    .and_then(|()| fs::rename(self.path.join(name), quarantine_path.join(name)))
-                    .and_then(|()| sync_directory(&quarantine_path))
+                create_directory(&pending_path)
+                    .and_then(|()| fs::rename(self.path.join(name), pending_path.join(name)))
+                    .and_then(|()| sync_directory(&pending_path))
                     .and_then(|()| sync_directory(&self.path))
-                    .with_context(|| format!("cannot move {name} to {}", quarantine_path.display()))?;
+                    .with_context(|| format!("cannot move {name} to {}", pending_path.display()))?;
             }
         }
-        if quarantine_path.exists() {
+        if pending_path.try_exists()? {
+            let quarantine_path =
+                self.path.join(format!("corrupt-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis()));
+            fs::rename(&pending_path, &quarantine_path)
+                .with_context(|| format!("cannot create {}", quarantine_path.display()))?;
             tracing::error!(cause, moved_to = %quarantine_path.display(), "the data directory is corrupt");
         }
         self.identity = Identity::new(FORMAT_VERSION, self.identity.owner.clone(), DiskId(rand::random()));
@@ -185,3 +198,6 @@ impl DataDirectory {
 fn is_access_error(error: &std::io::Error) -> bool {
     !matches!(error.kind(), std::io::ErrorKind::NotFound | std::io::ErrorKind::InvalidData)
 }
+
+#[cfg(test)]
+mod tests;

@@ -44,7 +44,11 @@ pub fn write_versioned_file(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Reads the output of [`write_versioned_file`]. It checks the version before it interprets any other field.
 pub fn read_versioned_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let mut fields: serde_json::Map<_, _> = read_json_file(path)?;
+    parse_versioned_file(path, &read_text_file(path)?)
+}
+
+pub(crate) fn parse_versioned_file<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    let mut fields: serde_json::Map<_, _> = parse_json_file(path, text)?;
     let version = fields.remove(VERSION_FIELD).unwrap_or_default();
     ensure!(
         version == JSON_FORMAT_VERSION,
@@ -61,10 +65,18 @@ pub fn read_text_file(path: &Path) -> Result<String> {
 
 /// Reads a JSON file.
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_str(&read_text_file(path)?).with_context(|| format!("{} is invalid", path.display()))
+    parse_json_file(path, &read_text_file(path)?)
+}
+
+fn parse_json_file<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    serde_json::from_str(text).with_context(|| format!("{} is invalid", path.display()))
 }
 
 /// Reads a TOML file. An error names the field and shows its line.
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text_file(path)?).with_context(|| format!("{} is invalid", path.display()))
+    parse_toml_file(path, &read_text_file(path)?)
+}
+
+pub(crate) fn parse_toml_file<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    toml::from_str(text).with_context(|| format!("{} is invalid", path.display()))
 }

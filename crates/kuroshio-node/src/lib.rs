@@ -20,6 +20,7 @@ mod credentials;
 mod data_directory;
 mod dispatch;
 mod faults;
+mod file_sync;
 pub mod files;
 mod inspector;
 mod job_pool;

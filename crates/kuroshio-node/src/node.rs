@@ -28,7 +28,6 @@ use crate::clock::Clock;
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::data_directory::{DataDirectory, DiskOwner};
-use crate::files::read_versioned_file;
 use crate::job_pool::JobPool;
 use crate::memory::MemoryShares;
 use crate::scheduling::{ThreadClass, set_thread_class};
@@ -93,7 +92,7 @@ fn open_storage(
 impl Node {
     /// Opens the storage. The caller then opens the replicas of the returned shards and starts the transport.
     pub fn open(config: NodeConfig, ticker: Arc<Ticker>) -> Result<(Arc<Self>, RecoveredShards)> {
-        let spec: Arc<ClusterSpec> = read_versioned_file(&config.spec_file)?;
+        let spec = Arc::new(config.load_spec()?);
         spec.validate_spec().with_context(|| format!("{} is invalid", config.spec_file.display()))?;
         let id = Topology::from_spec(&spec)
             .find_node(&config.name)

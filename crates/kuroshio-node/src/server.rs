@@ -110,7 +110,7 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     spawn_task(&node, |node| async move { node.activity.rotate_windows().await });
     spawn_task(&node, |node| async move {
         while reload_signal.recv().await.is_some() {
-            node.reload_credentials();
+            node.reload_credentials().await;
         }
     });
     let version = env!("CARGO_PKG_VERSION");

@@ -80,16 +80,14 @@ fn find_newer_table_format(path: &Path) -> io::Result<Option<String>> {
 }
 
 /// Refuses a directory with a table file of a newer format, or with table files but no `CURRENT` file, which RocksDB
-/// would take for a new database. It changes nothing.
-pub(crate) fn check_directory(directory: &Path) -> Result<(), StorageError> {
+/// would take for a new database. Returns whether the directory holds a database. It changes nothing.
+pub(crate) fn check_directory(directory: &Path) -> Result<bool, StorageError> {
     let describe_error =
         |path: &Path, error| StorageError::Io(format!("cannot read {}: {error}", path.display()));
     let (mut has_table_file, mut has_current_file) = (false, false);
     for entry in fs::read_dir(directory).map_err(|error| describe_error(directory, error))? {
         let path = entry.map_err(|error| describe_error(directory, error))?.path();
         if path.ends_with("CURRENT") {
-            // RocksDB takes an inaccessible file for a missing one.
-            File::open(&path).map_err(|error| describe_error(&path, error))?;
             has_current_file = true;
         } else if path.extension() == Some("sst".as_ref()) {
             has_table_file = true;
@@ -104,5 +102,5 @@ pub(crate) fn check_directory(directory: &Path) -> Result<(), StorageError> {
         let message = format!("{} has table files but no CURRENT file", directory.display());
         return Err(StorageError::Corruption(message));
     }
-    Ok(())
+    Ok(has_current_file)
 }

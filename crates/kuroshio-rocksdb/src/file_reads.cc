@@ -1,5 +1,5 @@
-// A RocksDB environment that passes the reads of table and blob files to `file_reads.rs`. The C API has no such
-// extension point.
+// A RocksDB environment that passes the reads of table and blob files to `file_reads.rs`, and reports the syncs of
+// manifests to `manifest.rs`. The C API has no such extension point.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -24,6 +24,8 @@ struct FileCallbacks {
   // Returns the number of bytes, or a negated error number.
   ssize_t (*read_file)(int descriptor, char* buffer, size_t size_bytes, uint64_t offset);
   void (*read_ahead)(int descriptor, size_t size_bytes, uint64_t offset);
+  // Returns 0 or an error number.
+  int (*handle_manifest_sync)(const char* path);
 };
 
 namespace {
@@ -76,6 +78,30 @@ class TableFile final : public FSRandomAccessFile {
   const FileCallbacks callbacks_;
 };
 
+class ManifestFile final : public FSWritableFileOwnerWrapper {
+ public:
+  ManifestFile(std::string path, std::unique_ptr<FSWritableFile> file, FileCallbacks callbacks)
+      : FSWritableFileOwnerWrapper(std::move(file)), path_(std::move(path)), callbacks_(callbacks) {}
+
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    return ReportSync(target()->Sync(options, context));
+  }
+
+  IOStatus Fsync(const IOOptions& options, IODebugContext* context) override {
+    return ReportSync(target()->Fsync(options, context));
+  }
+
+ private:
+  IOStatus ReportSync(IOStatus status) const {
+    if (!status.ok()) return status;
+    const int error_number = callbacks_.handle_manifest_sync(path_.c_str());
+    return error_number == 0 ? status : ConvertError("While storing the synced length of ", path_, error_number);
+  }
+
+  const std::string path_;
+  const FileCallbacks callbacks_;
+};
+
 class TableFileSystem final : public FileSystemWrapper {
  public:
   explicit TableFileSystem(FileCallbacks callbacks) : FileSystemWrapper(FileSystem::Default()), callbacks_(callbacks) {}
@@ -90,6 +116,15 @@ class TableFileSystem final : public FileSystemWrapper {
     if (descriptor < 0) return ConvertError("While opening ", path, errno);
     *file = std::make_unique<TableFile>(path, descriptor, callbacks_);
     return IOStatus::OK();
+  }
+
+  IOStatus NewWritableFile(const std::string& path, const FileOptions& options, std::unique_ptr<FSWritableFile>* file,
+                           IODebugContext* context) override {
+    IOStatus status = target()->NewWritableFile(path, options, file, context);
+    if (status.ok() && path.substr(path.rfind('/') + 1).starts_with("MANIFEST-")) {
+      *file = std::make_unique<ManifestFile>(path, std::move(*file), callbacks_);
+    }
+    return status;
   }
 
  private:

@@ -7,13 +7,15 @@
 //! RocksDB reads each blob by itself. A blob file is in key order, so [`handle_blob_read`] reads ahead for long scans.
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int};
 use std::io;
 
 use kuroshio_storage::{LookupStep, perform_file_read};
 use librocksdb_sys::rocksdb_env_t;
 use rocksdb::Env;
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
+
+use crate::manifest::handle_manifest_sync;
 
 const BLOB_READ_AHEAD_BYTES: u64 = 256 << 10;
 
@@ -41,6 +43,7 @@ struct FileCallbacks {
     handle_blob_read: extern "C" fn(c_int, u64, u64, bool),
     read_file: unsafe extern "C" fn(c_int, *mut u8, usize, u64) -> isize,
     read_ahead: extern "C" fn(c_int, usize, u64),
+    handle_manifest_sync: unsafe extern "C" fn(*const c_char) -> c_int,
 }
 
 unsafe extern "C" {
@@ -56,6 +59,7 @@ pub(crate) fn get_environment() -> Env {
             handle_blob_read,
             read_file,
             read_ahead,
+            handle_manifest_sync,
         }))
     }
 }

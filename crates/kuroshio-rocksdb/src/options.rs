@@ -101,7 +101,6 @@ impl RocksOptions {
         );
         let mut options = Options::default().get_options_from_string(settings).map_err(convert_error)?;
         options.set_env(&get_environment());
-        options.create_if_missing(true);
         options.create_missing_column_families(true);
         options.set_atomic_flush(true);
         let memtable_budget = WriteBufferManager::new_write_buffer_manager_with_cache(

@@ -18,6 +18,7 @@ use crate::RocksOptions;
 use crate::error::convert_error;
 use crate::file_format::check_directory;
 use crate::flush_listener::FlushListener;
+use crate::manifest::recover_manifest;
 use crate::options::get_family_name;
 use crate::reclamation::Reclamation;
 use crate::snapshot::RocksSnapshot;
@@ -57,11 +58,16 @@ impl RocksStore {
         create_directory(path.as_ref()).map_err(|error| {
             StorageError::Io(format!("cannot create {}: {error}", path.as_ref().display()))
         })?;
-        check_directory(path.as_ref())?;
+        let has_database = check_directory(path.as_ref())?;
+        if has_database {
+            recover_manifest(path.as_ref())?;
+        }
         options.start_background_threads()?;
         let cache = Cache::new_hyper_clock_cache(options.memory_bytes, 0);
         let (mut database_options, families) =
             (options.build_database_options(path.as_ref(), &cache)?, options.build_families(&cache)?);
+        // RocksDB takes an inaccessible `CURRENT` for a missing one.
+        database_options.create_if_missing(!has_database);
         let flush_listener = Arc::new(FlushListener::default());
         flush_listener.clone().register_listener(&mut database_options);
         let pacers = Arc::new(StorePacers::default());

@@ -264,7 +264,12 @@ fn unknown_manifest_record_is_corruption_only_with_a_wrong_checksum() {
     for (record_type, expected_text) in [(1, "unknown tag"), (99, "unknown record type")] {
         for checksum_error in [0, 1] {
             let directory = create_flushed_store();
-            let error = open_with_edited_file(&find_newest_file(directory.path(), "MANIFEST-"), |content| {
+            let path = find_newest_file(directory.path(), "MANIFEST-");
+            if checksum_error != 0 {
+                // The length file would prove that the appended record was never synced.
+                fs::remove_file(path.to_str().unwrap().replace("MANIFEST-", "") + ".synced").unwrap();
+            }
+            let error = open_with_edited_file(&path, |content| {
                 let record = [record_type, UNKNOWN_TAG];
                 let checksum = crc32c::crc32c(&record).rotate_right(15).wrapping_add(0xa282_ead8);
                 content.extend([&(checksum ^ checksum_error).to_le_bytes()[..], &[1, 0], &record].concat());

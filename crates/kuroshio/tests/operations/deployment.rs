@@ -92,9 +92,13 @@ impl Deployment {
     }
 
     pub fn start_node(&mut self, index: usize) {
+        self.spawn_node(index, self.build_node_command(index));
+    }
+
+    pub fn spawn_node(&mut self, index: usize, mut command: Command) {
         let log_path = self.get_machine_directory(index).join("node.log");
         let log_file = File::options().create(true).append(true).open(log_path).unwrap();
-        self.processes[index] = Some(self.build_node_command(index).stderr(log_file).spawn().unwrap());
+        self.processes[index] = Some(command.stderr(log_file).spawn().unwrap());
     }
 
     pub async fn start_cluster(&mut self) {

@@ -25,7 +25,7 @@ fn build_https_client(cluster: &ClusterFile) -> reqwest::Result<reqwest::Client>
 }
 
 /// Opens a new connection, and returns the status code of an administrative request and the node's certificate.
-async fn probe_node(cluster: &ClusterFile, node: &ClusterNode) -> reqwest::Result<(u16, Vec<u8>)> {
+pub async fn probe_node(cluster: &ClusterFile, node: &ClusterNode) -> reqwest::Result<(u16, Vec<u8>)> {
     let http = build_https_client(cluster)?;
     let response =
         http.get(format!("{}/v1/node/status", node.url)).bearer_auth(&cluster.admin_token).send().await?;
@@ -53,7 +53,7 @@ impl Deployment {
         wait_until("the node reloads", async || count_reloads() > earlier_count).await;
     }
 
-    async fn reload_nodes(&self) {
+    pub async fn reload_nodes(&self) {
         for index in 0..self.load_cluster_file().nodes.len() {
             self.reload_node(index).await;
         }
