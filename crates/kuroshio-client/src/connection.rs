@@ -76,7 +76,9 @@ pub(crate) fn build_stub(url: &str, config: &ClientConfig) -> Result<GatewayStub
                 Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
                 None => ClientTlsConfig::new().with_native_roots(),
             };
-            endpoint = endpoint.tls_config(tls_config).map_err(describe_error)?;
+            // The endpoint's `connect_timeout` covers only TCP, and its keepalive starts after the handshake.
+            endpoint =
+                endpoint.tls_config(tls_config.timeout(config.connect_timeout)).map_err(describe_error)?;
         }
         _ => {
             let message = format!("the gateway URL is {url:?}, expected the scheme http or https");

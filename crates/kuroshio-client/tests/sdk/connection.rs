@@ -1,6 +1,7 @@
 //! Opening and closing a client, and the cluster file.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use kuroshio_client::*;
 use tonic::transport::Identity;
@@ -61,6 +62,22 @@ async fn https_requires_the_right_authority() {
     let client = cluster.connect_client(|config| config.authority_pem = Some(server.cert.pem())).await;
     cluster.answer_attempts(|attempt| attempt.send_commit(1));
     assert_eq!(spawn_commit(&client).await.unwrap(), CommitOutcome::Committed(build_commit(1)));
+}
+
+#[tokio::test]
+async fn unanswered_tls_handshake_is_followed_by_a_new_connection() {
+    let server = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let identity = Identity::from_pem(server.cert.pem(), server.signing_key.serialize_pem());
+    let cluster = MockCluster::start(1, Some(identity));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let configure = |config: &mut ClientConfig| {
+        config.gateway_urls.push(format!("https://{}", listener.local_addr().unwrap()));
+        (config.authority_pem, config.connect_timeout) = (Some(server.cert.pem()), Duration::from_secs(5));
+    };
+    let _client = cluster.connect_client(configure).await;
+    let _first_connection = listener.accept().await.unwrap();
+    let second_connection = tokio::time::timeout(Duration::from_secs(30), listener.accept()).await;
+    assert!(second_connection.is_ok(), "the client still waits for its first handshake");
 }
 
 #[test]

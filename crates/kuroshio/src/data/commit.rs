@@ -52,6 +52,13 @@ fn read_input(argument: Option<String>) -> Result<Vec<u8>> {
     let mut reader = std::io::stdin().take(MAX_INPUT_BYTES as u64 + 1);
     reader.read_to_end(&mut input).context("cannot read the bundle from standard input")?;
     ensure!(input.len() <= MAX_INPUT_BYTES, "the bundle exceeds the limit of {MAX_INPUT_BYTES} bytes");
+    // Input that was cut off says nothing about the bundle, which an earlier run may have committed.
+    let text = input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&input);
+    ensure!(
+        !serde_json::from_slice::<serde::de::IgnoredAny>(text).is_err_and(|error| error.is_eof()),
+        "standard input ends after {} bytes, expected a complete JSON document",
+        input.len()
+    );
     Ok(input)
 }
 

@@ -103,6 +103,8 @@ async fn exit_code_of_commit_is_the_outcome() {
     let mut child = build_command(&cluster, &retry).stdin(Stdio::piped()).spawn().unwrap();
     child.stdin.take().unwrap().write_all(format!("\u{feff}{DEPOSIT}\r\n").as_bytes()).await.unwrap();
     assert_eq!(parse_lines(&wait_for_output(child).await, 0), [first]);
+    let child = build_command(&cluster, &retry).stdin(Stdio::null()).spawn().unwrap();
+    expect_exit_code(&wait_for_output(child).await, 1);
 
     for (command_line, expected_code, expected_reason) in [
         (r#"commit game --json {"checks":[{"key":["gold",42],"at_least":101}]}"#, 3, "check_failed"),
