@@ -184,7 +184,6 @@ paths:
         - {name: revision, in: query, required: true, description: A database of another revision is a conflict., schema: {type: integer, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Deletion"}
-        "202": {$ref: "#/components/responses/Deletion"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/databases:
@@ -507,7 +506,7 @@ components:
             required: [name, home_region, created]
             properties: {name: {type: string}, home_region: {type: string}, created: {type: boolean}}
     Deletion:
-      description: With status 202, unconfirmed_nodes is not empty and the request can be repeated.
+      description: No node returns the rows any more, so unconfirmed_nodes is empty.
       content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}
     Revocation:
       description: With status 202, unconfirmed_nodes is not empty and the request can be repeated.

@@ -35,3 +35,4 @@ A late retry under a string id runs once in a database that was deleted and crea
 KV Connect gateway generate, is refused. The scope of an id is one database, and the first effect was deleted with it.
 Keeping the ids would make `"welcome/42"` unusable after every reset. Binding a request to the creation that its gateway
 knew does not work either: a gateway with a stale catalog sends exactly what a delayed copy would.
+That last argument was [wrong](bug-internal-copy-writes-successor.md): only the stale gateway has a client that retries.

@@ -15,6 +15,7 @@ use crate::catalog_client::{LOOKUP_TIMEOUT, Stored};
 use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::record::{Record, Table};
+use crate::succession::DRAIN_DURATION;
 use crate::token::{TOKEN_ID_BYTES, parse_token_id, validate_token_id};
 use crate::{Catalog, ClusterSpec, Grant, IssuedToken, TokenDefinition, TokenHash, TokenRecord};
 
@@ -52,13 +53,13 @@ impl Catalog {
         self.authenticate_token(token)
     }
 
-    async fn wait_for_copy(&self, sequence: u64) -> Result<(), Unknown> {
+    pub(crate) async fn wait_for_copy(&self, sequence: u64) -> Result<(), Unknown> {
         let cluster = &self.client.cluster;
         let deadline_us = cluster.read_clock().monotonic_us + LOOKUP_TIMEOUT.as_micros() as u64;
         while self.cache.get_sequence() < Some(sequence) {
             if cluster.read_clock().monotonic_us >= deadline_us {
                 let message =
-                    format!("this node's copy of the catalog has not reached the token at number {sequence}");
+                    format!("this node's copy of the catalog has not reached sequence number {sequence}");
                 return Err(Unknown::new(UnknownReason::Unavailable, message));
             }
             cluster.sleep_for(COPY_POLL_INTERVAL).await;
@@ -113,10 +114,12 @@ impl Catalog {
     /// Replaces the token with the given id by one with the same id and permissions. Returns it with the names of the
     /// nodes that may still accept an earlier secret, or `None` if there is no such token.
     /// Every rotation raises `issued_at_ms`, so at most one copy of a request with `expected_issued_at_ms` applies.
+    /// Without it, a request that was received at `received_us` is refused if it may precede the latest rotation.
     pub async fn rotate_token(
         &self,
         id: &str,
         expected_issued_at_ms: Option<u64>,
+        received_us: u64,
     ) -> Result<Option<(IssuedToken, Vec<String>)>, RequestError> {
         for _ in 0..MAX_ROUND_COUNT {
             let Some(current) = self.read_token(id).await? else { return Ok(None) };
@@ -126,12 +129,17 @@ impl Catalog {
                     "token {id} has issued_at_ms {issued_at_ms}, expected {expected}"
                 )));
             }
+            if expected_issued_at_ms.is_none() {
+                self.wait_for_copy(current.versionstamp.sequence).await?;
+                self.cache.successions.require_receipt_after_rotation(id, received_us)?;
+            }
             let issued = self.generate_token(id, current.record.definition.clone(), issued_at_ms + 1);
             if self.swap_token(id, Some(current.versionstamp), Record::Token(issued.record.clone())).await? {
                 // An error would lose the only copy of the new secret.
                 let unconfirmed_nodes = self.confirm_replication().await.unwrap_or_else(|_| {
                     self.get_topology().nodes.values().map(|node| node.spec.name.clone()).collect()
                 });
+                self.client.cluster.sleep_for(DRAIN_DURATION).await;
                 return Ok(Some((issued, unconfirmed_nodes)));
             }
         }

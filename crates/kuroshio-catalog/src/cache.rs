@@ -16,7 +16,8 @@ use kuroshio_proto::{DatabaseId, Key};
 use parking_lot::{Mutex, RwLock};
 
 use crate::record::{CatalogUpdate, Record, RecordChange, Table};
-use crate::{DatabaseRecord, Freshness, TokenRecord, Topology};
+use crate::succession::SuccessionLog;
+use crate::{DatabaseRecord, Freshness, TokenHash, TokenRecord, Topology};
 
 pub(crate) struct CatalogCache {
     /// Includes tombstones. Its iteration order is random, so every iteration sorts its result.
@@ -24,6 +25,8 @@ pub(crate) struct CatalogCache {
     state: RwLock<CacheState>,
     token_revision: AtomicU64,
     topology_subscribers: Mutex<Vec<mpsc::Sender<()>>>,
+    /// Has each deletion and rotation before the copy does.
+    pub(crate) successions: SuccessionLog,
 }
 
 struct CacheState {
@@ -57,6 +60,7 @@ impl CatalogCache {
             }),
             token_revision: AtomicU64::new(0),
             topology_subscribers: Mutex::default(),
+            successions: SuccessionLog::new(|| 0),
         }
     }
 
@@ -80,6 +84,12 @@ impl CatalogCache {
 
     /// Stores `record` unless a later version of it is known.
     pub(crate) fn merge_database(&self, record: &Arc<DatabaseRecord>) {
+        let incarnation = record.get_current_or_next_incarnation();
+        let known_incarnation =
+            self.databases.get(&*record.name).map(|known| known.get_current_or_next_incarnation());
+        if incarnation > known_incarnation.unwrap_or_default() {
+            self.successions.record_deletion(record.route.database, incarnation);
+        }
         let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(|| record.clone());
         if current.get_version() < record.get_version() {
             *current = record.clone();
@@ -102,6 +112,11 @@ impl CatalogCache {
         let key = Table::Token.build_key(id);
         let state = self.state.read();
         state.records.get(&key).filter(|_| !state.suspended_tokens.contains_key(&key))?.clone().into_token()
+    }
+
+    /// Returns the hash of the token in the copy, even if it is suspended.
+    fn find_token_hash(&self, id: &str) -> Option<TokenHash> {
+        Some(self.state.read().records.get(&Table::Token.build_key(id))?.clone().into_token()?.hash)
     }
 
     /// Hides the token until the copy has reached its change at `sequence`.
@@ -151,9 +166,21 @@ impl CatalogCache {
 
     pub(crate) fn apply_update(&self, update: CatalogUpdate) {
         // Databases are merged before the lock is taken, so that a large update does not delay authentication.
+        let mut token_hashes = BTreeMap::new();
         for change in &update.changes {
-            if let RecordChange::Put(Record::Database(record)) = change {
-                self.merge_database(record);
+            match change {
+                RecordChange::Put(Record::Database(record)) => self.merge_database(record),
+                RecordChange::Put(Record::Token(token)) => {
+                    let known_hash = token_hashes
+                        .insert(&token.id, token.hash)
+                        .or_else(|| self.find_token_hash(&token.id));
+                    // A snapshot does not show whether a token that is new to the copy has been rotated.
+                    if known_hash.map_or(update.is_snapshot, |hash| hash != token.hash) {
+                        self.successions.record_rotation(&token.id);
+                    }
+                }
+                RecordChange::Put(Record::RevokedToken(id)) => self.successions.remove_token(id),
+                _ => {}
             }
         }
 

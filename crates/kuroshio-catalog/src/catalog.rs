@@ -13,8 +13,8 @@ use futures::future;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
 use kuroshio_proto::{
-    DatabaseId, FencedRoute, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response,
-    ShardOperation, Unknown, UnknownReason,
+    DatabaseId, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response, ShardOperation, Unknown,
+    UnknownReason,
 };
 use kuroshio_routing::ClusterClient;
 use parking_lot::RwLock;
@@ -28,11 +28,13 @@ use crate::database::PlannedChange;
 use crate::lifecycle::{Lifecycle, MAX_ROUND_COUNT, build_contention_error};
 use crate::membership::build_conflict;
 use crate::moves::CONCURRENT_MOVE_COUNT;
+use crate::read_lease::ReadLeases;
 use crate::record::{Record, Table};
 use crate::replication::{EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
+use crate::succession::SuccessionLog;
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
-    Grant, MAX_DATABASE_NAME_BYTES, Survive, TokenHash, Topology, validate_database_name,
+    Grant, MAX_DATABASE_NAME_BYTES, TokenHash, Topology, validate_database_name,
 };
 
 /// The definitions in one call of [`Catalog::create_databases`].
@@ -62,27 +64,11 @@ pub struct Catalog {
     pub(crate) peers: Arc<PeerClient>,
     pub(crate) server: PeerServer,
     pub(crate) confirmations: ConfirmationQueue,
+    pub(crate) read_leases: ReadLeases,
 }
 
-/// What a request needs to reach a database on behalf of one caller.
-#[derive(Debug, Clone, Copy)]
-pub struct AuthorizedDatabase {
-    /// The location, fenced against later databases of the name if the caller must not reach them.
-    pub route: FencedRoute,
-    /// See [`DatabaseRecord::get_confirmed_revision`].
-    pub min_revision: u64,
-}
-
-impl AuthorizedDatabase {
-    /// Refuses if `grant` is limited to another incarnation than that of `record`, which may be stale.
-    pub fn new(grant: &Grant, record: &DatabaseRecord) -> Result<Self, Unknown> {
-        let max_revision = grant.authorize_incarnation(&record.name, record.get_incarnation())?;
-        let route = FencedRoute { route: record.route, max_revision };
-        Ok(Self { route, min_revision: record.get_confirmed_revision() })
-    }
-}
-
-pub(crate) fn build_not_found_error(name: &str) -> RequestError {
+/// Returns the `DatabaseNotFound` of the database `name`.
+pub fn build_not_found_error(name: &str) -> RequestError {
     let name = &name[..name.floor_char_boundary(MAX_DATABASE_NAME_BYTES)];
     Unknown::new(UnknownReason::DatabaseNotFound, format!("database {name:?} does not exist")).into()
 }
@@ -104,8 +90,12 @@ impl Catalog {
         storage: Arc<dyn ControlStorage>,
     ) -> Arc<Self> {
         let client = CatalogClient::new(cluster);
-        let cache = Arc::new(CatalogCache::new(Topology::from_spec(&spec)));
+        let mut cache = CatalogCache::new(Topology::from_spec(&spec));
         load_stored_copy(&*storage, &cache);
+        // No request to this process precedes a deletion or rotation in the stored copy.
+        let cluster = client.cluster.clone();
+        cache.successions = SuccessionLog::new(move || cluster.read_clock().monotonic_us);
+        let cache = Arc::new(cache);
         let peers =
             Arc::new(PeerClient::new(client.clone(), get_initial_source(&cache.get_topology(), node)));
         Arc::new(Self {
@@ -123,6 +113,7 @@ impl Catalog {
             peers,
             server: PeerServer::new(),
             confirmations: ConfirmationQueue::new(),
+            read_leases: ReadLeases::default(),
         })
     }
 
@@ -212,7 +203,7 @@ impl Catalog {
     }
 
     /// Reads `name` with strong consistency.
-    async fn fetch_database(&self, name: &str) -> Result<Option<Arc<DatabaseRecord>>, RequestError> {
+    pub async fn fetch_database(&self, name: &str) -> Result<Option<Arc<DatabaseRecord>>, RequestError> {
         if validate_database_name(name).is_err() {
             return Ok(None);
         }
@@ -236,23 +227,26 @@ impl Catalog {
         &self,
         definitions: Vec<DatabaseDefinition>,
     ) -> Result<Vec<bool>, RequestError> {
-        self.create_databases_as(&Grant::ClusterAdmin, definitions).await
+        self.create_databases_as(&Grant::ClusterAdmin, u64::MAX, definitions).await
     }
 
-    /// Like [`Self::create_databases`], only for the incarnations that `grant` reaches.
+    /// Like [`Self::create_databases`], only for the incarnations that `grant` reaches. For `received_us`, see
+    /// [`Self::require_receipt_after_deletion`].
     pub async fn create_databases_as(
         &self,
         grant: &Grant,
+        received_us: u64,
         definitions: Vec<DatabaseDefinition>,
     ) -> Result<Vec<bool>, RequestError> {
         let home_regions = validate_definitions(&definitions, &self.get_topology())?;
         let (mut grant, mut recreated_indexes) = (grant.clone(), Vec::new());
         for (index, definition) in definitions.iter().enumerate() {
-            if self.begin_own_recreation(&mut grant, definition, home_regions[index]).await? {
+            if self.begin_own_recreation(&mut grant, received_us, definition, home_regions[index]).await? {
                 recreated_indexes.push(index);
             }
         }
-        let mut created_flags = self.apply_definitions(&grant, &definitions, &home_regions).await?;
+        let mut created_flags =
+            self.apply_definitions(&grant, received_us, &definitions, &home_regions).await?;
         if !recreated_indexes.is_empty() {
             // An unconfirmed node refuses the token until its copy has the new binding, which is safe.
             self.confirm_replication().await?;
@@ -264,6 +258,7 @@ impl Catalog {
     async fn apply_definitions(
         &self,
         grant: &Grant,
+        received_us: u64,
         definitions: &[DatabaseDefinition],
         home_regions: &[RegionId],
     ) -> Result<Vec<bool>, RequestError> {
@@ -274,7 +269,12 @@ impl Catalog {
             let plan_change = |position: usize, current: Option<&DatabaseRecord>| {
                 let incarnation = current.map(DatabaseRecord::get_current_or_next_incarnation);
                 grant.authorize_incarnation(names[position], incarnation.unwrap_or_default())?;
-                definitions[indexes[position]].plan_change(home_regions[indexes[position]], current)
+                let change =
+                    definitions[indexes[position]].plan_change(home_regions[indexes[position]], current)?;
+                if let Some(record) = current {
+                    self.require_receipt_after_deletion(record, received_us)?;
+                }
+                Ok(change)
             };
             let progress = self.lifecycle.change_databases(&names, &plan_change).await?;
             let mut tombstone_moves = Vec::new();
@@ -304,24 +304,19 @@ impl Catalog {
     /// deleted, so that a retry does; a name that never existed is `DatabaseNotFound`. With `revision`, a database of
     /// another revision is a `Conflict`, so a delayed copy of the request cannot delete a later database of that name.
     pub async fn delete_database(&self, name: &str, revision: Option<u64>) -> Result<(), RequestError> {
-        self.delete_record(&Grant::ClusterAdmin, name, revision).await.map(drop)
+        self.delete_record(&Grant::ClusterAdmin, name, revision).await
     }
 
-    /// Like [`Self::delete_database`], only for an incarnation that `grant` reaches. A replica in a region that is cut
-    /// off answers eventual reads until it learns of the deletion, so the result names the unconfirmed replicas' nodes.
+    /// Like [`Self::delete_database`], only for an incarnation that `grant` reaches. It returns once no node can
+    /// return the database's rows, even a node that is cut off.
     pub async fn delete_database_as(
         &self,
         grant: &Grant,
         name: &str,
         revision: u64,
-    ) -> Result<Vec<String>, RequestError> {
-        let record = self.delete_record(grant, name, Some(revision)).await?;
-        if record.survive == Survive::Zone {
-            return Ok(Vec::new());
-        }
-        let topology = self.get_topology();
-        let shard = topology.shards.get(&record.route.shard);
-        Ok(self.confirm_nodes(|node| shard.is_none_or(|shard| shard.members.contains(&node))).await?)
+    ) -> Result<(), RequestError> {
+        self.delete_record(grant, name, Some(revision)).await?;
+        Ok(self.wait_for_read_leases().await?)
     }
 
     async fn delete_record(
@@ -329,7 +324,7 @@ impl Catalog {
         grant: &Grant,
         name: &str,
         revision: Option<u64>,
-    ) -> Result<DatabaseRecord, RequestError> {
+    ) -> Result<(), RequestError> {
         validate_database_name(name).map_err(|_| build_not_found_error(name))?;
         self.record_own_deletion(grant, name, revision).await?;
         let plan_deletion = |_, current: Option<&DatabaseRecord>| match current {
@@ -349,8 +344,7 @@ impl Catalog {
                 record.build_next_revision(DatabaseState::Deleting, record.settings.clone()),
             )),
         };
-        let progress = self.lifecycle.change_databases(&[name], &plan_deletion).await?;
-        progress[0].get_record().cloned().ok_or_else(|| build_not_found_error(name))
+        self.lifecycle.change_databases(&[name], &plan_deletion).await.map(drop)
     }
 
     /// Describes a database. It asks the catalog only during a move, or if the shard reports a later change or
@@ -366,7 +360,7 @@ impl Catalog {
         name: &str,
     ) -> Result<DatabaseDescription, RequestError> {
         let mut record = self.resolve_database(name).await?;
-        let route = AuthorizedDatabase::new(grant, &record)?.route;
+        let route = self.authorize_database(grant, &record)?.route;
         let cluster = &self.client.cluster;
         let (database_result, mut shard_result) = future::join(
             cluster.call_operation(route, &Operation::Describe, DESCRIBE_TIMEOUT),
@@ -382,10 +376,8 @@ impl Catalog {
             Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
                 return Err(build_not_found_error(name));
             }
-            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::PermissionDenied => {
-                return Err(error.into());
-            }
-            _ => None,
+            Err(_) => None,
+            result => self.resolve_fenced_result(result).map(|_| None)?,
         };
         if (record.move_target.is_some()
             || database.as_ref().is_none_or(|status| {
@@ -510,7 +502,7 @@ mod tests {
         require_send(catalog.resolve_token(""));
         require_send(catalog.create_token(definition));
         require_send(catalog.list_tokens());
-        require_send(catalog.rotate_token("", None));
+        require_send(catalog.rotate_token("", None, 0));
         require_send(catalog.revoke_token(""));
     };
 

@@ -82,23 +82,24 @@ impl Catalog {
     /// Waits until every node has stored all changes to the catalog that precede this call. Returns the names of the
     /// nodes that have not confirmed that in time.
     pub async fn confirm_replication(&self) -> Result<Vec<String>, Unknown> {
-        self.confirm_nodes(|_| true).await
+        self.collect_confirmations(self.request_confirmation().await?).await
     }
 
-    /// Like [`Self::confirm_replication`], for the nodes that `is_required` selects.
-    pub(crate) async fn confirm_nodes(
-        &self,
-        is_required: impl Fn(NodeId) -> bool,
-    ) -> Result<Vec<String>, Unknown> {
+    /// Performs step 1, and returns the sequence number of the request.
+    pub(crate) async fn request_confirmation(&self) -> Result<u64, Unknown> {
         let mutations = vec![Record::ConfirmationRequest.build_mutation()];
         let commit = self.client.commit_bundle(Bundle { checks: Vec::new(), mutations }).await?;
-        let sequence = commit.ok_or_else(build_response_type_error)?.versionstamp.sequence;
+        Ok(commit.ok_or_else(build_response_type_error)?.versionstamp.sequence)
+    }
+
+    /// Performs step 3 for the request at `sequence`, and returns the names of the unconfirmed nodes.
+    pub(crate) async fn collect_confirmations(&self, sequence: u64) -> Result<Vec<String>, Unknown> {
         let deadline_us =
             self.client.cluster.read_clock().monotonic_us + CONFIRMATION_TIMEOUT.as_micros() as u64;
         // A node that joins after this read starts with a later copy.
         let topology = self.fetch_topology().await?;
         let mut regions = BTreeMap::<_, BTreeSet<_>>::new();
-        for &node in topology.nodes.keys().filter(|&&node| is_required(node)) {
+        for &node in topology.nodes.keys() {
             regions.entry(node.get_region()).or_default().insert(node);
         }
         let polls =

@@ -10,7 +10,7 @@ const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
 
 /// The number of times that a name was created again. Each incarnation owns an interval of revisions, so a shard
 /// tells incarnations apart by the revision alone.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation(u64);
 
 impl Incarnation {

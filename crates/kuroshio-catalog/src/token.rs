@@ -221,13 +221,12 @@ impl Grant {
         scopes.try_fold(None, |_, scope| scope.get_incarnation().map(Some))?
     }
 
-    /// Refuses if the caller is limited to an incarnation of `database_name` other than `incarnation`. Otherwise it
-    /// returns the `max_revision` of the caller's requests, by which the shard enforces the limit.
+    /// Refuses if the caller is limited to an incarnation of `database_name` other than `incarnation`.
     pub fn authorize_incarnation(
         &self,
         database_name: &str,
         incarnation: Incarnation,
-    ) -> Result<Option<u64>, Unknown> {
+    ) -> Result<(), Unknown> {
         match self.get_incarnation(database_name) {
             Some(bound) if bound != incarnation => {
                 let message = format!(
@@ -235,7 +234,7 @@ impl Grant {
                 );
                 Err(Unknown::new(UnknownReason::PermissionDenied, message))
             }
-            bound => Ok(bound.map(Incarnation::get_max_revision)),
+            _ => Ok(()),
         }
     }
 
@@ -277,9 +276,9 @@ pub(crate) mod tests {
     fn unbound_stored_name_reaches_only_the_first_incarnation() {
         let grant = Grant::Scoped(issue_token(1).record);
         let (first, second) = (Incarnation::from_revision(7), Incarnation::default().get_successor());
-        assert_eq!(grant.authorize_incarnation("game", first), Ok(Some(999_999_999)));
+        assert_eq!(grant.authorize_incarnation("game", first), Ok(()));
         assert!(grant.authorize_incarnation("game", second).is_err());
-        assert_eq!(grant.authorize_incarnation("studio-1", second), Ok(None));
+        assert_eq!(grant.authorize_incarnation("studio-1", second), Ok(()));
     }
 
     #[test]

@@ -89,6 +89,7 @@ impl Catalog {
     pub(crate) async fn begin_own_recreation(
         &self,
         grant: &mut Grant,
+        received_us: u64,
         definition: &DatabaseDefinition,
         home_region: RegionId,
     ) -> Result<bool, RequestError> {
@@ -110,6 +111,7 @@ impl Catalog {
             {
                 return Ok(false);
             }
+            self.require_receipt_after_deletion(&tombstone.record, received_us)?;
             let PlannedChange::Replace(database) =
                 definition.plan_change(home_region, Some(&tombstone.record))?
             else {

@@ -262,7 +262,7 @@ impl Client {
 
     /// Deletes a database with all its keys. It succeeds if the database is already deleted. All attempts name the
     /// revision that the database has now, so none can delete a later one, and a concurrent change is a `Conflict`.
-    /// If a replica in another region has not confirmed the deletion, the error is `Unavailable` and names its node.
+    /// Another call could, so after an error use [`Client::delete_database_at_revision`] with the revision in its message.
     pub async fn delete_database(&self, name: &str) -> Result<(), RequestError> {
         // With revision 0, the request still finishes an interrupted deletion.
         self.delete_database_at_revision(name, self.fetch_revision(name).await?).await
@@ -272,8 +272,16 @@ impl Client {
     pub async fn delete_database_at_revision(&self, name: &str, revision: u64) -> Result<(), RequestError> {
         let request = v1::DeleteDatabaseRequest { name: name.into(), revision: Some(revision) };
         let send = |mut stub: GatewayStub, request| async move { stub.delete_database(request).await };
-        let unconfirmed_nodes = self.call_unary(request, send).await?.unconfirmed_nodes;
-        require_confirmation(&unconfirmed_nodes, "answer eventual reads of the deleted database")
+        match self.call_unary(request, send).await {
+            Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
+                let message = format!(
+                    "{cause}; database {name:?} may be deleted, so send a further deletion only with revision {revision}, \
+                     which no later database of this name has"
+                );
+                Err(Unknown { message, ..cause }.into())
+            }
+            result => result.map(drop),
+        }
     }
 
     /// Calls `send` until it succeeds or fails for good. The request must be safe to repeat.

@@ -145,5 +145,6 @@ pub async fn serve_clients(
         shutdown.await;
         service.shutdown.cancel();
     };
-    tokio::join!(server, signal_shutdown);
+    let renew_lease = service.shutdown.run_until_cancelled(service.catalog.run_lease_renewal());
+    tokio::join!(server, signal_shutdown, renew_lease);
 }

@@ -155,11 +155,6 @@ pub(crate) fn encode_database_not_found() -> Bytes {
     encode_unknown(UnknownReason::DatabaseNotFound, "the database does not exist".to_owned())
 }
 
-pub(crate) fn encode_permission_denied() -> Bytes {
-    let message = "the token was issued for a deleted database of this name";
-    encode_unknown(UnknownReason::PermissionDenied, message.to_owned())
-}
-
 pub(crate) fn encode_load_mismatch(is_loading: bool) -> Bytes {
     let message = if is_loading {
         "the database is incomplete: a restore or import is running, or was interrupted and must be run again"

@@ -205,6 +205,13 @@ pub enum Response {
     Move(Box<MoveStatus>),
     /// Answers `SmallRead` and `SmallChanges`. The sender reserves memory, and then sends `Read` or `Changes`.
     ResultTooLarge,
+    /// Answers a request whose [`ShardRequest::max_revision`] is below `revision`. It had no effect on the successor.
+    Superseded {
+        /// The id that all databases of the name have.
+        database: DatabaseId,
+        /// A committed revision of a later database.
+        revision: u64,
+    },
 }
 
 /// The result of an [`Operation`].
@@ -239,8 +246,8 @@ impl From<Route> for FencedRoute {
 pub struct ShardRequest {
     /// The destination.
     pub route: Route,
-    /// The highest revision of the database that the sender is authorized for. A higher one belongs to a later
-    /// database of the same name, which answers `PermissionDenied`.
+    /// The highest revision of the database to which the request is addressed. A higher one belongs to a later
+    /// database of the same name, which answers [`Response::Superseded`].
     pub max_revision: Option<u64>,
     /// The class of the operation, which forwarding does not change.
     pub class: RequestClass,

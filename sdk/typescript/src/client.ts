@@ -39,6 +39,7 @@ import {
   parsePathSegment,
   parsePositive,
   parseString,
+  parseUnsigned,
 } from "./validation.js";
 
 /** An administration call takes several round trips to the catalog, and can wait 8 s for the nodes' confirmations. */
@@ -48,6 +49,7 @@ const MAX_ROTATION_ROUND_COUNT = 3;
 const CONCURRENT_DESCRIPTION_COUNT = 64;
 /** No database has this revision, so a request that names it changes no existing database. */
 const ABSENT_REVISION = "0";
+const DELETION_FIELDS = { revision: parseUnsigned };
 const LIST_FIELDS = { after: allowUndefined(parseString), pageSize: allowUndefined(parsePositive) };
 
 function splitIntoBatches<T>(items: T[], batchSize: number): T[][] {
@@ -171,14 +173,23 @@ export class Client {
   }
 
   /**
-   * Returns false if no database ever had the name. All attempts name the revision that the database has now, so none
-   * can delete a later one, and a concurrent change is a `conflict`. Throws if a replica has not confirmed it.
+   * Returns false if no database ever had the name. All attempts name `revision`, by default the one that the database
+   * has now, so none can delete a later database, and a concurrent change is a `conflict`.
    */
-  async deleteDatabase(name: string): Promise<boolean> {
-    checkArgumentCount("deleteDatabase", arguments.length, 1);
+  async deleteDatabase(name: string, options?: { revision?: DatabaseDescription["revision"] }): Promise<boolean> {
+    checkArgumentCount("deleteDatabase", arguments.length, 2);
     // With `ABSENT_REVISION`, the request still finishes an interrupted deletion.
-    const path = appendQuery(formatDatabasePath(name), { revision: await this.#fetchRevision(name) });
-    return await this.#deleteResource(path, "database_not_found", "answer eventual reads of the deleted database");
+    const revision = String(parseOptions(options, DELETION_FIELDS).revision ?? (await this.#fetchRevision(name)));
+    const path = appendQuery(formatDatabasePath(name), { revision });
+    try {
+      await this.#sendRequest({ method: "DELETE", path }, decodeUnconfirmedNodes);
+      return true;
+    } catch (error) {
+      if (hasReason(error, "database_not_found")) return false;
+      if (!(error instanceof RequestError && error.retryable)) throw error;
+      const remedy = `the database may be deleted, so send a further deletion only with revision ${revision}`;
+      throw new RequestError(error.reason, `${error.message}; ${remedy}`, error);
+    }
   }
 
   /** Issues a token. The request is never retried, because each copy would issue another token. */
@@ -219,7 +230,14 @@ export class Client {
    */
   async revokeToken(id: string): Promise<boolean> {
     checkArgumentCount("revokeToken", arguments.length, 1);
-    return await this.#deleteResource(formatTokenPath(id), "token_not_found", "accept the token");
+    const request = { method: "DELETE", path: formatTokenPath(id) } as const;
+    try {
+      requireConfirmation(await this.#sendRequest(request, decodeUnconfirmedNodes), "accept the token");
+      return true;
+    } catch (error) {
+      if (hasReason(error, "token_not_found")) return false;
+      throw error;
+    }
   }
 
   /** Throws an error with `unconfirmedNodes` unless every node has all earlier revocations and rotations. */
@@ -227,16 +245,6 @@ export class Client {
     checkArgumentCount("confirmTokens", arguments.length, 0);
     const request = { method: "POST", path: "/v1/tokens/confirm" } as const;
     requireConfirmation(await this.#sendRequest(request, decodeUnconfirmedNodes), "accept an old token");
-  }
-
-  async #deleteResource(path: string, absenceReason: ErrorReason, risk: string): Promise<boolean> {
-    try {
-      requireConfirmation(await this.#sendRequest({ method: "DELETE", path }, decodeUnconfirmedNodes), risk);
-      return true;
-    } catch (error) {
-      if (hasReason(error, absenceReason)) return false;
-      throw error;
-    }
   }
 
   #sendRequest<T>(request: HttpRequest, decodeReply: DecodeReply<T>, isSingleAttempt = false): Promise<T> {

@@ -36,7 +36,7 @@ export class RequestError extends Error {
   readonly status: "unknown" | "not_committed";
   /** With `feed_trimmed`, the first sequence number that the feed still has. */
   readonly oldestSequence?: bigint;
-  /** With `unavailable`, the nodes that have not confirmed a recorded revocation, rotation or deletion. */
+  /** With `unavailable`, the nodes that have not confirmed a recorded revocation or rotation. */
   readonly unconfirmedNodes?: string[];
 
   constructor(

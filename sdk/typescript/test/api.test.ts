@@ -255,6 +255,7 @@ test("a delayed copy of a deletion spares a later database of the name", async (
   const newRevision = (await client.describeDatabase("recreated")).revision;
   assert.ok(newRevision > oldRevision);
   assert.equal((await sendCopy?.())?.status, 409);
+  await assert.rejects(client.deleteDatabase("recreated", { revision: oldRevision }), { reason: "conflict" });
   assert.equal((await client.describeDatabase("recreated")).revision, newRevision);
 });
 

@@ -30,21 +30,13 @@ pub struct GeneratorOptions {
     pub max_ttl_ms: Option<u64>,
     /// The sequence number at which the database was created.
     pub initial_sequence: u64,
-    /// Whether one request id in ten is a string. A late copy of one executes in a recreated database.
-    pub uses_permanent_ids: bool,
     /// Whether one value in 100 has up to 64 KiB, so that messages span many datagrams.
     pub uses_large_values: bool,
 }
 
 impl Default for GeneratorOptions {
     fn default() -> Self {
-        Self {
-            key_count: 8,
-            max_ttl_ms: Some(500),
-            initial_sequence: 0,
-            uses_permanent_ids: true,
-            uses_large_values: false,
-        }
+        Self { key_count: 8, max_ttl_ms: Some(500), initial_sequence: 0, uses_large_values: false }
     }
 }
 
@@ -128,7 +120,7 @@ impl Generator {
 
     fn generate_request(&mut self) -> (RequestId, Bundle) {
         self.request_count += 1;
-        let request_id = match self.options.uses_permanent_ids && self.random.random_ratio(1, 10) {
+        let request_id = match self.random.random_ratio(1, 10) {
             true => RequestId::Permanent(format!("request-{:x}", self.random.random::<u64>()).into()),
             false => RequestId::from_time(self.unix_time_ms, &self.random.random()),
         };

@@ -49,7 +49,11 @@ impl Call {
                 Operation::Changes(ChangesRequest { after: None, .. }) => Some(page.next_after),
                 _ => page.events.last().map(|event| event.versionstamp.sequence),
             },
-            Response::Database(_) | Response::Shard(_) | Response::Move(_) | Response::ResultTooLarge => None,
+            Response::Database(_)
+            | Response::Shard(_)
+            | Response::Move(_)
+            | Response::ResultTooLarge
+            | Response::Superseded { .. } => None,
         }
     }
 

@@ -12,7 +12,8 @@ use kuroshio_proto::{
 use rand::seq::IndexedRandom;
 use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, StatusCode};
 use serde_json::{Value as Json, json};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::task::JoinHandle;
 
 use crate::json_forms::*;
 use crate::recorder::RecordedDatabase;
@@ -22,6 +23,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each call in flight holds a connection.
 const MAX_CALL_COUNT: usize = 256;
 const MAX_IDLE_CONNECTION_COUNT: usize = 32;
+/// The time for which a node waits for the body of a request.
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONNECTION_DELAY: Duration = Duration::from_millis(50);
 
 /// Sends each request to a random node of the cluster.
@@ -36,6 +39,20 @@ pub(crate) struct HttpClient {
 pub(crate) struct HttpCall<'a> {
     request: RequestBuilder,
     _permit: SemaphorePermit<'a>,
+}
+
+/// A request whose head has been sent, and whose body has not.
+pub(crate) struct DelayedRequest {
+    release_sender: oneshot::Sender<()>,
+    response: JoinHandle<reqwest::Result<reqwest::Response>>,
+}
+
+impl DelayedRequest {
+    /// Sends the body, and returns the status of the reply if there is one in time.
+    pub(crate) async fn send_body(self) -> Option<StatusCode> {
+        self.release_sender.send(()).ok()?;
+        Some(tokio::time::timeout(CALL_TIMEOUT, self.response).await.ok()?.ok()?.ok()?.status())
+    }
 }
 
 impl HttpClient {
@@ -92,6 +109,26 @@ impl HttpClient {
             _ => return None,
         };
         Some(HttpCall { request, _permit: permit })
+    }
+
+    /// Sends the head of `commit`. Returns `None` if it has no JSON form, or if the node accepts no connection.
+    pub(crate) async fn start_delayed_commit(
+        &self,
+        database: &str,
+        commit: &Operation,
+    ) -> Option<DelayedRequest> {
+        let Operation::Commit { request_id, bundle, .. } = commit else { return None };
+        let content = format_commit(request_id, bundle)?.to_string();
+        let ((head_sender, head_receiver), (release_sender, release_receiver)) =
+            (oneshot::channel(), oneshot::channel());
+        let body = reqwest::Body::wrap_stream(futures::stream::once(async {
+            head_sender.send(()).ok();
+            release_receiver.await.map(|()| content)
+        }));
+        let request = self.build_request(Method::POST, database, "commit").timeout(BODY_TIMEOUT).body(body);
+        let response = tokio::spawn(request.send());
+        tokio::time::timeout(CALL_TIMEOUT, head_receiver).await.ok()?.ok()?;
+        Some(DelayedRequest { release_sender, response })
     }
 
     /// Records the server-sent events of an untrimmed feed, and resumes with `Last-Event-ID`. It returns only if a

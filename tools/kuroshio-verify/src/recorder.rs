@@ -10,10 +10,7 @@ use futures::stream::{self, StreamExt};
 use kuroshio_checker::{Call, ClockBounds, History, HistoryOptions, Summary, Violation, check_history};
 use kuroshio_client::{Client, CommitOutcome, Database, NotCommitted};
 use kuroshio_proto::limits::MAX_FEED_EVENT_COUNT;
-use kuroshio_proto::{
-    ChangesRequest, Consistency, Operation, OperationResult, Outcome, RequestError, Response, Unknown,
-    UnknownReason,
-};
+use kuroshio_proto::{ChangesRequest, Operation, OperationResult, Outcome, RequestError, Response, Unknown};
 use parking_lot::{Mutex, MutexGuard};
 use rand::seq::IteratorRandom;
 
@@ -109,17 +106,8 @@ impl RecordedDatabase {
         &self,
         operation: Operation,
         start_us: u64,
-        mut result: OperationResult,
+        result: OperationResult,
     ) -> OperationResult {
-        // A replica that lags may still serve the deleted database of the same name, which this history omits.
-        if let (Operation::Read(request), Ok(Response::Read(response))) = (&operation, &result)
-            && request.consistency == Consistency::Eventual
-            && response.sequence < self.initial_sequence
-        {
-            let message =
-                format!("an eventual read saw sequence {} of the deleted database", response.sequence);
-            result = Err(Unknown::new(UnknownReason::Unavailable, message).into());
-        }
         let call = Call { operation, start_us, end_us: self.clock.read_elapsed_us(), result: result.clone() };
         self.history.lock().record_call(call);
         result

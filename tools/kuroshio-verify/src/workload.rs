@@ -154,7 +154,6 @@ impl Workload {
                 key_count: [2, 8, 200][random.random_range(0..3)],
                 max_ttl_ms: random.random_bool(0.5).then_some(3000),
                 initial_sequence: options.initial_sequence,
-                uses_permanent_ids: index != RECREATED_INDEX,
                 uses_large_values: random.random_ratio(1, 3) && burst_rate == 0.0,
             };
             let is_moved = run.regions.len() > 1 && random.random_ratio(1, 6);

@@ -16,6 +16,7 @@ use crate::service::{Service, Session, convert_result};
 /// An encoded [`v1::StreamRequest`].
 impl EncodedCall for Bytes {
     type Error = Status;
+    const IS_STREAMED: bool = true;
 
     fn decode_call(self) -> Result<Call, Status> {
         let encoded_bytes = self.len();

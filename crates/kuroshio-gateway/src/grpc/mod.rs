@@ -227,8 +227,8 @@ impl Kuroshio for GrpcApi {
         request: Request<v1::DeleteDatabaseRequest>,
     ) -> CallResult<v1::Confirmation> {
         self.handle_call(request, |session, message| async move {
-            let unconfirmed_nodes = self.0.delete_database(&session, &message.name, message.revision).await?;
-            Ok(v1::Confirmation { unconfirmed_nodes })
+            self.0.delete_database(&session, &message.name, message.revision).await?;
+            Ok(v1::Confirmation::default())
         })
         .await
     }
@@ -265,8 +265,12 @@ impl Kuroshio for GrpcApi {
     async fn rotate_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::RotateTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            let (issued, unconfirmed_nodes) =
-                self.0.catalog.rotate_token(&message.id, message.issued_at_ms).await?.unzip();
+            let (issued, unconfirmed_nodes) = self
+                .0
+                .catalog
+                .rotate_token(&message.id, message.issued_at_ms, session.received_us)
+                .await?
+                .unzip();
             Ok(v1::RotateTokenResponse {
                 issued: issued.map(admin::convert_issued_token),
                 unconfirmed_nodes: unconfirmed_nodes.unwrap_or_default(),

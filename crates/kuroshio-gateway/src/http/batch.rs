@@ -72,6 +72,7 @@ pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, bo
 
 impl EncodedCall for Call {
     type Error = Unknown;
+    const IS_STREAMED: bool = false;
 
     fn decode_call(self) -> Result<Call, Unknown> {
         Ok(self)

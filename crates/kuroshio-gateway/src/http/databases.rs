@@ -194,8 +194,8 @@ pub async fn delete_database(
     PathParameters(name): PathParameters<String>,
     QueryParameters(RevisionParameters { revision }): QueryParameters<RevisionParameters>,
 ) -> HttpResult {
-    let unconfirmed_nodes = service.delete_database(&session, &name, revision).await?;
-    Ok(reply_with_confirmation(unconfirmed_nodes, |object| object.add_field("deleted", &true)))
+    service.delete_database(&session, &name, revision).await?;
+    Ok(reply_with_confirmation(Vec::new(), |object| object.add_field("deleted", &true)))
 }
 
 #[derive(Deserialize)]

@@ -109,8 +109,11 @@ pub async fn rotate_token(
         b"" | b"null" => RotationRequest::default(),
         _ => parse_json(&content)?,
     };
-    let (issued, unconfirmed_nodes) =
-        service.catalog.rotate_token(&id, issued_at_ms).await?.ok_or_else(|| describe_missing_token(&id))?;
+    let (issued, unconfirmed_nodes) = service
+        .catalog
+        .rotate_token(&id, issued_at_ms, session.received_us)
+        .await?
+        .ok_or_else(|| describe_missing_token(&id))?;
     Ok(reply_with_confirmation(unconfirmed_nodes, |object| add_issued_token_fields(object, &issued)))
 }
 

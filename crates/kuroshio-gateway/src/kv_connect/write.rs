@@ -147,7 +147,7 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    /// Repeats the idempotent `send_request` until its result is final or the deadline has passed.
+    /// Repeats the idempotent `send_request` until its result is final, the deadline has passed or the database is deleted.
     async fn retry_request<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         send_request: impl Fn() -> F,
@@ -156,7 +156,9 @@ impl Writer<'_> {
         loop {
             match send_request().await {
                 Err(RequestError::Unknown(unknown))
-                    if unknown.reason.is_retryable() && Instant::now() + delay < self.deadline => {}
+                    if unknown.reason.is_retryable()
+                        && Instant::now() + delay < self.deadline
+                        && !self.service.catalog.is_database_deleted(self.database) => {}
                 result => return result,
             }
             sleep(delay).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kuroshio_catalog::{
     Access, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant, Survive,
-    validate_list_limit,
+    build_not_found_error, validate_list_limit,
 };
 use kuroshio_proto::{InvalidRequest, RequestError, UnknownReason};
 
@@ -26,7 +26,7 @@ impl Service {
         definitions
             .iter()
             .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
-        self.catalog.create_databases_as(&session.grant, definitions).await
+        self.catalog.create_databases_as(&session.grant, session.received_us, definitions).await
     }
 
     /// Returns the definition, placement and size of the database `name`.
@@ -39,14 +39,13 @@ impl Service {
         self.catalog.describe_database_as(&session.grant, name).await
     }
 
-    /// Deletes the database `name`, unless it has another `revision`, which is required. Returns the names of the
-    /// nodes that may still answer eventual reads of it.
+    /// Deletes the database `name`, unless it has another `revision`, which is required.
     pub async fn delete_database(
         &self,
         session: &Session,
         name: &str,
         revision: Option<u64>,
-    ) -> Result<Vec<String>, RequestError> {
+    ) -> Result<(), RequestError> {
         session.authorize_access(name, Access::Admin)?;
         let revision = revision.ok_or_else(|| {
             InvalidRequest::new(
@@ -67,7 +66,15 @@ impl Service {
         revision: Option<u64>,
     ) -> Result<(), RequestError> {
         session.authorize_access(name, Access::Admin)?;
-        self.catalog.move_database_as(&session.grant, name, home_region, survive, revision).await
+        let revision = match revision {
+            Some(revision) => revision,
+            None => {
+                let record =
+                    self.catalog.fetch_database(name).await?.ok_or_else(|| build_not_found_error(name))?;
+                self.authorize_database(session, &record, Access::Admin)?.min_revision
+            }
+        };
+        self.catalog.move_database_as(&session.grant, name, home_region, survive, Some(revision)).await
     }
 
     /// Lists the databases that the token may read. Neither the page nor its continuation names any other.
@@ -86,7 +93,7 @@ impl Service {
         for scope in token.definition.scopes.iter().filter(|_| token.definition.access >= Access::Read) {
             let (mut scope_records, next_after) =
                 self.list_scope(scope, after.unwrap_or_default(), limit).await?;
-            scope_records.retain(|record| session.authorize_database(record).is_ok());
+            scope_records.retain(|record| self.authorize_database(session, record, Access::Read).is_ok());
             records.extend(scope_records.into_iter().map(|record| (record.name.clone(), record)));
             has_more |= next_after.is_some() || records.len() > limit;
             while records.len() > limit {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
-use kuroshio_catalog::{Access, DatabaseRecord};
+use kuroshio_catalog::{Access, AuthorizedDatabase, DatabaseRecord};
 use kuroshio_grpc::{DatabaseOperation, HEARTBEAT_INTERVAL};
 use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
@@ -54,6 +54,8 @@ pub struct Call {
 pub trait EncodedCall {
     /// Ends the stream.
     type Error;
+    /// Whether batches follow each other. Otherwise the only batch was sent with the head of its request.
+    const IS_STREAMED: bool;
 
     fn decode_call(self) -> Result<Call, Self::Error>;
 
@@ -181,12 +183,15 @@ impl<C: EncodedCall> Exchange<C> {
         self.local_gateway = affinity.as_ref().and_then(|affinity| affinity.get_local_gateway());
         let mut pending_requests = Vec::with_capacity(calls.len());
         let mut dispatches = Vec::with_capacity(calls.len());
-        let mut previous_record = None;
+        let mut previous_database = None;
+        if C::IS_STREAMED {
+            self.session.received_us = self.service.cluster.read_clock().monotonic_us;
+        }
         for encoded_call in calls {
             let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
             match request
                 .map_err(RequestError::from)
-                .and_then(|request| self.plan_dispatch(request, &mut previous_record))
+                .and_then(|request| self.plan_dispatch(request, &mut previous_database))
             {
                 Ok(dispatch) => {
                     let (overhead_bytes, preferred_gateway) = match &dispatch {
@@ -228,29 +233,34 @@ impl<C: EncodedCall> Exchange<C> {
         Ok(())
     }
 
-    /// `previous_record` is that of the batch's previous call. Every thread would otherwise contend for a hot database's.
+    /// `previous_database` is that of the batch's previous call. Every thread would otherwise contend for a hot database's.
     fn plan_dispatch(
         &self,
         request: DatabaseOperation,
-        previous_record: &mut Option<Arc<DatabaseRecord>>,
+        previous_database: &mut Option<(Arc<DatabaseRecord>, Access, AuthorizedDatabase)>,
     ) -> Result<Dispatch, RequestError> {
         if self.shutdown_signal.is_none() {
             return Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into());
         }
-        self.session.authorize_access(&request.database, get_required_access(&request.operation))?;
         let DatabaseOperation { database, operation } = request;
-        if previous_record.as_ref().is_none_or(|record| record.name != database) {
-            *previous_record = self.service.catalog.get_cached_database(&database);
+        let (catalog, access) = (&self.service.catalog, get_required_access(&operation));
+        self.session.authorize_access(&database, access)?;
+        previous_database
+            .take_if(|(record, authorized_access, _)| record.name != database || *authorized_access < access);
+        if previous_database.is_none()
+            && let Some(record) = catalog.get_cached_database(&database)
+        {
+            let authorized = self.service.authorize_database(&self.session, &record, access)?;
+            *previous_database = Some((record, access, authorized));
         }
-        let record =
-            previous_record.as_ref().map(|record| self.session.authorize_database(record)).transpose()?;
+        let record = previous_database.as_ref().map(|(.., authorized)| *authorized);
         Ok(match (operation, record) {
             (Operation::Changes(changes), _) => Dispatch::Feed(Box::new((database, changes))),
-            (Operation::Read(read), Some(record)) if !can_be_large(&read) => {
-                Dispatch::Routed(ShardRequest::new(record.route, &Operation::Read(bind_read(&record, read))))
-            }
+            (Operation::Read(read), Some(record)) if !can_be_large(&read) => Dispatch::Routed(
+                ShardRequest::new(record.route, &Operation::Read(bind_read(catalog, &record, read))),
+            ),
             (Operation::Read(read), Some(record)) if !is_probably_large(&read) => {
-                let operation = Operation::SmallRead(bind_read(&record, read));
+                let operation = Operation::SmallRead(bind_read(catalog, &record, read));
                 Dispatch::SmallRead(ShardRequest::new(record.route, &operation))
             }
             (Operation::Read(read), _) => Dispatch::Read(Box::new((database, read))),
@@ -308,7 +318,11 @@ impl<C: EncodedCall> Exchange<C> {
             };
             let mut attempts = QueryAttempts::new(database.route, timeout);
             let result = service
-                .run_query(&mut attempts, build_read_operation(&database, request), &mut reservation)
+                .run_query(
+                    &mut attempts,
+                    build_read_operation(&service.catalog, &database, request),
+                    &mut reservation,
+                )
                 .await;
             queue.deliver_result(tag, result, attempts.credit_count, reservation);
         });
@@ -357,7 +371,7 @@ impl<C: EncodedCall> Exchange<C> {
         }
         replies.extend(results.into_iter().map(|(request, result)| Reply {
             client_tag: request.client_tag,
-            result: result.into_result(),
+            result: self.service.catalog.resolve_fenced_result(result.into_result()),
             preferred_gateway: request.preferred_gateway,
             credit_count: request.credit_count,
         }));

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kuroshio_budget::{ByteBudget, Reservation};
-use kuroshio_catalog::{AuthorizedDatabase, Incarnation};
+use kuroshio_catalog::{Access, AuthorizedDatabase, Grant, Incarnation};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{ChangesRequest, FeedEvent, FencedRoute};
 use parking_lot::Mutex;
@@ -129,7 +129,8 @@ impl FeedTails {
 
 impl Service {
     fn get_cached_revision(&self, name: &str) -> Option<u64> {
-        self.catalog.get_cached_database(name).map(|record| record.get_confirmed_revision())
+        let record = self.catalog.get_cached_database(name)?;
+        Some(self.catalog.authorize_database(&Grant::ClusterAdmin, &record).ok()?.min_revision)
     }
 
     /// Returns whether the database `name` still has the revision at which `tail` started, and `session` reaches it.
@@ -139,8 +140,10 @@ impl Service {
         name: &str,
         tail: &watch::Receiver<EventWindow>,
     ) -> bool {
-        let database =
-            self.catalog.get_cached_database(name).map(|record| session.authorize_database(&record));
+        let database = self
+            .catalog
+            .get_cached_database(name)
+            .map(|record| self.authorize_database(session, &record, Access::Read));
         matches!(database, Some(Ok(database)) if tail.borrow().revision == Some(database.min_revision))
     }
 

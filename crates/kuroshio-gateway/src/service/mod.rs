@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
-use kuroshio_catalog::{Access, AuthorizedDatabase, Catalog, Grant};
+use kuroshio_catalog::{Access, AuthorizedDatabase, Catalog, DatabaseRecord, Grant};
 use kuroshio_proto::{
     Bundle, FencedRoute, Operation, Outcome, RequestError, RequestId, Response, Unknown, UnknownReason,
 };
@@ -99,7 +99,21 @@ impl Service {
     ) -> Result<AuthorizedDatabase, RequestError> {
         session.authorize_access(name, access)?;
         let record = self.catalog.resolve_database(name).await?;
-        Ok(session.authorize_database(&record)?)
+        Ok(self.authorize_database(session, &record, access)?)
+    }
+
+    /// Binds a request to one incarnation of the name of `record`. It follows [`Session::authorize_access`].
+    fn authorize_database(
+        &self,
+        session: &Session,
+        record: &DatabaseRecord,
+        access: Access,
+    ) -> Result<AuthorizedDatabase, Unknown> {
+        let database = self.catalog.authorize_database(&session.grant, record)?;
+        if access > Access::Read {
+            self.catalog.require_receipt_after_deletion(record, session.received_us)?;
+        }
+        Ok(database)
     }
 
     /// Validates and commits `bundle`, or returns the recorded outcome of `request_id`.
@@ -119,7 +133,8 @@ impl Service {
         route: FencedRoute,
         operation: &Operation,
     ) -> Result<Outcome, RequestError> {
-        match self.cluster.call_operation(route, operation, self.request_timeout).await? {
+        let result = self.cluster.call_operation(route, operation, self.request_timeout).await;
+        match self.catalog.resolve_fenced_result(result)? {
             Response::Outcome(outcome) => Ok(outcome),
             _ => Err(describe_unexpected_response("an outcome")),
         }

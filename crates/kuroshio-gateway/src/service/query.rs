@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kuroshio_budget::Reservation;
-use kuroshio_catalog::AuthorizedDatabase;
+use kuroshio_catalog::{AuthorizedDatabase, Catalog};
 use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, RESERVED_FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{
-    ChangesRequest, ChangesResponse, FencedRoute, Operation, OperationResult, ReadRequest, ReadResponse,
-    RequestError, Response, Unknown, codec,
+    ChangesRequest, ChangesResponse, Consistency, FencedRoute, Operation, OperationResult, ReadRequest,
+    ReadResponse, RequestError, Response, Unknown, codec,
 };
 use kuroshio_routing::{Delivery, decode_result};
 use tokio::sync::Mutex;
@@ -78,14 +78,21 @@ pub fn can_be_large(request: &ReadRequest) -> bool {
     request.get_max_result_bytes() > SMALL_RESULT_BYTES
 }
 
-/// Returns `request` in a form that no replica answers from a database that was deleted before `database` was created.
-pub fn bind_read(database: &AuthorizedDatabase, request: ReadRequest) -> ReadRequest {
+/// Returns `request` in a form that no replica answers from a deleted database.
+pub fn bind_read(catalog: &Catalog, database: &AuthorizedDatabase, mut request: ReadRequest) -> ReadRequest {
+    if request.consistency == Consistency::Eventual && !catalog.has_read_lease(database) {
+        request.consistency = Consistency::Strong;
+    }
     ReadRequest { min_revision: database.min_revision, ..request }
 }
 
 /// Returns the first attempt of `request`.
-pub fn build_read_operation(database: &AuthorizedDatabase, request: ReadRequest) -> Operation {
-    let request = bind_read(database, request);
+pub fn build_read_operation(
+    catalog: &Catalog,
+    database: &AuthorizedDatabase,
+    request: ReadRequest,
+) -> Operation {
+    let request = bind_read(catalog, database, request);
     if can_be_large(&request) { Operation::SmallRead(request) } else { Operation::Read(request) }
 }
 
@@ -99,7 +106,10 @@ impl Service {
     ) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
-        match self.run_query(&mut attempts, build_read_operation(database, request), reservation).await? {
+        match self
+            .run_query(&mut attempts, build_read_operation(&self.catalog, database, request), reservation)
+            .await?
+        {
             Response::Read(response) => Ok(response),
             _ => Err(describe_unexpected_response("a read result")),
         }
@@ -124,7 +134,7 @@ impl Service {
         let Delivery { result, credit_count, .. } =
             self.cluster.fetch_delivery(attempts.route, operation, attempts.timeout).await;
         attempts.credit_count = credit_count;
-        convert_result(result.len(), move || decode_result(&result)).await
+        self.catalog.resolve_fenced_result(convert_result(result.len(), move || decode_result(&result)).await)
     }
 
     /// Performs a validated query. Afterwards `reservation` has the size of the result.

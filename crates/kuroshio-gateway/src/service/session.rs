@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{Extensions, HeaderMap};
-use kuroshio_catalog::{Access, AuthorizedDatabase, DatabaseRecord, Grant};
+use kuroshio_catalog::{Access, Grant};
 use kuroshio_proto::{Unknown, UnknownReason};
 
 use super::Service;
@@ -17,6 +17,8 @@ pub struct Session {
     pub(super) grant: Grant,
     /// The catalog's token revision, read before `grant` was.
     token_revision: u64,
+    /// The monotonic time at which the gateway read the head of the request, or the latest batch of a stream.
+    pub(crate) received_us: u64,
 }
 
 impl Service {
@@ -32,7 +34,7 @@ impl Service {
             let message = "the authorization header is missing or malformed, expected `Bearer TOKEN`";
             return Err(Unknown::new(UnknownReason::Unauthenticated, message));
         };
-        let token = token.trim();
+        let (token, received_us) = (token.trim(), self.cluster.read_clock().monotonic_us);
         let session = match self.authenticate_token(token) {
             Ok(session) => session,
             // Boxed, so that the future of every request stays small.
@@ -43,13 +45,14 @@ impl Service {
         if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
             slot.protect_connection(&session.grant);
         }
-        Ok(session)
+        Ok(Session { received_us, ..session })
     }
 
     /// Authenticates the token of an open stream again if any token has changed. It is cheap otherwise.
     pub fn refresh_session(&self, session: &mut Session) -> Result<(), Unknown> {
         if self.catalog.get_token_revision() != session.token_revision {
-            *session = self.authenticate_token(&session.token)?;
+            *session =
+                Session { received_us: session.received_us, ..self.authenticate_token(&session.token)? };
         }
         Ok(())
     }
@@ -64,7 +67,12 @@ impl Service {
 
     fn authenticate_token(&self, token: &str) -> Result<Session, Unknown> {
         let token_revision = self.catalog.get_token_revision();
-        Ok(Session { grant: self.catalog.authenticate_token(token)?, token: token.into(), token_revision })
+        Ok(Session {
+            grant: self.catalog.authenticate_token(token)?,
+            token: token.into(),
+            token_revision,
+            received_us: 0,
+        })
     }
 }
 
@@ -82,12 +90,6 @@ impl Session {
         let access = format!("{access:?}").to_lowercase();
         let message = format!("the token does not permit {access} access to the database `{name:.128}`");
         Err(Unknown::new(UnknownReason::PermissionDenied, message))
-    }
-
-    /// Refuses with `PermissionDenied` if the token is bound to another database of the name of `record`. It follows
-    /// [`Self::authorize_access`].
-    pub fn authorize_database(&self, record: &DatabaseRecord) -> Result<AuthorizedDatabase, Unknown> {
-        AuthorizedDatabase::new(&self.grant, record)
     }
 
     /// Refuses with `PermissionDenied` unless the token is the admin token.

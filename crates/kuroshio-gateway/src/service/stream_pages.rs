@@ -94,7 +94,9 @@ impl StreamPager {
         } else {
             limit = compute_limit(max_page_bytes.min(SMALL_RESULT_BYTES / 4 * 3));
             let operation = Operation::SmallChanges(build_request(limit));
-            match service.cluster.call_operation(database.route, &operation, service.request_timeout).await? {
+            let result =
+                service.cluster.call_operation(database.route, &operation, service.request_timeout).await;
+            match service.catalog.resolve_fenced_result(result)? {
                 Response::ResultTooLarge => {
                     limit = 1;
                     Response::Changes(

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kuroshio_catalog::Access;
+use kuroshio_catalog::{Access, AuthorizedDatabase, Incarnation, build_not_found_error};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, RequestError};
 use tokio::sync::watch;
@@ -61,6 +61,8 @@ pub struct Subscription {
     service: Arc<Service>,
     session: Session,
     name: Arc<str>,
+    /// The database of that name to which `after` belongs. `None` before the first page.
+    incarnation: Option<Incarnation>,
     after: u64,
     limit: u32,
     /// Applied by the gateway, because only the size of an unfiltered page shows whether it is the last.
@@ -81,7 +83,8 @@ impl Service {
         session.authorize_access(name, Access::Read)?;
         request.validate_limits()?;
         let Some(after) = request.after.filter(|_| request.wait_ms >= MIN_SHARED_WAIT_MS) else {
-            let page = self.fetch_page(&session, name, request).await;
+            let database = self.resolve_feed(&session, name).await?;
+            let page = self.fetch_page(&session, &database, request).await;
             self.verify_session(&session)?;
             return page;
         };
@@ -91,16 +94,22 @@ impl Service {
         page.unwrap_or_else(|| Ok(subscription.build_empty_page()))
     }
 
+    /// Locates the database `name` under a read lease, because a page with events passes no read barrier.
+    async fn resolve_feed(&self, session: &Session, name: &str) -> Result<AuthorizedDatabase, RequestError> {
+        let database = self.resolve_database(session, name, Access::Read).await?;
+        self.catalog.acquire_read_lease(&database, self.request_timeout).await?;
+        Ok(database)
+    }
+
     async fn fetch_page(
         &self,
         session: &Session,
-        name: &str,
+        database: &AuthorizedDatabase,
         request: ChangesRequest,
     ) -> Result<FeedPage, RequestError> {
-        let database = self.resolve_database(session, name, Access::Read).await?;
         let mut reservation = self.create_reservation(session);
         let ChangesResponse { events, next_after } =
-            self.fetch_changes(&database, request, &mut reservation).await?;
+            self.fetch_changes(database, request, &mut reservation).await?;
         Ok(FeedPage { events: events.into_iter().map(SharedEvent::new).collect(), next_after, reservation })
     }
 
@@ -156,6 +165,7 @@ impl Subscription {
             service: service.clone(),
             session,
             name: name.into(),
+            incarnation: None,
             after,
             limit,
             key_range,
@@ -197,7 +207,17 @@ impl Subscription {
         Ok(page)
     }
 
+    /// Locates the database of the earlier pages, and never its successor.
+    async fn resolve_feed(&mut self) -> Result<AuthorizedDatabase, RequestError> {
+        let database = self.service.resolve_feed(&self.session, &self.name).await?;
+        if *self.incarnation.get_or_insert(database.get_incarnation()) != database.get_incarnation() {
+            return Err(build_not_found_error(&self.name));
+        }
+        Ok(database)
+    }
+
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
+        self.resolve_feed().await?;
         let after = self.after;
         let tail =
             self.tail.take().filter(|tail| self.service.is_tail_usable(&self.session, &self.name, tail));
@@ -243,13 +263,13 @@ impl Subscription {
             prefix: None,
             min_revision: 0,
         };
-        let Self { service, session, name, pager, .. } = self;
+        let database = self.resolve_feed().await?;
+        let Self { service, session, pager, .. } = self;
         let Some(pager) = pager else {
-            let page = service.fetch_page(session, name, request).await?;
+            let page = service.fetch_page(session, &database, request).await?;
             let is_short = page.is_short(self.limit);
             return Ok((page, is_short));
         };
-        let database = service.resolve_database(session, name, Access::Read).await?;
         // Boxed, so that the future of an idle stream stays small.
         Box::pin(pager.fetch_page(service, &database, request, service.create_stream_reservation(session)))
             .await

@@ -353,7 +353,8 @@ async fn token_is_scoped_and_its_rotation_ends_an_open_stream() {
     assert_eq!(get_reason(&result.map_err(|status| parse_status(&status))), Some(UnknownReason::Conflict));
     let result = fixture.stub.revoke_token(authorize_request(ADMIN_TOKEN, delayed_copy)).await;
     assert_eq!(result.unwrap_err().code(), Code::InvalidArgument);
-    stream.send_batch([Operation::Read(build_read("game", Vec::new()))]);
+    // The stream may have ended without a further request.
+    stream.try_send_batch([Operation::Read(build_read("game", Vec::new()))]);
     assert_eq!(stream.replies.message().await.unwrap_err().code(), Code::Unauthenticated);
     assert_eq!(fixture.client.revoke_token(id).await, Ok(true));
     assert_eq!(fixture.client.revoke_token(id).await, Ok(false));

@@ -1,8 +1,5 @@
 //! Tokens and delayed requests that meet a later database of the same name.
 
-use std::sync::Arc;
-
-use kuroshio_catalog::{Catalog, DatabaseDefinition, MemoryControlStorage};
 use kuroshio_client::{BundleBuilder, Client, ClientConfig, generate_request_id, key};
 use kuroshio_gateway::GatewayLimits;
 use kuroshio_grpc::v1::{self, stream_request::Operation};
@@ -13,11 +10,11 @@ use tonic::Code;
 
 use crate::grpc::{Fixture, authorize_request, build_read, get_reason};
 use crate::harness::*;
-use crate::local_cluster::NODE;
+use crate::successors::recreate_through_other_node;
 
-const GAME: &str = "/v1/databases/game";
+pub const GAME: &str = "/v1/databases/game";
 
-async fn send_request(
+pub async fn send_request(
     gateway: &TestGateway,
     token: &str,
     method: Method,
@@ -29,11 +26,17 @@ async fn send_request(
     if body.is_null() { request } else { request.json(&body) }.send().await.unwrap()
 }
 
-async fn fetch_status(gateway: &TestGateway, token: &str, method: Method, suffix: &str, body: Json) -> u16 {
+pub async fn fetch_status(
+    gateway: &TestGateway,
+    token: &str,
+    method: Method,
+    suffix: &str,
+    body: Json,
+) -> u16 {
     send_request(gateway, token, method, &format!("{GAME}{suffix}"), body).await.status().as_u16()
 }
 
-async fn read_game(gateway: &TestGateway, token: &str) -> u16 {
+pub async fn read_game(gateway: &TestGateway, token: &str) -> u16 {
     fetch_status(gateway, token, Method::POST, "/read", json!({"keys": [["a"]]})).await
 }
 
@@ -41,7 +44,7 @@ async fn put_game(gateway: &TestGateway, token: &str) -> u16 {
     fetch_status(gateway, token, Method::PUT, "", json!({"home_region": "home"})).await
 }
 
-async fn describe_game(gateway: &TestGateway) -> Json {
+pub async fn describe_game(gateway: &TestGateway) -> Json {
     fetch_json(gateway.build_request(Method::GET, GAME)).await.1
 }
 
@@ -61,12 +64,13 @@ async fn token_of_one_name_does_not_reach_a_later_database() {
         if is_copy_stale {
             gateway.replication.abort();
         }
-        let storage = Arc::new(MemoryControlStorage::default());
-        let other_node = Catalog::new(NODE, gateway.spec.clone(), gateway.cluster.clone(), storage);
-        other_node.delete_database("game", Some(1)).await.unwrap();
-        other_node.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
+        recreate_through_other_node(gateway).await;
         let mutations = json!([{"op": "set", "key": ["a"], "value": {"string": "secret"}}]);
         let bundle = json!({"request_id": "recorded", "mutations": mutations});
+        wait_until("the successor accepts the commit", async || {
+            fetch_status(gateway, ADMIN_TOKEN, Method::POST, "/commit", bundle.clone()).await == 200
+        })
+        .await;
         let (_, outcome) = gateway.post_json(&format!("{GAME}/commit"), bundle.clone()).await;
         assert_eq!(outcome["sequence"], 2);
 

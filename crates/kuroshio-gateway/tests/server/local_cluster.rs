@@ -24,6 +24,8 @@ pub struct ClusterState {
     pub timeouts: Vec<Duration>,
     /// Every operation that the gateway has sent to a tenant database.
     pub operations: Vec<Operation>,
+    /// The request of each element of `operations`.
+    pub requests: Vec<ShardRequest>,
     /// Each element replaces the reply to one commit to a tenant database, which takes effect all the same.
     pub commit_failures: Vec<UnknownReason>,
     /// Whether new feed requests that may wait are lost, as on a link that has failed.
@@ -46,11 +48,16 @@ struct Waiter {
 pub struct LocalCluster {
     pub state: Mutex<ClusterState>,
     started_at: Instant,
+    frozen_time: Mutex<Option<Now>>,
 }
 
 impl LocalCluster {
     pub fn start() -> Arc<Self> {
-        let cluster = Arc::new(Self { state: Mutex::default(), started_at: Instant::now() });
+        let cluster = Arc::new(Self {
+            state: Mutex::default(),
+            started_at: Instant::now(),
+            frozen_time: Mutex::default(),
+        });
         tokio::spawn(cluster.clone().run_pipelines());
         cluster
     }
@@ -69,6 +76,12 @@ impl LocalCluster {
                 credit_count: waiter.credit_count,
             }]);
         }
+    }
+
+    /// While `is_frozen` holds, the clocks keep their present values. Timers continue.
+    pub fn set_clock_frozen(&self, is_frozen: bool) {
+        let now = self.read_clock();
+        *self.frozen_time.lock() = is_frozen.then_some(now);
     }
 
     pub fn count_held_results(&self) -> usize {
@@ -135,6 +148,7 @@ impl ClusterClient for LocalCluster {
             let mut failure = None;
             if !database.is_system() {
                 state.operations.push(operation.clone());
+                state.requests.push(request.clone());
                 state.timeouts.push(timeout);
                 failure = state.commit_failures.pop_if(|_| matches!(operation, Operation::Commit { .. }));
             }
@@ -176,7 +190,9 @@ impl ClusterClient for LocalCluster {
 
     fn read_clock(&self) -> Now {
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        Now { monotonic_us: self.started_at.elapsed().as_micros() as u64, wall_ms }
+        self.frozen_time
+            .lock()
+            .unwrap_or(Now { monotonic_us: self.started_at.elapsed().as_micros() as u64, wall_ms })
     }
 
     fn sleep_for(&self, duration: Duration) -> BoxFuture<'static, ()> {

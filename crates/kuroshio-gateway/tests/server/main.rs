@@ -9,4 +9,5 @@ mod incarnations;
 mod kv_connect;
 mod local_cluster;
 mod memory;
+mod successors;
 mod tokens;

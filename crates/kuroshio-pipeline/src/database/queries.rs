@@ -10,9 +10,10 @@ use kuroshio_storage::StorageError;
 use super::Database;
 use crate::context::{Context, PollKey};
 use crate::feed::{FeedRead, Selection};
+use crate::format::descriptor::DatabaseState;
 use crate::gate::{
-    Query, QueryKind, encode_database_not_found, encode_load_mismatch, encode_permission_denied,
-    encode_request_id_expired, encode_result, encode_unknown,
+    Query, QueryKind, encode_database_not_found, encode_load_mismatch, encode_request_id_expired,
+    encode_result, encode_unknown,
 };
 use crate::job::Task;
 use crate::read::ReadAttempt;
@@ -66,8 +67,13 @@ impl Database {
     pub(super) fn answer_query(&mut self, query: Query, reply: Bytes, context: &mut Context) {
         self.release_memory(query.cost_bytes, context);
         // The committed state is at least as new as the state from which `reply` was computed.
-        let is_fenced = context.gate.is_fenced(&query.waiter, self.committed.header.revision);
-        context.gate.send_reply(query.waiter, if is_fenced { encode_permission_denied() } else { reply });
+        let revision = self.committed.header.revision;
+        let reply = if context.gate.is_fenced(&query.waiter, revision) {
+            encode_result(&Ok(Response::Superseded { database: self.id, revision }))
+        } else {
+            reply
+        };
+        context.gate.send_reply(query.waiter, reply);
     }
 
     fn execute_query(
@@ -122,7 +128,8 @@ impl Database {
                 Bytes::new()
             }
             _ if !query.is_confirmed => Bytes::new(),
-            QueryKind::Decided(reply) => reply.clone(),
+            // The record of a UUIDv7 outlasts the deletion, but its outcome does not.
+            QueryKind::Decided(reply) if header.state != DatabaseState::Deleted => reply.clone(),
             QueryKind::Lookup(id) if is_active => {
                 let id = id.clone();
                 return self.find_outcome(query, id, context);

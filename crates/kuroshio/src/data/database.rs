@@ -52,6 +52,9 @@ enum DatabaseCommand {
         /// Confirm the deletion, which cannot be undone.
         #[arg(long, required = true)]
         yes: bool,
+        /// Delete the database only if it has this revision. By default, its current one is used.
+        #[arg(long)]
+        revision: Option<u64>,
     },
 }
 
@@ -181,8 +184,11 @@ pub async fn run_database(DatabaseArguments { command, common }: DatabaseArgumen
                 convert_description(description)
             }
         }
-        DatabaseCommand::Delete { name, .. } => {
-            client.delete_database(&name).await?;
+        DatabaseCommand::Delete { name, revision, .. } => {
+            match revision {
+                Some(revision) => client.delete_database_at_revision(&name, revision).await?,
+                None => client.delete_database(&name).await?,
+            }
             vec![("name", json!(name)), ("deleted", json!(true))]
         }
     };

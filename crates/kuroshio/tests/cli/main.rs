@@ -10,6 +10,7 @@ mod backup_locations;
 mod backup_outages;
 mod backup_points;
 mod daily;
+mod deletion;
 mod import;
 mod import_sources;
 mod model;

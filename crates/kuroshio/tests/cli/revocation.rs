@@ -46,7 +46,7 @@ async fn commands_name_the_nodes_that_have_not_confirmed() {
     let (deletion, survey) =
         tokio::join!(run_at_home("db delete global --yes"), run_cluster_command("confirm"));
     assert_failure(&survey, &format!("a removed node or a revoked token: {};", remote.name));
-    assert_failure(&deletion, &format!("deleted database: {};", remote.name));
+    assert_eq!(parse_lines(&deletion, 0)[0]["deleted"], true);
     let revoke_line = format!("token revoke {}", revoked["id"].as_str().unwrap());
     let rotate_line = format!("token rotate {}", replaced["id"].as_str().unwrap());
     let (revocation, rotation) = tokio::join!(expect_record(&revoke_line, 1), expect_record(&rotate_line, 1));

@@ -63,13 +63,13 @@ impl TokenWorkload {
         let token = self.tokens.borrow().iter().rev().take(random.random_range(1..=2)).next_back().cloned();
         let Some(token) = token else { return Ok(()) };
         let grant = catalog.authenticate_token(&token.text)?;
-        let database = AuthorizedDatabase::new(&grant, &*catalog.resolve_database(TENANT_NAME).await?)?;
+        let database = catalog.authorize_database(&grant, &*catalog.resolve_database(TENANT_NAME).await?)?;
         for delay_ms in [0, random.random_range(0..=MAX_DELAY_MS)] {
             handle.sleep_for(Duration::from_millis(delay_ms)).await;
             if is_stopped.get() {
                 break;
             }
-            if let Some(identity) = fetch_identity(database, node, handle, &mut random).await? {
+            if let Some(identity) = fetch_identity(catalog, database, node, handle, &mut random).await? {
                 let expected = token.observed_identity.borrow_mut().get_or_insert(identity.clone()).clone();
                 assert!(identity == expected, "catalog: a token of one name has reached two databases");
             }
@@ -80,6 +80,7 @@ impl TokenWorkload {
 
 /// Learns the identity of a database by a read, or by a commit that stores one unless there is one.
 async fn fetch_identity(
+    catalog: &Catalog,
     database: AuthorizedDatabase,
     node: NodeId,
     handle: &ClusterHandle,
@@ -99,7 +100,8 @@ async fn fetch_identity(
             ..ReadRequest::default()
         })
     };
-    let entry = match handle.call_operation(node, database.route, &operation, OPERATION_TIMEOUT).await? {
+    let result = handle.call_operation(node, database.route, &operation, OPERATION_TIMEOUT).await;
+    let entry = match catalog.resolve_fenced_result(result)? {
         Response::Outcome(Outcome::Committed(_)) => return Ok(Some(new_identity)),
         Response::Outcome(Outcome::NotCommitted(rejection)) => {
             rejection.failed_checks.into_iter().find_map(|check| check.entry)

@@ -1,0 +1,102 @@
+//! Bounds the time for which a node that is cut off or paused returns the rows of a deleted database.
+//!
+//! A replica answers eventual reads and feed pages without a read barrier, so it cannot rule out a deletion. A gateway
+//! therefore accepts such answers only under a lease. It lasts for [`LEASE_DURATION`] from the start of either
+//! - a strong read of the latest confirmation request, once the node's copy includes that request, or
+//! - a read barrier at which one database existed. This lease covers that database, and needs no catalog.
+//!
+//! A deletion ends with a confirmation request, and waits until every node has confirmed it or every earlier lease has
+//! expired. A node that obtains a later lease knows of the deletion.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use dashmap::DashMap;
+use foldhash::fast::RandomState;
+use futures::future;
+use kuroshio_proto::{DatabaseId, Now, Operation, RequestError, Unknown};
+use parking_lot::RwLock;
+
+use crate::record::Record;
+use crate::succession::DRAIN_DURATION;
+use crate::{AuthorizedDatabase, Catalog};
+
+/// Covers a failover of the catalog, and a lookup through a silent parent.
+const LEASE_DURATION: Duration = Duration::from_secs(5);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The start times of a node's leases.
+#[derive(Default)]
+pub(crate) struct ReadLeases {
+    node: RwLock<Option<Now>>,
+    databases: DashMap<DatabaseId, Now, RandomState>,
+}
+
+impl Catalog {
+    /// Renews the lease that covers all databases. It never returns.
+    pub async fn run_lease_renewal(&self) {
+        loop {
+            if let Err(error) = self.renew_node_lease().await {
+                tracing::debug!(%error, "cannot renew the read lease");
+            }
+            self.client.cluster.sleep_for(RENEWAL_INTERVAL).await;
+        }
+    }
+
+    async fn renew_node_lease(&self) -> Result<(), Unknown> {
+        let start = self.client.cluster.read_clock();
+        let request = self.database_reader.read_record(Record::ConfirmationRequest.build_key()).await?;
+        self.wait_for_copy(request.map_or(0, |request| request.versionstamp.sequence)).await?;
+        *self.read_leases.node.write() = Some(start);
+        Ok(())
+    }
+
+    fn is_lease_valid(&self, start: Now) -> bool {
+        let now = self.client.cluster.read_clock();
+        // The wall clock can step back, and the monotonic clock stops while the machine is suspended.
+        Duration::from_micros(now.monotonic_us.saturating_sub(start.monotonic_us)) < LEASE_DURATION
+            && Duration::from_millis(now.wall_ms.saturating_sub(start.wall_ms)) < LEASE_DURATION
+    }
+
+    /// Returns whether no deletion of `database` can have returned, so that any replica may answer a read of it.
+    pub fn has_read_lease(&self, database: &AuthorizedDatabase) -> bool {
+        let ReadLeases { node, databases } = &self.read_leases;
+        let has_lease = node.read().is_some_and(|start| self.is_lease_valid(start))
+            || databases.get(&database.route.route.database).is_some_and(|start| self.is_lease_valid(*start));
+        // A renewal follows the update of the copy, so the lease is read first.
+        has_lease && !self.is_database_deleted(database)
+    }
+
+    /// Obtains a lease from the leader of `database` within `timeout`, unless this node has one.
+    pub async fn acquire_read_lease(
+        &self,
+        database: &AuthorizedDatabase,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        if !self.has_read_lease(database) {
+            let cluster = &self.client.cluster;
+            let start = cluster.read_clock();
+            // Boxed, so that the future of an idle stream stays small.
+            let result =
+                Box::pin(cluster.call_operation(database.route, &Operation::Describe, timeout)).await;
+            self.resolve_fenced_result(result)?;
+            self.read_leases.databases.insert(database.route.route.database, start);
+        }
+        Ok(())
+    }
+
+    /// Waits until no node returns rows of the databases that were deleted before this call, and the nodes that run
+    /// accept requests for their successors.
+    pub(crate) async fn wait_for_read_leases(&self) -> Result<(), Unknown> {
+        let sequence = self.request_confirmation().await?;
+        let confirmation = async {
+            if !self.collect_confirmations(sequence).await.is_ok_and(|unconfirmed| unconfirmed.is_empty()) {
+                future::pending().await
+            }
+        };
+        future::select(pin!(confirmation), self.client.cluster.sleep_for(LEASE_DURATION)).await;
+        // This is also the margin for clocks that run at different rates.
+        self.client.cluster.sleep_for(DRAIN_DURATION).await;
+        Ok(())
+    }
+}
