@@ -20,6 +20,7 @@ mod framing;
 mod multiplexer;
 mod name_constraints;
 mod peer;
+mod pending_handshakes;
 mod queue;
 mod tcp;
 mod tls;

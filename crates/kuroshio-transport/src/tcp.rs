@@ -12,7 +12,7 @@
 //! loses no message. Any other end of the stream is a failure.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,7 +25,7 @@ use rustls::AlertDescription;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -33,6 +33,7 @@ use crate::context::Context;
 use crate::error::{ConnectionError, validate_field};
 use crate::multiplexer::{Demultiplexer, Multiplexer};
 use crate::peer::{Channel, ConnectionSignal, IDLE_CLOSE_TIMEOUT, Peer};
+use crate::pending_handshakes::select_evicted_handshake;
 use crate::tls::{build_server_name, verify_node};
 
 /// Shorter than the kernel's first SYN retransmission, so that a healed partition is noticed sooner.
@@ -114,9 +115,18 @@ pub(crate) async fn connect_to_peer(
     Ok(())
 }
 
+/// An accepted connection that has not authenticated yet.
+struct PendingHandshake {
+    source_ip: IpAddr,
+    started_at: Instant,
+    has_input: Arc<AtomicBool>,
+    /// Its task holds the receiver, and closes the connection when this is dropped.
+    abort_sender: oneshot::Sender<()>,
+}
+
 pub(crate) async fn accept_connections(context: Arc<Context>, listener: TcpListener) {
-    let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKE_COUNT));
-    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+    let mut handshakes = Vec::<PendingHandshake>::new();
+    loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -125,14 +135,37 @@ pub(crate) async fn accept_connections(context: Arc<Context>, listener: TcpListe
                 continue;
             }
         };
-        let task_context = context.clone();
-        context.spawn_task(async move {
-            let result = timeout(HANDSHAKE_TIMEOUT, accept_peer(&task_context, socket)).await;
-            if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                tracing::warn!(%address, "refused a TCP connection: {error}");
-            }
-            drop(permit);
+        handshakes.retain(|handshake| !handshake.abort_sender.is_closed());
+        if handshakes.len() >= MAX_PENDING_HANDSHAKE_COUNT {
+            let candidates = handshakes.iter().enumerate().map(|(index, handshake)| {
+                let group = (handshake.source_ip, handshake.has_input.load(Ordering::Relaxed));
+                (index, group, handshake.started_at)
+            });
+            handshakes.swap_remove(select_evicted_handshake(candidates).expect("handshakes is not empty"));
+        }
+        let (has_input, (abort_sender, abort_receiver)) = (Arc::<AtomicBool>::default(), oneshot::channel());
+        handshakes.push(PendingHandshake {
+            source_ip: address.ip(),
+            started_at: Instant::now(),
+            has_input: has_input.clone(),
+            abort_sender,
         });
+        let task_context = context.clone();
+        let handshake = timeout(HANDSHAKE_TIMEOUT, async move {
+            socket.peek(&mut [0]).await?;
+            has_input.store(true, Ordering::Relaxed);
+            accept_peer(&task_context, socket).await
+        });
+        context.spawn_task(async move {
+            tokio::select! {
+                result = handshake => if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                    tracing::warn!(%address, "refused a TCP connection: {error}");
+                },
+                _ = abort_receiver => tracing::debug!(%address, "evicted a pending TCP handshake"),
+            }
+        });
+        // The tasks must see their input, and close evicted sockets, before a burst of connections replaces them all.
+        tokio::task::yield_now().await;
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use foldhash::HashMap;
 use futures::FutureExt;
 use kuroshio_proto::NodeId;
-use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, Incoming, Transmit};
+use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::emulation::Emulator;
@@ -28,6 +28,7 @@ use crate::context::Context;
 use crate::credentials::format_certificate_name;
 use crate::error::ConnectionError;
 use crate::peer::{ConnectionSignal, Peer};
+use crate::pending_handshakes::select_evicted_handshake;
 
 /// After this number of receive calls, the task sends and lets other tasks run.
 const MAX_RECEIVE_BATCH_COUNT: usize = 8;
@@ -167,11 +168,18 @@ impl Driver {
     }
 
     fn accept_connection(&mut self, now: Instant, incoming: Incoming) {
-        let pending_count = self.links.values().filter(|link| !link.is_established()).count();
-        let claimed_node = parse_claimed_node(incoming.orig_dst_cid());
-        let Some(node) = claimed_node.filter(|_| pending_count < MAX_PENDING_HANDSHAKE_COUNT) else {
+        let Some(node) = parse_claimed_node(incoming.orig_dst_cid()) else {
             return self.endpoint.ignore(incoming);
         };
+        let candidates = self.links.iter().filter(|(_, link)| link.is_evictable());
+        let candidates = candidates
+            .map(|(handle, link)| (*handle, link.connection.remote_address().ip(), link.created_at));
+        if candidates.clone().count() >= MAX_PENDING_HANDSHAKE_COUNT
+            && let Some(handle) = select_evicted_handshake(candidates)
+        {
+            self.links.remove(&handle);
+            self.endpoint.handle_event(handle, EndpointEvent::drained());
+        }
         let address = incoming.remote_address();
         let default_source_ip = self.socket.find_default_source_ip(address).ok();
         let source_ip = incoming.local_ip().filter(|&dialed_ip| Some(dialed_ip) != default_source_ip);

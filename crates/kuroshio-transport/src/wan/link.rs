@@ -68,7 +68,7 @@ pub(super) struct Link {
     /// The address that the peer dialed, if the routing table would choose another. A peer ignores replies from that one.
     pub source_ip: Option<IpAddr>,
     phase: Phase,
-    created_at: Instant,
+    pub created_at: Instant,
     has_received_packet: bool,
 }
 
@@ -97,6 +97,11 @@ impl Link {
 
     pub fn is_established(&self) -> bool {
         matches!(self.phase, Phase::Established(_))
+    }
+
+    /// Returns whether the link is closed, or is an inbound handshake.
+    pub fn is_evictable(&self) -> bool {
+        matches!(self.phase, Phase::Handshaking(None) | Phase::Closed)
     }
 
     /// Delivers the received messages, and makes [`Self::poll_link`] due.

@@ -4,5 +4,6 @@ mod authentication;
 mod delivery;
 mod harness;
 mod paths;
+mod pending_handshakes;
 mod priorities;
 mod reconnection;
