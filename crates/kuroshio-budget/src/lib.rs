@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{Unknown, UnknownReason};
 
 /// The number of counters to which holders are hashed.
@@ -93,6 +94,11 @@ impl Reservation {
         &self.budget
     }
 
+    /// Returns an empty reservation of the same budget and holder.
+    pub fn create_sibling(&self) -> Self {
+        Self { budget: self.budget.clone(), share_index: self.share_index, size_bytes: 0 }
+    }
+
     /// Returns the largest `size_bytes` that [`Self::add_bulk_bytes`] accepts now.
     pub fn get_free_bulk_bytes(&self) -> usize {
         let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
@@ -118,6 +124,15 @@ impl Reservation {
     /// Like [`Self::resize_to`], and leaves a quarter of the budget free.
     pub fn resize_to_bulk(&mut self, buffer_bytes: usize) -> Result<(), Unknown> {
         self.resize_within(buffer_bytes, self.budget.get_max_bulk_bytes())
+    }
+
+    /// Like [`Self::resize_to`], or like [`Self::resize_to_bulk`] for a buffer above [`SMALL_RESULT_BYTES`].
+    pub fn resize_by_size_class(&mut self, buffer_bytes: usize) -> Result<(), Unknown> {
+        if buffer_bytes > SMALL_RESULT_BYTES {
+            self.resize_to_bulk(buffer_bytes)
+        } else {
+            self.resize_to(buffer_bytes)
+        }
     }
 
     /// Grows by `size_bytes` even beyond the limit, for memory that is already in use and cannot be discarded.

@@ -27,6 +27,9 @@ use crate::service::Service;
 const UNBUFFERED_HEADER: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");
 /// Holds the reservation of a full page of the feed beside the pages of other streams.
 const MIN_STREAM_PAGE_BUDGET_BYTES: usize = 24 << 20;
+/// Holds 3,500 concurrent calls of one token, or the unread input of a whole HTTP/2 connection.
+const MIN_OPEN_REQUEST_BUDGET_BYTES: usize = 32 << 20;
+const ANONYMOUS_BUDGET_BYTES: usize = 4 << 20;
 
 /// The node's view of itself, for `/readyz` and `/metrics`.
 pub trait NodeInspector: Send + Sync {
@@ -46,25 +49,38 @@ pub struct GatewayMemory {
     pub stream_pages: Arc<ByteBudget>,
     /// The feed events that subscribers share. Further subscribers read from the shards.
     pub feed_tails: Arc<ByteBudget>,
-    /// The unread requests of HTTP/2 streams whose clients do not read. Further such streams are reset.
-    pub stalled_streams: Arc<ByteBudget>,
+    /// The heads, tasks, unread input and other unsent replies of open requests. Further requests are refused.
+    pub open_requests: Arc<ByteBudget>,
+    /// The same for all requests without a token that this node knows.
+    pub anonymous_requests: Arc<ByteBudget>,
 }
 
 impl GatewayMemory {
-    /// Gives `stream_pages` half of `max_in_flight_bytes`, and each of the other budgets an eighth.
+    /// Gives `stream_pages` and `open_requests` half of `max_in_flight_bytes` each, and `feed_tails` an eighth.
     pub fn new(max_in_flight_bytes: usize) -> Self {
         let stream_page_bytes = (max_in_flight_bytes / 2).max(MIN_STREAM_PAGE_BUDGET_BYTES);
+        let open_request_bytes = (max_in_flight_bytes / 2).max(MIN_OPEN_REQUEST_BUDGET_BYTES);
         Self {
             in_flight: ByteBudget::new("the gateway's requests and results", max_in_flight_bytes),
             stream_pages: ByteBudget::new("the gateway's unsent stream pages", stream_page_bytes),
             feed_tails: ByteBudget::new("the gateway's feed tails", max_in_flight_bytes / 8),
-            stalled_streams: ByteBudget::new("the gateway's stalled streams", max_in_flight_bytes / 8),
+            open_requests: ByteBudget::new("the gateway's open requests", open_request_bytes),
+            anonymous_requests: ByteBudget::new(
+                "the gateway's requests without a known token",
+                ANONYMOUS_BUDGET_BYTES,
+            ),
         }
     }
 
     /// Returns the sum of all reservations.
     pub fn get_reserved_bytes(&self) -> usize {
-        let budgets = [&self.in_flight, &self.stream_pages, &self.feed_tails, &self.stalled_streams];
+        let budgets = [
+            &self.in_flight,
+            &self.stream_pages,
+            &self.feed_tails,
+            &self.open_requests,
+            &self.anonymous_requests,
+        ];
         budgets.into_iter().map(|budget| budget.get_reserved_bytes()).sum()
     }
 }
@@ -139,8 +155,10 @@ pub async fn serve_clients(
         .merge(grpc::build_router(service.clone(), cluster_id))
         .merge(kv_connect::build_router(service.clone(), kv_write_policy))
         .merge(http::require_cluster_admin(admin_routes, service.clone()));
-    let router = http::add_error_fallbacks(router);
-    let server = connection::serve_connections(listener, router, tls, &service.shutdown, &limits);
+    // This converts the handlers to routes once, instead of once per request.
+    let router = http::add_error_fallbacks(router).with_state(());
+    let handler = Arc::new(connection::RequestHandler { router, service: service.clone() });
+    let server = connection::serve_connections(listener, handler, tls, &service.shutdown, &limits);
     let signal_shutdown = async {
         shutdown.await;
         service.shutdown.cancel();

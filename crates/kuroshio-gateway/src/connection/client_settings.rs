@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::header_receipt::FRAME_HEADER_BYTES;
+use super::frame_scanner::FRAME_HEADER_BYTES;
 
 /// The fixed text that precedes the frame: RFC 9113, 3.4.
-const PREFACE_TEXT_BYTES: usize = 24;
+pub(super) const PREFACE_TEXT_BYTES: usize = 24;
 /// An identifier of 2 bytes and a value of 4.
 const ENTRY_BYTES: usize = 6;
 /// Further entries are not recorded.

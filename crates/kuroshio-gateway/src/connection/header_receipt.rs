@@ -16,11 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
-/// A frame starts with its payload length (3 bytes), type, flags and stream id (4 bytes): RFC 9113, 4.1.
-pub(super) const FRAME_HEADER_BYTES: usize = 9;
-const HEADERS_FRAME_TYPE: u8 = 0x1;
-const CONTINUATION_FRAME_TYPE: u8 = 0x9;
-const END_HEADERS_FLAG: u8 = 0x4;
+use super::frame_scanner::FrameScanner;
 
 /// The streams of one connection that wait for a receipt.
 #[derive(Default)]
@@ -111,39 +107,6 @@ impl ReceiptTracker {
     }
 }
 
-/// Finds the ends of header blocks in a sequence of frames that arrives in arbitrary pieces.
-#[derive(Default)]
-struct FrameScanner {
-    header: [u8; FRAME_HEADER_BYTES],
-    /// The bytes of the current frame that have been scanned.
-    scanned_bytes: usize,
-}
-
-impl FrameScanner {
-    /// Calls `on_headers_end` with the stream id of each header block whose last byte is in `bytes`.
-    fn scan_bytes(&mut self, mut bytes: &[u8], mut on_headers_end: impl FnMut(u32)) {
-        loop {
-            while self.scanned_bytes < FRAME_HEADER_BYTES {
-                let Some(byte) = bytes.split_off_first() else { return };
-                self.header[self.scanned_bytes] = *byte;
-                self.scanned_bytes += 1;
-            }
-            let [high, middle, low, frame_type, flags, stream_id @ ..] = self.header;
-            let frame_bytes = FRAME_HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize;
-            let Some(following_bytes) = bytes.get(frame_bytes - self.scanned_bytes..) else {
-                self.scanned_bytes += bytes.len();
-                return;
-            };
-            (bytes, self.scanned_bytes) = (following_bytes, 0);
-            if matches!(frame_type, HEADERS_FRAME_TYPE | CONTINUATION_FRAME_TYPE)
-                && flags & END_HEADERS_FLAG != 0
-            {
-                on_headers_end(u32::from_be_bytes(stream_id));
-            }
-        }
-    }
-}
-
 /// A writer that reports each header block to its tracker once `writer` has accepted all of it.
 pub struct ObservedWriter<W> {
     writer: W,
@@ -166,7 +129,11 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for ObservedWriter<W> {
         let mut unscanned_bytes = written_bytes;
         for slice in slices {
             let written_part = &slice[..slice.len().min(unscanned_bytes)];
-            scanner.scan_bytes(written_part, |stream_id| tracker.handle_headers_written(stream_id));
+            scanner.scan_bytes(written_part, |frame| {
+                if frame.ends_header_block {
+                    tracker.handle_headers_written(frame.stream_id);
+                }
+            });
             unscanned_bytes -= written_part.len();
         }
         Poll::Ready(Ok(written_bytes))
@@ -182,40 +149,5 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for ObservedWriter<W> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.writer).poll_shutdown(context)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn header_blocks_are_reported_with_their_last_byte() {
-        let mut bytes = Vec::new();
-        let mut expected_ends = Vec::new();
-        // The type, flags, stream id and payload length of each frame, and whether it ends a header block.
-        for (frame_type, flags, stream_id, payload_bytes, ends_block) in [
-            (0x4, 0x0, 0, 0, false),
-            (0x1, 0x4, 1, 5, true),
-            (0x0, 0x4, 1, 300, false),
-            (0x1, 0x0, 3, 7, false),
-            (0x9, 0x4, 3, 0, true),
-            (0x1, 0x5, 70_001u32, 2u32, true),
-        ] {
-            bytes.extend(&payload_bytes.to_be_bytes()[1..]);
-            bytes.extend([frame_type, flags]);
-            bytes.extend(stream_id.to_be_bytes());
-            bytes.resize(bytes.len() + payload_bytes as usize, 0x1);
-            expected_ends.extend(ends_block.then_some((stream_id, bytes.len() - 1)));
-        }
-        for chunk_bytes in 1..=bytes.len() {
-            let (mut scanner, mut reports) = (FrameScanner::default(), Vec::new());
-            for (chunk_index, chunk) in bytes.chunks(chunk_bytes).enumerate() {
-                scanner.scan_bytes(chunk, |stream_id| reports.push((stream_id, chunk_index)));
-            }
-            let expected: Vec<_> =
-                expected_ends.iter().map(|(id, offset)| (*id, offset / chunk_bytes)).collect();
-            assert_eq!(reports, expected, "chunk_bytes {chunk_bytes}");
-        }
     }
 }

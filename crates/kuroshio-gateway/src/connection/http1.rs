@@ -1,24 +1,24 @@
 //! One HTTP/1.1 connection.
 
+use std::convert::Infallible;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request};
 use bytes::Bytes;
-use futures::TryFutureExt;
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
 
-use super::{ConnectionSlot, IDLE_TIMEOUT, wait_for_grace_period};
+use super::admission::Protocol;
+use super::{ConnectionSlot, IDLE_TIMEOUT, RequestHandler, wait_for_grace_period};
 
 /// The size of a request head, and of the read buffer, which a connection keeps.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
@@ -27,18 +27,36 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn serve_http1(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    router: Router,
+    handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> hyper::Result<()> {
+    // The read buffer keeps the size of a head, so its reservation lasts until the next one.
+    let head_reservation = Mutex::new(None);
     let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
         slot.attach_to_request(request.extensions_mut());
-        router.clone().oneshot(request.map(|body| DiscardOnDrop(Some(body)))).map_ok(|mut response| {
-            if shutdown.is_cancelled() {
+        let (head, body) = request.map(|body| DiscardOnDrop(Some(body))).into_parts();
+        let admission = match handler.admit_request(&head, true) {
+            Ok(reservation) => {
+                Ok((handler.handle_request(head, body, reservation.create_sibling()), reservation))
+            }
+            Err(refusal) => Err(Protocol::from_head(&head).build_refusal(refusal)),
+        };
+        let (shutdown, head_reservation) = (&shutdown, &head_reservation);
+        async move {
+            let is_admitted = admission.is_ok();
+            let mut response = match admission {
+                Ok((response, reservation)) => {
+                    *head_reservation.lock() = Some(reservation);
+                    response.await
+                }
+                Err(refusal) => refusal,
+            };
+            if shutdown.is_cancelled() || !is_admitted {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            response
-        })
+            Ok::<_, Infallible>(response)
+        }
     });
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);

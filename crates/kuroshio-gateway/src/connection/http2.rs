@@ -2,28 +2,31 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::task::{Context, Poll};
 
-use axum::Router;
+use axum::body::Body;
 use axum::http::header::CONTENT_LENGTH;
-use axum::http::{Request, Response};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, Request, Response};
 use bytes::Bytes;
 use futures::FutureExt;
-use h2::server::SendResponse;
-use h2::{FlowControl, Reason, RecvStream, SendStream};
-use http_body::{Body, Frame, SizeHint};
+use h2::server::{Connection, SendResponse};
+use h2::{Reason, RecvStream, SendStream};
+use http_body::{Body as _, Frame};
 use http_body_util::BodyExt;
-use kuroshio_budget::ByteBudget;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
 
+use super::admission::Protocol;
+use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::header_receipt::ReceiptTracker;
-use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, STALL_TIMEOUT};
+use super::request_body::split_body;
+use super::stream_table::{StreamTable, TableEntry};
+use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, STALL_TIMEOUT};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -31,30 +34,34 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const MAX_FRAME_BYTES: u32 = 64 << 10;
 const MAX_HEADER_LIST_BYTES: u32 = 64 << 10;
 const MAX_STREAM_COUNT: u32 = 16_384;
-/// The interval at which a stream that waits for its client accounts for the requests that arrive meanwhile.
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The frames that `h2` reads before it writes their answers.
+const POLL_FRAME_COUNT: usize = 16;
+/// The input after which the connection lets the tasks of its streams take their part.
+const YIELD_BYTES: usize = 256 << 10;
+
+type AcceptedStream = (Request<RecvStream>, SendResponse<Bytes>);
 
 pub async fn serve_http2(
     mut reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
-    router: Router,
-    stall_budget: Arc<ByteBudget>,
+    handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     let (settings, preface) = timeout(HANDSHAKE_TIMEOUT, ClientSettings::read_preface(&mut reader)).await??;
     let reader = io::Cursor::new(preface).chain(reader);
     let tracker = ReceiptTracker::new();
+    let counters = Mutex::default();
+    let mut table = StreamTable::new(handler.service.identify_sender(&HeaderMap::new()));
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .max_header_list_size(MAX_HEADER_LIST_BYTES)
         .max_concurrent_streams(MAX_STREAM_COUNT)
-        // After a pause, all calls that timed out arrive together with their resets. Such a stream occupies no more
-        // memory than an open one, and its handler does not start.
-        .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
-        .handshake(tokio::io::join(reader, tracker.observe_writer(writer)));
+        // The body of each refused stream causes such a reset. `StreamTable` bounds their memory.
+        .max_local_error_reset_streams(None)
+        .handshake(FrameLimiter::new(tokio::io::join(reader, tracker.observe_writer(writer)), &counters));
     let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)?;
     let ping_pong = connection.ping_pong().expect("ping_pong is taken once");
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());
@@ -62,12 +69,14 @@ pub async fn serve_http2(
     loop {
         tokio::select! {
             biased;
-            accepted = connection.accept() => {
+            accepted = poll_fn(|context| poll_stream(&mut connection, &counters, &mut table, context)) => {
                 let Some((mut request, responder)) = accepted.transpose().map_err(io::Error::other)? else { return Ok(()) };
                 request.extensions_mut().insert(tracker.create_receipt(responder.stream_id().into()));
                 request.extensions_mut().insert(settings.clone());
                 slot.attach_to_request(request.extensions_mut());
-                tokio::spawn(serve_stream(router.clone(), stall_budget.clone(), request, responder));
+                if !start_stream(&handler, &mut table, (request, responder)) {
+                    tokio::task::yield_now().await;
+                }
             }
             result = &mut confirmations => result.map_err(io::Error::other)?,
             () = &mut shutdown => connection.graceful_shutdown(),
@@ -75,41 +84,133 @@ pub async fn serve_http2(
     }
 }
 
-/// Answers one request. A reset of the stream or the loss of the connection cancels the handler.
-async fn serve_stream(
-    router: Router,
-    stall_budget: Arc<ByteBudget>,
-    mut request: Request<RecvStream>,
+/// Drives `connection` until its next stream arrives.
+fn poll_stream(
+    connection: &mut Connection<impl AsyncRead + AsyncWrite + Unpin, Bytes>,
+    counters: &Mutex<FrameCounters>,
+    table: &mut StreamTable,
+    context: &mut Context<'_>,
+) -> Poll<Option<Result<AcceptedStream, h2::Error>>> {
+    loop {
+        let mut state = counters.lock();
+        if state.read_bytes >= YIELD_BYTES {
+            state.read_bytes = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        if !state.is_output_blocked {
+            state.backlog_frame_count = 0;
+        }
+        let can_read = !state.is_output_blocked || table.admit_backlog(state.backlog_frame_count);
+        state.permitted_frame_count = if can_read { POLL_FRAME_COUNT } else { 0 };
+        drop(state);
+        let result = connection.poll_accept(context);
+        let FrameCounters { permitted_frame_count, is_output_blocked, .. } = *counters.lock();
+        if result.is_ready() || (!can_read && is_output_blocked) {
+            return result;
+        }
+        if permitted_frame_count > 0 {
+            if connection.has_streams() || !table.begin_release() {
+                return Poll::Pending;
+            }
+            connection.graceful_shutdown();
+        }
+    }
+}
+
+/// Spawns the task of a stream or refuses it, and returns whether it was admitted.
+fn start_stream(
+    handler: &RequestHandler,
+    table: &mut StreamTable,
+    (request, responder): AcceptedStream,
+) -> bool {
+    let (mut head, stream) = request.into_parts();
+    let admission = handler
+        .admit_request(&head, table.count_open_streams() == 0)
+        .and_then(|reservation| Ok((table.add_stream(&reservation)?, reservation)));
+    let (table_entry, reservation) = match admission {
+        Ok(admission) => admission,
+        Err(refusal) => {
+            drop(send_refusal(responder, table, Protocol::from_head(&head).build_refusal(refusal)));
+            return false;
+        }
+    };
+    copy_head(&mut head);
+    let content_length = head.headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+    let (body, unread_input) = split_body(stream, content_length.unwrap_or(0), reservation.create_sibling());
+    let response = handler.handle_request(head, body, reservation.create_sibling());
+    let mut exchange = Box::pin(send_response(responder, table_entry, Box::pin(response)));
+    tokio::spawn(poll_fn(move |context| {
+        let _reservation = &reservation;
+        let result = exchange.as_mut().poll(context);
+        unread_input.drain_stream(context);
+        result
+    }));
+    true
+}
+
+/// Each string of a decoded `head` can otherwise retain a whole read buffer.
+fn copy_head(head: &mut Parts) {
+    if let Ok(uri) = head.uri.to_string().try_into() {
+        head.uri = uri;
+    }
+    for value in head.headers.values_mut() {
+        *value = HeaderValue::from_bytes(value.as_bytes()).expect("the value was valid");
+    }
+}
+
+/// Queues `refusal` if the client has room for all of it, and otherwise resets the stream, so that it holds no memory.
+fn send_refusal(
     mut responder: SendResponse<Bytes>,
+    table: &StreamTable,
+    refusal: Response<Body>,
 ) -> Result<(), h2::Error> {
-    let request_flow = request.body_mut().flow_control().clone();
-    let content_length =
-        request.headers().get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
-    let remaining_bytes = content_length.unwrap_or(0);
+    let (head, body) = refusal.into_parts();
+    let content =
+        body.collect().now_or_never().and_then(Result::ok).expect("a refusal is in memory").to_bytes();
+    let mut stream = responder.send_response(Response::from_parts(head, ()), content.is_empty())?;
+    if !content.is_empty() {
+        if table
+            .add_refused_stream()
+            .is_some_and(|mut entry| entry.request_capacity(&mut stream, content.len()))
+        {
+            return stream.send_data(content, true);
+        }
+        stream.send_reset(Reason::REFUSED_STREAM);
+    }
+    Ok(())
+}
+
+/// Answers one request. A reset of the stream or the loss of the connection cancels the handler.
+async fn send_response(
+    mut responder: SendResponse<Bytes>,
+    mut entry: TableEntry,
+    response: impl Future<Output = Response<Body>>,
+) -> Result<(), h2::Error> {
     let (mut head, mut body) = tokio::select! {
         biased;
         _ = poll_fn(|context| responder.poll_reset(context)) => return Ok(()),
-        Ok(response) = router.oneshot(request.map(|stream| RequestBody { stream, remaining_bytes })) => response.into_parts(),
+        response = response => response.into_parts(),
     };
     let is_complete = body.is_end_stream();
     if let Some(length) = body.size_hint().exact() {
         head.headers.entry(CONTENT_LENGTH).or_insert_with(|| length.into());
     }
-    let stream = responder.send_response(Response::from_parts(head, ()), is_complete)?;
+    let mut stream = responder.send_response(Response::from_parts(head, ()), is_complete)?;
     if is_complete {
         return Ok(());
     }
-    let mut sender = ResponseSender { stream, request_flow, stall_budget };
     loop {
-        let stream = &mut sender.stream;
         let frame = tokio::select! {
             biased;
             _ = poll_fn(|context| stream.poll_reset(context)) => return Ok(()),
             frame = body.frame() => frame,
         };
         match frame.map(|frame| frame.map(Frame::into_data)) {
-            Some(Ok(Ok(data))) if body.is_end_stream() => return sender.send_data(data, true).await,
-            Some(Ok(Ok(data))) => sender.send_data(data, false).await?,
+            Some(Ok(Ok(data))) if body.is_end_stream() => {
+                return send_data(&mut stream, &mut entry, data, true).await;
+            }
+            Some(Ok(Ok(data))) => send_data(&mut stream, &mut entry, data, false).await?,
             Some(Ok(Err(frame))) => return stream.send_trailers(frame.into_trailers().unwrap_or_default()),
             Some(Err(_)) => {
                 stream.send_reset(Reason::INTERNAL_ERROR);
@@ -120,77 +221,71 @@ async fn serve_stream(
     }
 }
 
-struct ResponseSender {
-    stream: SendStream<Bytes>,
-    /// Measures the part of the request body that has arrived and was not read.
-    request_flow: FlowControl,
-    stall_budget: Arc<ByteBudget>,
-}
-
-impl ResponseSender {
-    /// Queues `data` in the parts for which the client has room.
-    async fn send_data(&mut self, mut data: Bytes, is_last: bool) -> Result<(), h2::Error> {
-        loop {
-            self.stream.reserve_capacity(data.len());
-            let mut capacity = self.stream.capacity();
-            if capacity == 0 && !data.is_empty() {
-                capacity = Box::pin(self.wait_for_capacity()).await?;
-            }
-            if capacity >= data.len() {
-                return self.stream.send_data(data, is_last);
-            }
-            self.stream.send_data(data.split_to(capacity), false)?;
+/// Queues `data` in the parts for which the client has room. Resets the stream after `STALL_TIMEOUT` without any.
+async fn send_data(
+    stream: &mut SendStream<Bytes>,
+    entry: &mut TableEntry,
+    mut data: Bytes,
+    is_last: bool,
+) -> Result<(), h2::Error> {
+    entry.request_capacity(stream, data.len());
+    loop {
+        let capacity = stream.capacity();
+        if capacity >= data.len() {
+            entry.is_waiting = false;
+            return stream.send_data(data, is_last);
         }
-    }
-
-    /// Resets the stream after `STALL_TIMEOUT`, or once `stall_budget` has no room for its unread requests.
-    async fn wait_for_capacity(&mut self) -> Result<usize, h2::Error> {
-        let deadline = Instant::now() + STALL_TIMEOUT;
-        let mut reservation = self.stall_budget.create_reservation(None);
-        while self.stream.capacity() == 0 {
-            match timeout(STALL_CHECK_INTERVAL, poll_fn(|context| self.stream.poll_capacity(context))).await {
-                Ok(result) => _ = result.ok_or(Reason::STREAM_CLOSED)??,
-                Err(_)
-                    if Instant::now() < deadline
-                        && reservation.resize_to(self.request_flow.used_capacity()).is_ok() => {}
-                Err(_) => {
-                    self.stream.send_reset(Reason::ENHANCE_YOUR_CALM);
-                    return Err(Reason::ENHANCE_YOUR_CALM.into());
-                }
-            }
+        if capacity > 0 {
+            stream.send_data(data.split_to(capacity), false)?;
         }
-        Ok(self.stream.capacity())
+        let Ok(result) = Box::pin(timeout(STALL_TIMEOUT, wait_for_capacity(stream))).await else {
+            stream.send_reset(Reason::ENHANCE_YOUR_CALM);
+            return Err(Reason::ENHANCE_YOUR_CALM.into());
+        };
+        result?;
     }
 }
 
-/// A request body. Every reset is an error, so that a truncated upload never appears complete.
-struct RequestBody {
-    stream: RecvStream,
-    /// According to `content-length`, or 0 without it.
-    remaining_bytes: u64,
+async fn wait_for_capacity(stream: &mut SendStream<Bytes>) -> Result<(), h2::Error> {
+    while stream.capacity() == 0 {
+        poll_fn(|context| stream.poll_capacity(context)).await.ok_or(Reason::STREAM_CLOSED)??;
+    }
+    Ok(())
 }
 
-impl Body for RequestBody {
-    type Data = Bytes;
-    type Error = h2::Error;
+#[cfg(test)]
+mod tests {
+    use kuroshio_budget::ByteBudget;
+    use tokio::io::AsyncWriteExt;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let data = ready!(self.stream.poll_data(context)?);
-        self.remaining_bytes =
-            self.remaining_bytes.saturating_sub(data.as_ref().map_or(0, Bytes::len) as u64);
-        Poll::Ready(
-            data.map(|data| {
-                self.stream.flow_control().release_capacity(data.len()).map(|()| Frame::data(data))
-            }),
-        )
-    }
+    use super::*;
 
-    fn size_hint(&self) -> SizeHint {
-        let mut hint = SizeHint::new();
-        hint.set_lower(self.remaining_bytes);
-        hint
+    #[tokio::test]
+    async fn input_is_not_read_without_a_bound_while_the_client_accepts_no_output() {
+        const STREAM_COUNT: u32 = 1000;
+        let mut input = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+        for index in 0..STREAM_COUNT {
+            // A HEADERS frame with the static entries GET, http and `/`.
+            input
+                .extend([&[0, 0, 3, 1, 5][..], &(2 * index + 1).to_be_bytes(), &[0x82, 0x86, 0x84]].concat());
+        }
+        let ((mut client_writer, reader), (writer, mut client_reader)) =
+            (tokio::io::duplex(input.len()), tokio::io::duplex(100));
+        client_writer.write_all(&input).await.unwrap();
+        let counters = Mutex::default();
+        let socket = FrameLimiter::new(tokio::io::join(reader, writer), &counters);
+        let mut connection = h2::server::handshake(socket).await.unwrap();
+        let mut table = StreamTable::new(ByteBudget::new("tests", 100 << 10).create_reservation(None));
+        let mut refuse_stream = async || {
+            let accepted = poll_fn(|context| poll_stream(&mut connection, &counters, &mut table, context));
+            tokio::task::unconstrained(accepted).await.unwrap().unwrap().1.send_reset(Reason::REFUSED_STREAM);
+        };
+        let refused_count = std::iter::from_fn(|| refuse_stream().now_or_never()).count() as u32;
+        assert!((100..200).contains(&refused_count), "refused_count is {refused_count}");
+
+        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut tokio::io::sink()).await });
+        for _ in refused_count..STREAM_COUNT {
+            refuse_stream().await;
+        }
     }
 }

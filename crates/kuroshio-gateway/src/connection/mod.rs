@@ -3,19 +3,22 @@
 //! HTTP/1.1 uses `hyper`. HTTP/2 uses `h2` directly, because KV Connect needs stream ids and PING frames (see
 //! [`header_receipt`]), which `hyper` does not expose.
 
+mod admission;
 mod client_settings;
+mod frame_limiter;
+mod frame_scanner;
 mod header_receipt;
 mod http1;
 mod http2;
+mod request_body;
 mod slots;
+mod stream_table;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
-use kuroshio_budget::ByteBudget;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+pub use self::admission::{RequestHandler, ReservedReply};
 pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
 pub use self::slots::ConnectionSlot;
@@ -48,34 +52,25 @@ const IDLE_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// The start of the HTTP/2 connection preface. No HTTP/1.1 method starts with it.
 const HTTP2_PREFACE_START: [u8; 3] = *b"PRI";
 
-/// Serves `router` until `shutdown` is cancelled, and then for at most `shutdown_timeout` on open connections.
+/// Serves `handler` until `shutdown` is cancelled, and then for at most `shutdown_timeout` on open connections.
 pub async fn serve_connections(
     listener: TcpListener,
-    router: Router,
+    handler: Arc<RequestHandler>,
     tls: Option<Arc<rustls::ServerConfig>>,
     shutdown: &CancellationToken,
-    &GatewayLimits { ref memory, max_connection_count, shutdown_timeout, .. }: &GatewayLimits,
+    &GatewayLimits { max_connection_count, shutdown_timeout, .. }: &GatewayLimits,
 ) {
     let tls_acceptor = tls.map(|config| {
         let mut config = Arc::unwrap_or_clone(config);
         config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         TlsAcceptor::from(Arc::new(config))
     });
-    // This converts the handlers to routes once, instead of once per request.
-    let router = router.with_state(());
     let mut connections = JoinSet::new();
     let slots = SlotTable::new(max_connection_count);
     let mut last_warning_time: Option<Instant> = None;
     let serve_connection = |stream, address: SocketAddr| {
         let connection = slots.add_connection(|slot| {
-            serve_tcp_stream(
-                stream,
-                tls_acceptor.clone(),
-                router.clone(),
-                memory.stalled_streams.clone(),
-                slot,
-                shutdown.child_token(),
-            )
+            serve_tcp_stream(stream, tls_acceptor.clone(), handler.clone(), slot, shutdown.child_token())
         });
         async move {
             if let Ok(Err(error)) = connection.await {
@@ -138,8 +133,7 @@ async fn wait_for_grace_period(shutdown: &CancellationToken) {
 async fn serve_tcp_stream(
     stream: TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
-    router: Router,
-    stall_budget: Arc<ByteBudget>,
+    handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
@@ -149,16 +143,15 @@ async fn serve_tcp_stream(
     match tls_acceptor {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            Box::pin(serve_http(stream, router, stall_budget, slot, shutdown)).await
+            Box::pin(serve_http(stream, handler, slot, shutdown)).await
         }
-        None => Box::pin(serve_http(stream, router, stall_budget, slot, shutdown)).await,
+        None => Box::pin(serve_http(stream, handler, slot, shutdown)).await,
     }
 }
 
 async fn serve_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    router: Router,
-    stall_budget: Arc<ByteBudget>,
+    handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
@@ -171,9 +164,9 @@ async fn serve_http(
     let (reader, writer) = tokio::io::split(stream);
     let reader = io::Cursor::new(first_bytes).chain(reader);
     if first_bytes == HTTP2_PREFACE_START {
-        Box::pin(http2::serve_http2(reader, writer, router, stall_budget, slot, shutdown)).await
+        Box::pin(http2::serve_http2(reader, writer, handler, slot, shutdown)).await
     } else {
-        http1::serve_http1(tokio::io::join(reader, writer), router, slot, shutdown)
+        http1::serve_http1(tokio::io::join(reader, writer), handler, slot, shutdown)
             .await
             .map_err(io::Error::other)
     }

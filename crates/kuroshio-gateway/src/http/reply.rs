@@ -1,5 +1,6 @@
 //! JSON responses and error responses.
 
+use axum::Extension;
 use axum::body::Body;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderName, HeaderValue, StatusCode};
@@ -7,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use kuroshio_json::{ErrorReply, ObjectWriter, ToJson, format_json, write_object};
 use kuroshio_proto::{NodeId, RequestError};
 
+use crate::connection::ReservedReply;
 use crate::service::Reservation;
 
 /// The id of the node that answers.
@@ -77,7 +79,7 @@ pub fn reply_with_object(write_fields: impl FnOnce(&mut ObjectWriter)) -> Respon
 pub fn reply_within_budget(mut json_text: Vec<u8>, mut reservation: Reservation) -> HttpResult {
     json_text.push(b'\n');
     reservation.resize_to(json_text.len())?;
-    Ok(reply_with_body(reservation.attach_to(json_text).into()))
+    Ok((Extension(ReservedReply), reply_with_body(reservation.attach_to(json_text).into())).into_response())
 }
 
 fn reply_with_text(mut json_text: Vec<u8>) -> Response {

@@ -56,7 +56,7 @@ pub fn build_router(service: Arc<Service>, write_policy: KvWritePolicy) -> Route
 }
 
 /// An error response.
-struct KvError {
+pub(crate) struct KvError {
     status: StatusCode,
     message: String,
 }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Path, Request, State};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use denokv_proto::datapath::{
     ReadRange, ReadRangeOutput, SnapshotRead, SnapshotReadOutput, SnapshotReadStatus,
 };
@@ -12,6 +13,7 @@ use kuroshio_proto::{Consistency, InvalidRequest, Key, KeyRange, RangeRead, Read
 use prost::Message;
 
 use super::{AdmittedRequest, KvError, admit_request, encode_entry, reply_with_protobuf};
+use crate::connection::ReservedReply;
 use crate::service::{Service, convert_result};
 
 /// The sum of the limits of a read's ranges, which bounds its unpaged result.
@@ -41,7 +43,7 @@ pub(super) async fn read_snapshot(
     let body = convert_result(reservation.get_size_bytes(), move || {
         reservation.hold_buffer(encode_response(response, is_point_read, consistency))
     });
-    Ok(reply_with_protobuf(body.await))
+    Ok((Extension(ReservedReply), reply_with_protobuf(body.await)).into_response())
 }
 
 fn encode_response(response: ReadResponse, is_point_read: Vec<bool>, consistency: Consistency) -> Vec<u8> {

@@ -10,6 +10,7 @@ mod body;
 mod conversion;
 pub(crate) mod exchange;
 mod feed_tail;
+mod open_requests;
 pub mod query;
 mod reply_queue;
 mod session;
@@ -49,6 +50,8 @@ pub struct Service {
     /// Cancelled when the node begins to shut down. Open streams then end cleanly.
     pub shutdown: CancellationToken,
     budget: Arc<ByteBudget>,
+    open_requests: Arc<ByteBudget>,
+    anonymous_requests: Arc<ByteBudget>,
     token_hasher: RandomState,
     wait_queues: WaitQueues,
     stream_memory: StreamMemory,
@@ -64,6 +67,8 @@ impl Service {
             request_timeout: limits.request_timeout,
             shutdown: CancellationToken::new(),
             budget: limits.memory.in_flight.clone(),
+            open_requests: limits.memory.open_requests.clone(),
+            anonymous_requests: limits.memory.anonymous_requests.clone(),
             token_hasher: RandomState::new(),
             wait_queues: WaitQueues::new(),
             stream_memory: StreamMemory::new(limits.memory.stream_pages.clone()),
@@ -80,11 +85,11 @@ impl Service {
 
     /// Returns an empty reservation in the session's share. Only the whole budget limits the admin token.
     pub fn create_reservation(&self, session: &Session) -> Reservation {
-        self.budget.create_reservation(self.identify_holder(session))
+        self.budget.create_reservation(self.identify_holder(&session.grant))
     }
 
-    fn identify_holder(&self, session: &Session) -> Option<u64> {
-        match &session.grant {
+    fn identify_holder(&self, grant: &Grant) -> Option<u64> {
+        match grant {
             Grant::ClusterAdmin => None,
             Grant::Scoped(token) => Some(self.token_hasher.hash_one(&token.id)),
         }

@@ -21,6 +21,11 @@ pub struct Session {
     pub(crate) received_us: u64,
 }
 
+pub(super) fn parse_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
 impl Service {
     /// Authenticates the bearer token in a request's `headers`, and protects the connection in its `extensions` from
     /// eviction. It waits only if this node does not know the token.
@@ -29,12 +34,11 @@ impl Service {
         headers: &HeaderMap,
         extensions: &Extensions,
     ) -> Result<Session, Unknown> {
-        let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+        let Some(token) = parse_bearer_token(headers) else {
             let message = "the authorization header is missing or malformed, expected `Bearer TOKEN`";
             return Err(Unknown::new(UnknownReason::Unauthenticated, message));
         };
-        let (token, received_us) = (token.trim(), self.cluster.read_clock().monotonic_us);
+        let received_us = self.cluster.read_clock().monotonic_us;
         let session = match self.authenticate_token(token) {
             Ok(session) => session,
             // Boxed, so that the future of every request stays small.

@@ -35,7 +35,7 @@ impl StreamMemory {
 impl Service {
     /// Returns an empty reservation in the session's share of the memory of streams.
     pub fn create_stream_reservation(&self, session: &Session) -> Reservation {
-        self.stream_memory.budget.create_reservation(self.identify_holder(session))
+        self.stream_memory.budget.create_reservation(self.identify_holder(&session.grant))
     }
 }
 

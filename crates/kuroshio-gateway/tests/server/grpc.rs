@@ -66,6 +66,16 @@ impl RawStream {
             .is_ok()
     }
 
+    /// Discards replies until the stream ends with an error.
+    pub async fn receive_error(&mut self) -> RequestError {
+        loop {
+            match self.replies.message().await {
+                Ok(batch) => assert!(batch.is_some(), "the stream ended without an error"),
+                Err(status) => return kuroshio_grpc::parse_status(&status),
+            }
+        }
+    }
+
     /// Returns `count` results in the order of their tags.
     pub async fn receive_results(&mut self, count: usize) -> Vec<OperationResult> {
         let mut replies = Vec::new();

@@ -9,5 +9,6 @@ mod incarnations;
 mod kv_connect;
 mod local_cluster;
 mod memory;
+mod open_requests;
 mod successors;
 mod tokens;

@@ -211,13 +211,23 @@ async fn subscriber_misses_no_event_if_the_tail_has_no_memory() {
 }
 
 #[tokio::test]
-async fn streams_that_send_without_reading_are_reset_beyond_their_budget() {
+async fn streams_that_send_without_reading_end_beyond_their_budget() {
     let (mut fixture, memory) = start_fixture().await;
-    let mut reservation = memory.stalled_streams.create_reservation(None);
-    reservation.force_bytes(memory.stalled_streams.get_max_bytes());
-    let stream = fixture.open_stream(ADMIN_TOKEN).await;
+    let mut reservation = memory.open_requests.create_reservation(None);
+    reservation.force_bytes(reservation.get_free_bulk_bytes() - (1 << 20));
+    let get_unread_bytes = || memory.open_requests.get_reserved_bytes() - reservation.get_size_bytes();
+    let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
     stream.send_batch(build_stream_reads(KEY_COUNT, 4));
-    // The sender is dropped with the stream.
-    wait_until("the stream is reset", async || !stream.try_send_batch(Vec::new())).await;
+    let send_request = || {
+        stream.try_send_batch([stream_request::Operation::Read(build_read(
+            "game",
+            vec![key![vec![7u8; 2000]]; 20],
+        ))])
+    };
+    wait_until("the unread input is reserved", async || send_request() && get_unread_bytes() > 512 << 10)
+        .await;
+    wait_until("the unread input is discarded", async || send_request() && get_unread_bytes() < 256 << 10)
+        .await;
+    stream.receive_error().await;
     wait_for_release(&memory).await;
 }

@@ -1,0 +1,123 @@
+//! The path that all requests share, whatever their route and HTTP version. It reserves the head and the task of a
+//! request until its response ends, and a reply until it is sent.
+
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::http::{Method, Request};
+use axum::response::{IntoResponse, Response};
+use axum::{BoxError, Router};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use kuroshio_budget::Reservation;
+use kuroshio_proto::{Unknown, UnknownReason};
+use tower::Service as _;
+
+use crate::HttpError;
+use crate::kv_connect::KvError;
+use crate::service::Service;
+
+/// The task of a request, the future of its handler and a reply of up to `MAX_UNRESERVED_REPLY_BYTES`.
+const REQUEST_BYTES: usize = 4096;
+/// The memory of a decoded header besides its name and value.
+const HEADER_OVERHEAD_BYTES: usize = 112;
+/// The share of a connection covers one request of this size. So no other connection can exclude a health probe or the
+/// first request of a new token.
+const MAX_UNRESERVED_REQUEST_BYTES: usize = 2 * REQUEST_BYTES;
+const MAX_UNRESERVED_REPLY_BYTES: u64 = 2048;
+
+/// The extension of a response whose body holds a reservation already.
+#[derive(Clone)]
+pub struct ReservedReply;
+
+pub struct RequestHandler {
+    pub router: Router,
+    pub service: Arc<Service>,
+}
+
+/// Decides the form of a refusal.
+#[derive(Clone, Copy)]
+pub(super) enum Protocol {
+    Json,
+    Grpc,
+    KvConnect,
+}
+
+impl Protocol {
+    pub fn from_head(head: &Parts) -> Self {
+        if head
+            .headers
+            .get(CONTENT_TYPE)
+            .is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
+        {
+            Self::Grpc
+        } else if head.uri.path().starts_with("/kv/") {
+            Self::KvConnect
+        } else {
+            Self::Json
+        }
+    }
+
+    pub fn build_refusal(self, refusal: Unknown) -> Response {
+        match self {
+            Self::Json => HttpError::from(refusal).into_response(),
+            Self::Grpc => kuroshio_grpc::convert_to_status(refusal).into_http(),
+            Self::KvConnect => KvError::from(refusal).into_response(),
+        }
+    }
+}
+
+impl RequestHandler {
+    /// Returns the reservation to hold until the response to `head` ends.
+    pub(super) fn admit_request(
+        &self,
+        head: &Parts,
+        is_connection_idle: bool,
+    ) -> Result<Reservation, Unknown> {
+        let header_bytes = head
+            .headers
+            .iter()
+            .map(|(name, value)| HEADER_OVERHEAD_BYTES + name.as_str().len() + value.len());
+        let uri_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len())
+            + head.uri.authority().map_or(0, |authority| authority.as_str().len());
+        let size_bytes = REQUEST_BYTES + head.method.as_str().len() + uri_bytes + header_bytes.sum::<usize>();
+        let mut reservation = self.service.identify_sender(&head.headers);
+        if !is_connection_idle || size_bytes > MAX_UNRESERVED_REQUEST_BYTES {
+            reservation.add_bytes(size_bytes)?;
+        }
+        Ok(reservation)
+    }
+
+    /// Routes an admitted request. A reply of known size counts toward the empty `reservation`. A streamed one
+    /// reserves each of its parts itself.
+    pub(super) fn handle_request<B: HttpBody<Data = Bytes, Error: Into<BoxError>> + Send + 'static>(
+        &self,
+        head: Parts,
+        body: B,
+        mut reservation: Reservation,
+    ) -> impl Future<Output = Response> + use<B> {
+        let protocol = Protocol::from_head(&head);
+        // `Overloaded` would claim that the request had no effect.
+        let reason =
+            if head.method == Method::GET { UnknownReason::Overloaded } else { UnknownReason::Unavailable };
+        let routed_request = self.router.clone().call(Request::from_parts(head, body));
+        async move {
+            let Ok(response) = routed_request.await;
+            let size_bytes = response.body().size_hint().exact().unwrap_or(0);
+            if size_bytes <= MAX_UNRESERVED_REPLY_BYTES
+                || response.extensions().get::<ReservedReply>().is_some()
+            {
+                return response;
+            }
+            if let Err(refusal) = reservation.resize_by_size_class(size_bytes as usize) {
+                return protocol
+                    .build_refusal(Unknown::new(reason, format!("the reply was discarded: {refusal}")));
+            }
+            let (head, body) = response.into_parts();
+            let content = body.collect().await.expect("a body of known size is in memory").to_bytes();
+            Response::from_parts(head, Body::from(reservation.attach_to(content)))
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! The shares in which open requests count: their heads, tasks, unread input and unsent replies.
+
+use axum::http::HeaderMap;
+
+use super::session::parse_bearer_token;
+use super::{Reservation, Service};
+
+impl Service {
+    /// Returns an empty reservation in the share of the token in `headers`. All requests without a token that this node
+    /// knows have one budget of their own.
+    pub(crate) fn identify_sender(&self, headers: &HeaderMap) -> Reservation {
+        match parse_bearer_token(headers).and_then(|token| self.catalog.authenticate_token(token).ok()) {
+            Some(grant) => self.open_requests.create_reservation(self.identify_holder(&grant)),
+            None => self.anonymous_requests.create_reservation(None),
+        }
+    }
+}
