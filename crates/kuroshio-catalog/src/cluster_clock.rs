@@ -4,9 +4,12 @@
 //! clock alone, one slow clock would stop its reports, its catalog writes and its KV Connect writes. So the node
 //! corrects that clock with the commit time of its latest report. No safety property depends on the result.
 
-use kuroshio_proto::Now;
+use std::time::Duration;
+
+use kuroshio_proto::{Bundle, DatabaseSettings, Now, Operation, RequestId, Route};
 
 use crate::Catalog;
+use crate::catalog_client::CatalogClient;
 
 /// A wall clock that leads by less is trusted, because the region's commit time may be standing still, and an id from
 /// the near future is harmless. It is below the day from which an id counts toward a database's size.
@@ -30,6 +33,26 @@ impl ClusterClock {
         let correction_ms = if lead_ms > MAX_TRUSTED_LEAD_MS { lead_ms } else { 0 };
         // The wall clock can step back, and the monotonic clock stops while the machine is suspended.
         now.wall_ms.saturating_sub(correction_ms).max(self.commit_time_ms + elapsed_ms)
+    }
+}
+
+impl CatalogClient {
+    /// Takes the commit time of a reply that has just arrived from the system database at `route`.
+    ///
+    /// If it is far ahead of the wall clock, either that clock is slow, or a majority's clocks were fast and the commit
+    /// time has not returned with them. Only in the second case does the database accept an id from the wall clock.
+    pub async fn correct_clock(&self, route: Route, commit_time_ms: u64, timeout: Duration) {
+        let wall_ms = self.cluster.read_clock().wall_ms;
+        let is_wall_clock_accepted = async || {
+            let request_id = RequestId::from_time(wall_ms, &self.generate_random_bytes());
+            let commit =
+                Operation::new_commit(request_id, Bundle { checks: Vec::new(), mutations: Vec::new() });
+            self.cluster.call_operation(route, &commit, timeout).await.is_ok()
+        };
+        let is_commit_time_ahead = commit_time_ms
+            > wall_ms + 2 * DatabaseSettings::default().request_retention_ms
+            && is_wall_clock_accepted().await;
+        self.observe_commit_time(if is_commit_time_ahead { wall_ms } else { commit_time_ms });
     }
 }
 

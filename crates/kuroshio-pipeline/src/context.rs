@@ -14,7 +14,7 @@ use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
 use crate::overlay::Overlay;
 use crate::writer::Writer;
-use crate::{PipelineConfig, PipelineMetrics};
+use crate::{PipelineConfig, PipelineMetrics, QuorumTime};
 
 /// The deadline of a long poll, and its arrival number.
 pub(crate) type PollKey = (u64, u64);
@@ -24,8 +24,11 @@ pub(crate) struct Context {
     pub term: u64,
     pub config: PipelineConfig,
     pub now: Now,
-    /// It never decreases.
-    pub quorum_time_ms: u64,
+    /// It decreases when clocks are corrected.
+    pub quorum_time: QuorumTime,
+    /// The databases whose sequencer waits for a clock round, and the last round that any of their inputs needs.
+    pub databases_awaiting_round: BTreeSet<(u64, DatabaseId)>,
+    pub requested_round: u64,
     pub store: Arc<dyn StateStore>,
     /// Shared by the tasks of one call of `advance_stages`, so it lies between the applied and the committed state.
     pub snapshot: Option<Arc<dyn StoreSnapshot>>,

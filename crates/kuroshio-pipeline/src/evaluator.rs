@@ -16,6 +16,7 @@ use kuroshio_proto::{
 use crate::bundle_writes::{BundleWrites, RowWrite};
 use crate::format::row::{Row, RowValue};
 use crate::format::stamped_key::build_stamped_key;
+use crate::quorum_time::BatchTime;
 use crate::range_set::RangeSet;
 use crate::read::RangeDigest;
 
@@ -158,20 +159,20 @@ impl Work {
         }
     }
 
-    /// Evaluates this work at `versionstamp` and the commit time `time_ms`. It ignores the size quota.
+    /// Evaluates this work at `versionstamp` and `time`. It ignores the size quota.
     /// If the work commits, its writes are appended to `batch_writes`.
     pub fn evaluate_work(
         &self,
         source: &impl RowSource,
         versionstamp: Versionstamp,
-        time_ms: u64,
+        time: BatchTime,
         scan_work: &mut ScanWork,
         batch_writes: &mut Vec<RowWrite>,
     ) -> Result<Evaluation, Missing> {
         let mut transaction = Transaction {
             source,
             versionstamp,
-            time_ms,
+            time,
             writes: BundleWrites::new(batch_writes),
             size_change_bytes: 0,
             range_key_count: 0,
@@ -189,7 +190,7 @@ impl Work {
             Self::Expiry(keys) => transaction.remove_overdue_keys(keys).map(|()| Vec::new()),
         };
         let Transaction { writes, size_change_bytes, mutation_index, .. } = transaction;
-        let write_count = writes.get_writes().len();
+        let (write_count, time_ms) = (writes.get_writes().len(), time.commit_ms);
         if results.is_err() || !transaction.missing.is_empty() {
             writes.discard_writes();
         }
@@ -238,7 +239,7 @@ impl Abort {
 struct Transaction<'a, S> {
     source: &'a S,
     versionstamp: Versionstamp,
-    time_ms: u64,
+    time: BatchTime,
     writes: BundleWrites<'a>,
     size_change_bytes: i64,
     /// The live keys that count toward `MAX_RANGE_KEY_COUNT`.
@@ -276,7 +277,7 @@ impl<S: RowSource> Transaction<'_, S> {
 
     fn remove_overdue_keys(&mut self, keys: &[Key]) -> Result<(), Abort> {
         for key in keys {
-            if self.get_stored_row(key)?.is_some_and(|row| !row.is_live_at(self.time_ms)) {
+            if self.get_stored_row(key)?.is_some_and(|row| !row.is_live_at(self.time.commit_ms)) {
                 self.write_row(key, None)?;
             }
         }
@@ -422,7 +423,7 @@ impl<S: RowSource> Transaction<'_, S> {
     }
 
     fn get_live_row(&self, key: &Key) -> Result<Option<&Row>, Abort> {
-        Ok(self.get_stored_row(key)?.filter(|row| row.is_live_at(self.time_ms)))
+        Ok(self.get_stored_row(key)?.filter(|row| row.is_live_at(self.time.commit_ms)))
     }
 
     /// Returns the first `limit` live rows of `range`, and the part of `range` that has no others. It stops one row
@@ -436,7 +437,7 @@ impl<S: RowSource> Transaction<'_, S> {
         if range.is_empty() {
             return Ok((Vec::new(), range.clone()));
         }
-        let (limit, time_ms) = (limit.min(MAX_RANGE_KEY_COUNT as usize + 1), self.time_ms);
+        let (limit, time_ms) = (limit.min(MAX_RANGE_KEY_COUNT as usize + 1), self.time.commit_ms);
         let written_keys = self.live_written_keys.get_or_insert_with(|| {
             let live_writes =
                 self.writes.get_writes().iter().filter(|(_, row)| is_live(row.as_ref(), time_ms));
@@ -500,10 +501,7 @@ impl<S: RowSource> Transaction<'_, S> {
     }
 
     fn compute_deadline_ms(&self, expiry: Option<Expiry>) -> Option<u64> {
-        expiry.map(|expiry| match expiry {
-            Expiry::AfterMs(ttl_ms) => self.time_ms.saturating_add(ttl_ms),
-            Expiry::AtMs(deadline_ms) => deadline_ms,
-        })
+        expiry.map(|expiry| self.time.compute_deadline_ms(expiry))
     }
 
     fn write_value(&mut self, key: &Key, value: Value, expires_at_ms: Option<u64>) -> Result<(), Abort> {
@@ -518,7 +516,7 @@ impl<S: RowSource> Transaction<'_, S> {
         if old_row.is_some() || row.is_some() {
             self.size_change_bytes += get_quota_bytes(row.as_ref()) - get_quota_bytes(old_row);
             if let Some(keys) = &mut self.live_written_keys {
-                if is_live(row.as_ref(), self.time_ms) {
+                if is_live(row.as_ref(), self.time.commit_ms) {
                     keys.insert(key.clone());
                 } else {
                     keys.remove(key);

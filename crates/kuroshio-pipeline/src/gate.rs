@@ -28,7 +28,7 @@ pub(crate) struct Query {
 }
 
 pub(crate) enum QueryKind {
-    /// `start_time_ms` is the quorum time of the first execution.
+    /// `start_time_ms` is the quorum time of the first execution, or 0 once the read has waited for an expiry.
     Read {
         request: Arc<ReadRequest>,
         start_time_ms: Option<u64>,

@@ -7,9 +7,11 @@ use kuroshio_storage::{Direction, ReadMode, StorageError, StoreSnapshot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::format::descriptor::{Contents, Descriptor, Header};
-use crate::format::entry::decode_entry;
+use crate::format::entry::{decode_entry, iter_writes};
+use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::{KeySpace, Section, StoreView};
 use crate::format::request_record::{decode_first_sequence, measure_timed_value};
+use crate::format::row::Row;
 use crate::job::convert_blocking_error;
 
 /// A summary of what one shard stores about one database.
@@ -33,6 +35,28 @@ pub fn list_move_statuses(entry: &[u8]) -> Result<Vec<(DatabaseId, MoveStatus)>,
         statuses.extend((status.move_generation > 0).then_some((batch.database, status)));
     }
     Ok(statuses)
+}
+
+/// Returns the database, the sequence number and the deadline of each expiring row that `entry` writes.
+pub fn list_written_deadlines(entry: &[u8]) -> Result<Vec<(DatabaseId, u64, u64)>, StorageError> {
+    let mut deadlines = Vec::new();
+    for batch in decode_entry(entry)?.1 {
+        let batch = batch?;
+        for write in iter_writes(batch.writes) {
+            let (Section::Feed, _, Some(record)) = write? else { continue };
+            let mut reader = FeedRecordReader::new(record)?;
+            while let Some(versionstamp) = reader.peek_versionstamp() {
+                reader.read_event(|_, row| {
+                    let deadline_ms = row.and_then(Row::decode_deadline_ms);
+                    deadlines.extend(
+                        deadline_ms.map(|deadline_ms| (batch.database, versionstamp.sequence, deadline_ms)),
+                    );
+                    Ok(())
+                })?;
+            }
+        }
+    }
+    Ok(deadlines)
 }
 
 /// Reads the whole database at `route`. It blocks.

@@ -37,6 +37,7 @@ mod maintenance;
 mod metrics;
 mod overlay;
 mod pipeline;
+mod quorum_time;
 mod range_set;
 mod read;
 mod recent_ids;
@@ -57,9 +58,12 @@ pub use config::PipelineConfig;
 pub use fetch::build_prefetch;
 pub use follower_feed::{FeedIndex, UnappliedFeed, serve_follower_changes};
 pub use format::layout::decode_history_time_ms;
-pub use inspection::{DatabaseDigest, compute_database_digest, list_move_statuses, list_request_sizes};
+pub use inspection::{
+    DatabaseDigest, compute_database_digest, list_move_statuses, list_request_sizes, list_written_deadlines,
+};
 pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};
 pub use pipeline::Pipeline;
+pub use quorum_time::QuorumTime;
 pub use read::{exceeds_revision, serve_eventual_read};
 pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};

@@ -40,11 +40,16 @@ pub(crate) fn compute_expiry_delay_ms(ttl_ms: u64) -> u64 {
     (ttl_ms / 4).clamp(100, 5000)
 }
 
+/// Returns the most by which trimming follows the end of a record's retention.
+pub(crate) fn compute_trim_margin_ms(retention_ms: u64) -> u64 {
+    (retention_ms / 16).clamp(100, 60_000)
+}
+
 /// Returns when the oldest record, from `oldest_time_ms`, is trimmed: within a margin after its retention, which batches
 /// deletions. Each database has periodic times with a phase of its own, so its feed and its request records share a run,
 /// and databases that were written together are not trimmed together.
 fn compute_trim_time_ms(database: DatabaseId, oldest_time_ms: Option<u64>, retention_ms: u64) -> Option<u64> {
-    let margin_ms = (retention_ms / 16).clamp(100, 60_000);
+    let margin_ms = compute_trim_margin_ms(retention_ms);
     let latest_time_ms = oldest_time_ms?.saturating_add(retention_ms).saturating_add(margin_ms);
     // The last quarter keeps a run from being due again for the records that its horizon has just missed.
     let period_ms = margin_ms - margin_ms / 4;
@@ -96,6 +101,8 @@ pub(crate) struct TrimPlan {
     pub revision: u64,
     /// The deletions, encoded for a batch record.
     pub writes: Vec<u8>,
+    /// The horizon that the next run needs to trim the other records that are due.
+    pub horizon_ms: u64,
     trimmed_feed_bytes: u64,
     trimmed_request_bytes: u64,
     /// The floors after the deletions, as far as the snapshot shows them.
@@ -137,7 +144,7 @@ impl Floors {
 /// Finds what is due at `time_ms`, in a snapshot at or after the `applied` descriptor.
 pub(crate) struct MaintenanceScan {
     applied: Descriptor,
-    time_ms: u64,
+    pub time_ms: u64,
     max_overdue_key_count: usize,
     pub overdue_keys: Vec<Key>,
     /// Whether further keys are overdue.
@@ -153,6 +160,7 @@ impl MaintenanceScan {
         let plan = TrimPlan {
             revision,
             writes: Vec::new(),
+            horizon_ms: 0,
             trimmed_feed_bytes: 0,
             trimmed_request_bytes: 0,
             contents,
@@ -265,11 +273,11 @@ impl MaintenanceScan {
     }
 
     /// Trims only behind the applied horizon, so that the range deletion meets no record that the snapshot lacks. The
-    /// batch that carries the plan raises the horizon, so an idle database trims the others in its next run.
+    /// batch that carries the plan raises the horizon past the other due records, so the next run trims those.
     fn scan_requests(&mut self, view: StoreView<'_>) -> Result<(), ReadError> {
         let (header, plan) = (&self.applied.header, &mut self.plan);
         let start = plan.contents.request_floor_ms.to_be_bytes();
-        let (mut record_count, mut end) = (0, StoreKey::new());
+        let (mut record_count, mut deferred_count, mut end) = (0, 0, StoreKey::new());
         let horizon_bucket_ms = header.horizon_ms - header.horizon_ms % BUCKET_MS;
         plan.contents.request_floor_ms = horizon_bucket_ms;
         plan.contents.oldest_request_time_ms = None;
@@ -278,9 +286,13 @@ impl MaintenanceScan {
             let time_ms = summary.time_ms.max(bucket_ms.saturating_add(BUCKET_MS));
             let is_retained = time_ms.saturating_add(header.settings.request_retention_ms) > self.time_ms;
             if is_retained || bucket_ms >= horizon_bucket_ms || record_count == MAX_RECORD_COUNT {
-                plan.contents.request_floor_ms = horizon_bucket_ms.min(bucket_ms);
-                plan.contents.oldest_request_time_ms = Some(time_ms);
-                return Ok(Break(()));
+                plan.contents.request_floor_ms = plan.contents.request_floor_ms.min(bucket_ms);
+                plan.contents.oldest_request_time_ms.get_or_insert(time_ms);
+                if is_retained || deferred_count == MAX_RECORD_COUNT {
+                    return Ok(Break(()));
+                }
+                (deferred_count, plan.horizon_ms) = (deferred_count + 1, bucket_ms + BUCKET_MS);
+                return Ok(Continue(()));
             }
             (record_count, end) = (record_count + 1, StoreKey::from_slice(suffix));
             if decode_first_sequence(suffix)? > plan.contents.timed_records.uncounted_sequence {

@@ -20,7 +20,9 @@ use crate::job::Task;
 use crate::maintenance::{Schedule, ScheduleScan};
 use crate::overlay::Overlay;
 use crate::writer::{EncodedEntry, Writer};
-use crate::{DatabaseLoad, NodeBudget, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics};
+use crate::{
+    DatabaseLoad, NodeBudget, PipelineConfig, PipelineJob, PipelineJobResult, PipelineMetrics, QuorumTime,
+};
 
 /// The maintenance runs that one call of `advance_stages` starts, and the unfinished jobs at which it starts none.
 const MAINTENANCE_JOB_COUNT: usize = 64;
@@ -67,7 +69,9 @@ impl Pipeline {
             shard,
             term,
             now,
-            quorum_time_ms: 0,
+            quorum_time: QuorumTime::default(),
+            databases_awaiting_round: BTreeSet::new(),
+            requested_round: 0,
             store,
             snapshot: None,
             budget: BudgetShare::new(budget),
@@ -139,9 +143,20 @@ impl Pipeline {
         self.databases.get(&database).is_none_or(|database| database.has_bundle_capacity(&self.context))
     }
 
-    /// Sets the highest Unix time that the clocks of a quorum have reached. A decrease is ignored.
-    pub fn set_quorum_time(&mut self, time_ms: u64) {
-        self.context.quorum_time_ms = self.context.quorum_time_ms.max(time_ms);
+    /// Sets the time. The host calls it before each [`advance_stages`](Self::advance_stages).
+    pub fn set_quorum_time(&mut self, time: impl Into<QuorumTime>) {
+        self.context.quorum_time = time.into();
+        while let Some(&(round, id)) = self.context.databases_awaiting_round.first()
+            && round <= self.context.quorum_time.completed_round
+        {
+            self.context.databases_awaiting_round.pop_first();
+            self.wake_database(id);
+        }
+    }
+
+    /// Returns the last round of [`QuorumTime`] that work has waited for. The host begins it without delay.
+    pub fn get_requested_round(&self) -> u64 {
+        self.context.requested_round
     }
 
     /// While `is_full` holds, bundles that can grow a tenant database are refused.
@@ -171,12 +186,12 @@ impl Pipeline {
     /// Returns the monotonic time by which [`advance_stages`](Self::advance_stages) must be called. It is not in the future
     /// if there is work to do.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        let Context { now, quorum_time_ms, schedule, poll_timers, .. } = &self.context;
+        let Context { now, quorum_time, schedule, poll_timers, .. } = &self.context;
         if !self.ready_databases.is_empty() || self.next_schedule_page.is_some() {
             return Some(now.monotonic_us);
         }
         let maintenance_us = schedule.get_next_time_ms().map(|time_ms| {
-            let wait_ms = time_ms.saturating_sub(*quorum_time_ms).max(MIN_MAINTENANCE_WAIT_MS);
+            let wait_ms = time_ms.saturating_sub(quorum_time.estimate_ms).max(MIN_MAINTENANCE_WAIT_MS);
             now.monotonic_us.saturating_add(wait_ms.saturating_mul(1000))
         });
         poll_timers.first().map(|((deadline_us, _), _)| *deadline_us).into_iter().chain(maintenance_us).min()
@@ -283,7 +298,7 @@ impl Pipeline {
     /// Returns the counters and gauges of this epoch.
     pub fn get_metrics(&self) -> PipelineMetrics {
         let retentions_ms =
-            self.context.early_trims.iter_shortened_retentions_ms(self.context.quorum_time_ms);
+            self.context.early_trims.iter_shortened_retentions_ms(self.context.quorum_time.estimate_ms);
         PipelineMetrics {
             shortened_feed_count: retentions_ms.clone().count() as u64,
             shortest_feed_retention_ms: retentions_ms.min(),
@@ -357,10 +372,19 @@ impl Pipeline {
         }
         // A share of the runs starts even if other work keeps the workers busy.
         let run_count = MAINTENANCE_JOB_COUNT.saturating_sub(self.context.unfinished_job_count).max(1);
+        let QuorumTime { confirmed_ms, estimate_ms, next_round, completed_round, .. } =
+            self.context.quorum_time;
         for _ in 0..run_count {
-            let Some(id) = self.context.schedule.pop_due_database(self.context.quorum_time_ms) else { break };
+            let Some(id) = self.context.schedule.pop_due_database(confirmed_ms) else { break };
             let (database, context) = self.wake_database(id);
             database.handle_maintenance_timer(context);
+        }
+        // An idle shard would confirm the time of the next run only with its next heartbeat.
+        let is_unconfirmed = |time_ms| (confirmed_ms + 1..=estimate_ms).contains(&time_ms);
+        if self.context.requested_round <= completed_round
+            && self.context.schedule.get_next_time_ms().is_some_and(is_unconfirmed)
+        {
+            self.context.requested_round = next_round;
         }
     }
 

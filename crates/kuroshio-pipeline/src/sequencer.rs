@@ -3,18 +3,23 @@
 //! A batch takes whatever is queued, up to its size limits, so batches grow with load and nothing waits for a
 //! timer. Every refusal happens here or earlier, so each stamped number reaches the writer and there is no
 //! gap. A change of settings, a deletion and a step of a move each form a batch of their own.
+//!
+//! An input whose times are uncertain waits for a clock round that began after its arrival, and so do those behind it.
 
 use std::collections::VecDeque;
 
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
-use kuroshio_proto::{Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, Versionstamp};
+use kuroshio_proto::{
+    Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, RequestId, Versionstamp,
+};
 
 use crate::context::Context;
 use crate::evaluator::Work;
-use crate::format::descriptor::{DatabaseState, Header};
+use crate::format::descriptor::{DatabaseState, Header, select_earliest};
 use crate::format::entry::BatchKind;
 use crate::gate::Query;
-use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan};
+use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan, compute_trim_margin_ms};
+use crate::quorum_time::BatchTime;
 use crate::record_limit::{RecordUsage, compute_max_record_bytes};
 use crate::requests::{Request, RequestIndex, RequestTable};
 
@@ -28,6 +33,8 @@ pub(crate) enum Input {
     /// Overdue keys, with the strong reads that wait for the commit time to pass their deadlines.
     Expiry(Vec<Key>, Vec<Query>),
     Trim(Box<TrimPlan>),
+    /// A lookup that is repeated once this horizon is committed.
+    ExpiredLookup(u64, Box<Query>),
     /// Replaces the settings, or deletes the database if there are none. The query then reports the status.
     Control(Box<(u64, Option<DatabaseSettings>, Query)>),
     /// `BeginExport`, `Seal` or `Abort`, with the generation of the move.
@@ -91,6 +98,9 @@ pub(crate) enum Refusal {
 pub(crate) struct SequencedBatch {
     /// The header after the batch.
     pub header: Header,
+    pub time: BatchTime,
+    /// A lower bound of the deadlines that `bundles` set.
+    pub earliest_deadline_ms: Option<u64>,
     pub bundles: Vec<StampedWork>,
     pub final_effect: FinalEffect,
     pub outputs: Vec<GatedOutput>,
@@ -102,7 +112,12 @@ pub(crate) struct SequencedBatch {
 pub(crate) struct Sequencer {
     /// The header after the newest batch.
     header: Header,
-    queue: VecDeque<Input>,
+    /// Each with the first clock round that begins after its arrival.
+    queue: VecDeque<(u64, Input)>,
+    /// Whether the last cut ended at an input that waits for its round.
+    awaits_round: bool,
+    /// A lower bound of the next commit time.
+    min_time_ms: u64,
     /// Set from a deletion until it is applied, so that no batch reads the deleted rows.
     is_paused: bool,
     /// The theoretical arrival time of the generic cell rate algorithm.
@@ -117,82 +132,110 @@ fn is_revision_obsolete(header: &Header, revision: u64) -> bool {
 impl Sequencer {
     /// Continues after `header`, with the inputs that are queued.
     pub fn restart_after_header(&mut self, header: Header) {
-        *self = Self { header, queue: self.take_inputs(), ..Self::default() };
+        *self = Self { header, queue: std::mem::take(&mut self.queue), ..Self::default() };
     }
 
-    pub fn push_input(&mut self, input: Input) {
-        self.queue.push_back(input);
+    pub fn push_input(&mut self, input: Input, context: &Context) {
+        self.queue.push_back((context.quorum_time.next_round, input));
+    }
+
+    /// Keeps the keys that were overdue at the confirmed `time_ms` overdue, even if the clocks are corrected.
+    pub fn raise_commit_time(&mut self, time_ms: u64) {
+        self.min_time_ms = self.min_time_ms.max(time_ms);
     }
 
     /// Queues a read that met `overdue_keys`. Consecutive reads share one system bundle.
-    pub fn push_overdue_read(&mut self, overdue_keys: Vec<Key>, query: Query) {
+    pub fn push_overdue_read(&mut self, overdue_keys: Vec<Key>, query: Query, context: &Context) {
         match self.queue.back_mut() {
-            Some(Input::Expiry(keys, queries)) if keys.len() < MAX_MUTATION_COUNT => {
+            Some((round, Input::Expiry(keys, queries)))
+                if *round == context.quorum_time.next_round && keys.len() < MAX_MUTATION_COUNT =>
+            {
                 keys.extend(overdue_keys);
                 queries.push(query);
             }
-            _ => self.queue.push_back(Input::Expiry(overdue_keys, vec![query])),
+            _ => self.push_input(Input::Expiry(overdue_keys, vec![query]), context),
         }
     }
 
-    pub fn take_inputs(&mut self) -> VecDeque<Input> {
-        std::mem::take(&mut self.queue)
+    pub fn take_inputs(&mut self) -> Vec<Input> {
+        self.awaits_round = false;
+        std::mem::take(&mut self.queue).into_iter().map(|(_, input)| input).collect()
     }
 
     pub fn resume_after_deletion(&mut self) {
         self.is_paused = false;
     }
 
+    /// Inputs that wait for a clock round are no backlog: a round trip between regions can accumulate thousands.
     pub fn count_queued_inputs(&self) -> usize {
-        self.queue.len()
+        if self.awaits_round { 0 } else { self.queue.len() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
 
-    /// Returns the next batch, and adds the requests that it refused to `refusals`.
+    /// Returns the next batch, and adds the requests that it refused to `refusals`. No row that is stored or
+    /// stamped has a deadline before `earliest_deadline_ms`.
     pub fn cut_batch(
         &mut self,
         database: DatabaseId,
+        earliest_deadline_ms: Option<u64>,
         mut usage: RecordUsage<'_>,
         requests: &mut RequestTable,
         refusals: &mut Vec<(RequestIndex, Refusal)>,
-        context: &Context,
+        context: &mut Context,
     ) -> Option<SequencedBatch> {
+        self.awaits_round = false;
         if self.is_paused || self.queue.is_empty() || self.header.is_sealed() {
             return None;
         }
         let config = &context.config;
-        let time_ms = context.quorum_time_ms.max(self.header.time_ms);
-        if self.header.state != DatabaseState::Absent {
-            let horizon_ms = time_ms.saturating_sub(self.header.settings.request_retention_ms);
-            self.header.horizon_ms = self.header.horizon_ms.max(horizon_ms);
-        }
+        let quorum_time = context.quorum_time;
+        let time =
+            quorum_time.select_batch_time(self.header.time_ms.max(self.min_time_ms), earliest_deadline_ms);
+        let time_ms = time.commit_ms;
+        self.advance_horizon(database, quorum_time.estimate_ms);
         let refuses_growth = context.budget.is_disk_full() && !database.is_system();
-        let mut batch = SequencedBatch::default();
+        let mut batch = SequencedBatch { time, ..SequencedBatch::default() };
         batch.bundles.reserve_exact(self.queue.len().min(config.max_batch_bundle_count));
         let mut cost_bytes = 0;
         while batch.bundles.len() < config.max_batch_bundle_count
             && cost_bytes < config.max_entry_bytes
-            && let Some(input) = self.queue.pop_front_if(|input| match input {
+            && let Some((round, input)) = self.queue.pop_front_if(|(_, input)| match input {
                 Input::Control(control) if is_revision_obsolete(&self.header, control.0) => true,
                 Input::Control(_) | Input::Move(..) => batch.bundles.is_empty(),
+                // These horizons were computed earlier, and may exclude an id of this batch.
+                Input::ExpiredLookup(..) => batch.bundles.is_empty(),
+                Input::Trim(plan) if plan.horizon_ms > self.header.horizon_ms => batch.bundles.is_empty(),
                 _ => true,
             })
         {
+            let bundle = if let Input::Request(index) = input { requests[index].get_bundle() } else { None };
+            if round > quorum_time.completed_round
+                && !quorum_time.permits_stamp(time, bundle.into_iter().flat_map(Bundle::iter_expiries))
+            {
+                let last_round = self.queue.back().map_or(round, |(round, _)| *round);
+                context.requested_round = context.requested_round.max(last_round);
+                context.databases_awaiting_round.insert((round, database));
+                self.awaits_round = true;
+                self.queue.push_front((round, input));
+                break;
+            }
             match input {
                 Input::Request(index) => {
                     let request = &mut requests[index];
                     if context.gate.is_fenced(&request.waiters[0].0, self.header.revision) {
                         refusals.push((index, Refusal::Fenced));
-                    } else if self.header.is_active() && self.header.is_behind_horizon(&request.id) {
+                    } else if self.header.is_active()
+                        && self.expire_request_id(&request.id, quorum_time.estimate_ms)
+                    {
                         batch.outputs.push(GatedOutput::Expired(index));
                     } else {
                         match self.admit_request(request, refuses_growth, &usage, time_ms, context) {
                             Ok(true) => {}
                             Ok(false) => {
-                                self.queue.push_front(Input::Request(index));
+                                self.queue.push_front((round, Input::Request(index)));
                                 break;
                             }
                             Err(refusal) => {
@@ -205,6 +248,9 @@ impl Sequencer {
                         batch.max_record_bytes += max_record_bytes;
                         let id_time_limit_ms = request.id.get_time_ms().map_or(0, |time_ms| time_ms + 1);
                         self.header.id_time_limit_ms = self.header.id_time_limit_ms.max(id_time_limit_ms);
+                        let expiries = request.get_bundle().into_iter().flat_map(Bundle::iter_expiries);
+                        let deadline_ms = expiries.map(|expiry| time.compute_deadline_ms(expiry)).min();
+                        batch.earliest_deadline_ms = select_earliest(batch.earliest_deadline_ms, deadline_ms);
                         cost_bytes += request.cost_bytes;
                         let work = request.work.take().expect("a request is sequenced once");
                         let versionstamp = self.issue_versionstamp(time_ms, context.term);
@@ -229,8 +275,15 @@ impl Sequencer {
                 }
                 Input::Trim(plan) => {
                     let is_current = plan.revision == self.header.revision;
+                    if is_current {
+                        self.raise_horizon(plan.horizon_ms);
+                    }
                     batch.final_effect = FinalEffect::Trim(is_current.then_some(plan));
                     break;
+                }
+                Input::ExpiredLookup(horizon_ms, query) => {
+                    self.raise_horizon(horizon_ms);
+                    batch.outputs.push(GatedOutput::RepeatedRead(*query));
                 }
                 // Retries would otherwise take one batch each, and could arrive faster than batches commit.
                 Input::Control(control) if is_revision_obsolete(&self.header, control.0) => {
@@ -264,6 +317,31 @@ impl Sequencer {
         batch.header = self.header.clone();
         let has_effect = !matches!(batch.final_effect, FinalEffect::None);
         (has_effect || !batch.bundles.is_empty() || !batch.outputs.is_empty()).then_some(batch)
+    }
+
+    fn raise_horizon(&mut self, horizon_ms: u64) {
+        self.header.horizon_ms = self.header.horizon_ms.max(horizon_ms);
+    }
+
+    /// Keeps the horizon one retention behind `now_ms`, in small steps only. A large step may be an error of the clocks,
+    /// after whose correction the horizon would exclude every new id. It then passes only ids that are trimmed or refused.
+    fn advance_horizon(&mut self, database: DatabaseId, now_ms: u64) {
+        let retention_ms = self.header.settings.request_retention_ms;
+        let horizon_ms = now_ms.saturating_sub(retention_ms);
+        // Nodes test their clocks against the horizon of a system database, so that needs one from the start.
+        let is_first_system_horizon =
+            database.is_system() && self.header.is_active() && self.header.horizon_ms == 0;
+        if is_first_system_horizon
+            || horizon_ms <= self.header.horizon_ms + compute_trim_margin_ms(retention_ms)
+        {
+            self.raise_horizon(horizon_ms);
+        }
+    }
+
+    /// Raises the horizon past `request_id` if it is older than the retention. Returns whether it is behind the horizon.
+    fn expire_request_id(&mut self, request_id: &RequestId, now_ms: u64) -> bool {
+        self.raise_horizon(self.header.find_expiring_horizon_ms(request_id, now_ms).unwrap_or(0));
+        self.header.is_behind_horizon(request_id)
     }
 
     /// Returns `false` if the request has to wait for the evaluation or the commit of earlier ones.
@@ -322,7 +400,7 @@ impl Sequencer {
             Some(settings) if was_active => {
                 if self.header.settings.load_id.is_some() && settings.load_id.is_none() {
                     // The loaded data may hold the effects of any earlier UUIDv7, without its record.
-                    self.header.horizon_ms = self.header.horizon_ms.max(time_ms);
+                    self.raise_horizon(time_ms);
                 }
                 let initial_sequence = self.header.settings.initial_sequence;
                 self.header.settings = DatabaseSettings { initial_sequence, ..settings };

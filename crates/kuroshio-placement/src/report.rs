@@ -156,7 +156,7 @@ impl Placement<'_> {
         let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
         match client.get_cluster().call_operation(route, &commit, timeout).await {
             Ok(Response::Outcome(Outcome::Committed(commit))) => {
-                client.observe_commit_time(commit.time_ms);
+                client.correct_clock(route, commit.time_ms, timeout).await;
                 Ok(())
             }
             Ok(_) => Err(build_response_type_error().into()),

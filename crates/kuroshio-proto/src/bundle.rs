@@ -37,6 +37,17 @@ impl Bundle {
         codec::encode_into(self, &mut encoding);
         BundleHash::from_encoding(&encoding)
     }
+
+    /// Iterates over the expiries of the mutations.
+    pub fn iter_expiries(&self) -> impl Iterator<Item = Expiry> {
+        self.mutations.iter().filter_map(|mutation| match mutation {
+            Mutation::Set { expiry, .. }
+            | Mutation::Counter { expiry, .. }
+            | Mutation::Push { expiry, .. }
+            | Mutation::SetVersionstamped { expiry, .. } => *expiry,
+            Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { .. } => None,
+        })
+    }
 }
 
 /// A condition on the state before the bundle.
@@ -79,7 +90,7 @@ pub enum Check {
 /// The time at which a written key becomes absent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
-    /// A time to live, relative to the commit time.
+    /// A time to live, relative to the commit time. It starts later if the replicas' clocks disagree.
     AfterMs(u64),
     /// A Unix time.
     AtMs(u64),

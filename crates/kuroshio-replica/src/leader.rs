@@ -8,6 +8,7 @@
 mod append_window;
 mod catch_up;
 mod heartbeats;
+mod quorum_clock;
 mod reconfiguration;
 mod replication;
 mod transfer;
@@ -18,6 +19,7 @@ use kuroshio_pipeline::{Pipeline, PipelineJobResult};
 use kuroshio_proto::ReplyAddress;
 use kuroshio_storage::{LogReader, StorageError};
 
+use self::quorum_clock::QuorumClock;
 use self::reconfiguration::Reconfiguration;
 use self::replication::Peer;
 use self::transfer::Transfer;
@@ -55,6 +57,7 @@ pub(crate) struct Leader {
     heartbeat_us: u64,
     /// The unconfirmed read barriers, each after the first round that confirms it.
     barriers: VecDeque<(u64, u64)>,
+    quorum_clock: QuorumClock,
     /// An injected fault: evaluated batches stay in the pipeline.
     is_writer_paused: bool,
     transfer: Option<Transfer>,
@@ -83,6 +86,7 @@ impl Leader {
             round_started_us: 0,
             heartbeat_us: 0,
             barriers: VecDeque::new(),
+            quorum_clock: QuorumClock::default(),
             is_writer_paused: false,
             transfer: None,
             reconfiguration: Reconfiguration::default(),
@@ -203,7 +207,7 @@ impl Leader {
     }
 
     pub fn start_pipeline(&mut self, context: &mut Context) {
-        let quorum_time_ms = self.compute_quorum_time_ms(context);
+        let quorum_time = self.update_quorum_time(context);
         if self.pipeline.is_none() && context.store.applied.index >= self.first_index {
             let (store, budget) = (context.store.handle.clone(), context.budget.clone());
             let config = context.config.pipeline.clone();
@@ -215,34 +219,8 @@ impl Leader {
             context.store.catch_up_index = Some(self.first_index);
         }
         if let Some(pipeline) = &mut self.pipeline {
-            pipeline.set_quorum_time(quorum_time_ms);
+            pipeline.set_quorum_time(quorum_time);
         }
-    }
-
-    /// Returns the highest time that the wall clocks of a quorum have reached. A follower's reading is advanced
-    /// by its age, up to a limit, so that the time is current although heartbeats are rare.
-    ///
-    /// The clock of an unreachable follower may have been corrected since its reading. It counts as the slowest, or
-    /// else two clocks that were fast at different times would form a quorum.
-    fn compute_quorum_time_ms(&self, context: &Context) -> u64 {
-        let max_age_us =
-            2 * context.config.timing.election_timeout_us + context.config.timing.quiescent_interval_us;
-        let estimate_time_ms = |voter: Address| match self.peers.get(&voter.id) {
-            Some(peer) => peer.wall_clock.map(|reading| {
-                reading.wall_ms
-                    + (context.clock.now.monotonic_us - reading.monotonic_us).min(max_age_us) / 1000
-            }),
-            None => Some(context.clock.now.wall_ms),
-        };
-        let slowest_ms = context.membership.voters.iter().copied().filter_map(estimate_time_ms).min();
-        context.membership.find_quorum_value(|voter| {
-            let peer = self.peers.get(&voter.id);
-            let is_current =
-                peer.is_none_or(|peer| peer.is_reachable(context.clock.time_us, context.detector.timeout_us));
-            estimate_time_ms(voter)
-                .and_then(|time_ms| if is_current { Some(time_ms) } else { slowest_ms })
-                .unwrap_or(0)
-        })
     }
 
     pub fn advance_pipeline(&mut self, context: &mut Context) -> Result<(), StorageError> {
@@ -291,22 +269,27 @@ impl Leader {
             .outbox
             .outputs
             .extend(pipeline.take_move_assignments().into_iter().map(ReplicaOutput::DriveMove));
+        self.quorum_clock.requested_round = pipeline.get_requested_round();
+        self.schedule_clock_round(context);
         for data in entries {
             self.uncommitted_indexes.push_back((context.propose_entry(Entry(data)), time_us));
         }
         Ok(())
     }
 
+    /// Returns the last round that a quorum has answered.
+    fn find_answered_round(&self, context: &Context) -> u64 {
+        context
+            .membership
+            .find_quorum_value(|voter| self.peers.get(&voter.id).map_or(u64::MAX, |peer| peer.answered_round))
+    }
+
     fn confirm_barriers(&mut self, context: &Context) {
-        let Self { pipeline: Some(pipeline), barriers, peers, .. } = self else {
-            return;
-        };
-        if barriers.is_empty() {
+        if self.barriers.is_empty() {
             return;
         }
-        let confirmed_round = context
-            .membership
-            .find_quorum_value(|voter| peers.get(&voter.id).map_or(u64::MAX, |peer| peer.answered_round));
+        let confirmed_round = self.find_answered_round(context);
+        let Self { pipeline: Some(pipeline), barriers, .. } = self else { return };
         let confirmed_count = barriers.partition_point(|&(round, _)| round <= confirmed_round);
         if let Some((_, barrier)) = barriers.drain(..confirmed_count).next_back() {
             pipeline.handle_read_barrier_confirmed(context.clock.now, barrier);

@@ -1,6 +1,6 @@
 //! The record of the calls to one database, and the operations that complete it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::limits::{MAX_FEED_EVENT_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
@@ -71,9 +71,35 @@ pub struct ClockBounds {
     pub max_lead_ms: u64,
     /// The most by which a commit time may be behind, if the faults bound it.
     pub max_lag_ms: Option<u64>,
+    /// The most by which the clocks of a majority of the voters are ahead.
+    pub max_majority_lead_ms: u64,
+    /// The most by which they are behind. The other clocks and pauses must not shorten a key's lifetime.
+    pub max_majority_lag_ms: u64,
+    /// The most by which any two clocks differ, and thus by which a TTL may start after its commit time.
+    pub max_skew_ms: u64,
 }
 
 impl ClockBounds {
+    /// Returns the bounds if a majority of the clocks is within `max_error_ms`, and the others are arbitrary.
+    pub fn for_correct_majority(origin_unix_ms: u64, max_error_ms: u64) -> Self {
+        Self {
+            origin_unix_ms,
+            max_lead_ms: max_error_ms,
+            max_lag_ms: None,
+            max_majority_lead_ms: max_error_ms,
+            max_majority_lag_ms: max_error_ms,
+            max_skew_ms: u64::MAX,
+        }
+    }
+
+    pub(crate) fn get_max_majority_time_ms(&self, time_us: u64) -> u64 {
+        Self { max_lead_ms: self.max_majority_lead_ms, ..*self }.get_max_time_ms(time_us)
+    }
+
+    pub(crate) fn get_min_majority_time_ms(&self, time_us: u64) -> u64 {
+        Self { max_lag_ms: Some(self.max_majority_lag_ms), ..*self }.get_min_time_ms(time_us)
+    }
+
     pub(crate) fn get_max_time_ms(&self, time_us: u64) -> u64 {
         (self.origin_unix_ms + time_us.div_ceil(1000)).saturating_add(self.max_lead_ms)
     }
@@ -121,6 +147,7 @@ pub struct History {
     pub(crate) application_calls: Vec<ApplicationCall>,
     /// The committed writes among `application_calls`, for the timeline. Their outcomes hold only a versionstamp.
     pub(crate) acknowledgments: Vec<Call>,
+    pub(crate) written_deadlines_ms: BTreeMap<u64, BTreeSet<u64>>,
 }
 
 impl History {
@@ -132,6 +159,11 @@ impl History {
     /// Adds a call that has ended or was abandoned.
     pub fn record_call(&mut self, call: Call) {
         self.calls.push(call);
+    }
+
+    /// Records that `sequence` wrote a key with `deadline_ms`, which no answer may show if the feed is trimmed.
+    pub fn record_written_deadline(&mut self, sequence: u64, deadline_ms: u64) {
+        self.written_deadlines_ms.entry(sequence).or_default().insert(deadline_ms);
     }
 
     /// Raises [`HistoryOptions::max_move_count`] by one.

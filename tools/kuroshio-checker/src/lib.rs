@@ -9,7 +9,8 @@
 //! 4. `replay`: a serial model executes the bundles in sequence order. Each outcome, feed event and read must
 //!    equal the model's, and the order must agree with real time.
 //!
-//! `application` adds the calls of client libraries that hide sequence numbers to the same replay.
+//! `application` adds the calls of client libraries that hide sequence numbers to the same replay, and `lifetimes`
+//! checks in it that no key expires early.
 //!
 //! The model is written from the specification, and shares no code with the server's evaluator. It does not
 //! model size quotas, `MAX_RANGE_KEY_COUNT`, `MAX_RESULT_BYTES` or `READ_PAGE_BYTES`: a workload must stay
@@ -23,6 +24,7 @@ mod application;
 mod feed;
 mod generator;
 mod history;
+mod lifetimes;
 mod matching;
 mod model;
 mod observations;

@@ -10,6 +10,7 @@ use kuroshio_proto::{Bundle, FeedEvent, Mutation, Outcome};
 
 use crate::WriteResult;
 use crate::application::ApplicationWrite;
+use crate::lifetimes::{Evaluation, Lifetimes};
 use crate::model::Model;
 use crate::requests::Request;
 
@@ -23,7 +24,7 @@ struct Attempt<'a> {
 }
 
 impl Attempt<'_> {
-    fn can_explain(&self, event: &FeedEvent, model: &Model) -> bool {
+    fn can_explain(&self, event: &FeedEvent, model: &Model, lifetimes: &Lifetimes) -> bool {
         let Some(bundle) = self.bundle else { return event.changes.is_empty() };
         // This test only saves most evaluations.
         let can_write = |key: &[u8]| {
@@ -38,10 +39,12 @@ impl Attempt<'_> {
             })
         };
         event.changes.iter().all(|change| change.value.is_none() || can_write(&change.key))
-            && match model.evaluate_bundle(bundle, event.versionstamp) {
-                (Outcome::Committed(_), writes) => model.find_wrong_change(&writes, &event.changes).is_none(),
-                (Outcome::NotCommitted(_), _) => event.changes.is_empty(),
-            }
+            && lifetimes.list_evaluations(model, bundle, event.versionstamp, self.start_us).iter().any(
+                |Evaluation { outcome, writes, .. }| match outcome {
+                    Outcome::Committed(_) => model.find_wrong_change(writes, &event.changes).is_none(),
+                    Outcome::NotCommitted(_) => event.changes.is_empty(),
+                },
+            )
     }
 }
 
@@ -96,6 +99,7 @@ impl<'a> Matching<'a> {
         &mut self,
         event: &FeedEvent,
         model: &Model,
+        lifetimes: &Lifetimes,
         earliest_us: u64,
         visible_us: u64,
     ) -> bool {
@@ -103,7 +107,7 @@ impl<'a> Matching<'a> {
         let mut requests = BTreeSet::new();
         for attempt in self.attempts[..started_count]
             .iter()
-            .filter(|attempt| attempt.end_us >= earliest_us && attempt.can_explain(event, model))
+            .filter(|attempt| attempt.end_us >= earliest_us && attempt.can_explain(event, model, lifetimes))
         {
             requests.insert(attempt.request_index);
             if requests.len() >= self.max_event_count {

@@ -14,6 +14,14 @@ use kuroshio_proto::{
 /// The final state of each key that a bundle wrote or removed.
 pub(crate) type Writes = BTreeMap<Key, Option<Entry>>;
 
+/// The times that determine the deadlines of a bundle. Both equal its commit time if the clocks agree.
+#[derive(Clone, Copy)]
+pub(crate) struct DeadlineTimes {
+    pub ttl_start_ms: u64,
+    /// A later `Expiry::AtMs` has not passed, so its key outlives the commit time.
+    pub confirmed_ms: u64,
+}
+
 /// The state of one database at one sequence number.
 #[derive(Debug, Clone, Default)]
 pub struct Model {
@@ -82,6 +90,16 @@ impl Model {
 
     /// Returns the outcome and the writes of `bundle`, without applying them.
     pub(crate) fn evaluate_bundle(&self, bundle: &Bundle, versionstamp: Versionstamp) -> (Outcome, Writes) {
+        let times = DeadlineTimes { ttl_start_ms: self.time_ms, confirmed_ms: self.time_ms };
+        self.evaluate_bundle_with(bundle, versionstamp, times)
+    }
+
+    pub(crate) fn evaluate_bundle_with(
+        &self,
+        bundle: &Bundle,
+        versionstamp: Versionstamp,
+        times: DeadlineTimes,
+    ) -> (Outcome, Writes) {
         let (sequence, time_ms) = (versionstamp.sequence, self.time_ms);
         let reject_bundle = |reason, mutation_index, failed_checks| {
             let rejection =
@@ -95,7 +113,7 @@ impl Model {
         if !failed_checks.is_empty() {
             return reject_bundle(RejectionReason::CheckFailed, None, failed_checks);
         }
-        let mut transaction = Transaction { model: self, versionstamp, writes: Writes::new() };
+        let mut transaction = Transaction { model: self, versionstamp, times, writes: Writes::new() };
         let mut results = Vec::new();
         for (index, mutation) in (0..).zip(&bundle.mutations) {
             match transaction.apply_mutation(index, mutation) {
@@ -181,6 +199,7 @@ fn build_token_key(token: &RangeToken) -> (Key, Key, [u8; 16]) {
 struct Transaction<'a> {
     model: &'a Model,
     versionstamp: Versionstamp,
+    times: DeadlineTimes,
     writes: Writes,
 }
 
@@ -202,8 +221,9 @@ impl Transaction<'_> {
 
     fn compute_deadline_ms(&self, expiry: &Option<Expiry>) -> Option<u64> {
         expiry.map(|expiry| match expiry {
-            Expiry::AfterMs(ttl_ms) => self.model.time_ms + ttl_ms,
-            Expiry::AtMs(deadline_ms) => deadline_ms,
+            Expiry::AfterMs(ttl_ms) => self.times.ttl_start_ms + ttl_ms,
+            Expiry::AtMs(deadline_ms) if deadline_ms <= self.times.confirmed_ms => deadline_ms,
+            Expiry::AtMs(deadline_ms) => deadline_ms.max(self.model.time_ms + 1),
         })
     }
 

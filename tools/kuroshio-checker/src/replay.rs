@@ -13,6 +13,7 @@ use kuroshio_proto::{
 
 use crate::application::{ApplicationWrite, collect_writes, index_commits};
 use crate::feed::{check_feed_retention, merge_feed_pages};
+use crate::lifetimes::{Evaluation, Lifetimes};
 use crate::matching::Matching;
 use crate::model::{Model, Writes, convert_to_changes};
 use crate::observations::Observations;
@@ -50,6 +51,7 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         timeline,
         latest_start_us: 0,
         clock: history.options.clock,
+        lifetimes: Lifetimes::new(history, &events),
         matching: Matching::new(
             &requests.unresolved,
             &writes,
@@ -152,6 +154,7 @@ struct Replay<'a> {
     model: Model,
     timeline: Timeline<'a>,
     clock: Option<ClockBounds>,
+    lifetimes: Lifetimes,
     matching: Matching<'a>,
     observations: Observations<'a>,
     /// The latest start of a replayed request. No later sequence number was durable before it.
@@ -177,7 +180,12 @@ impl Replay<'_> {
             self.model.time_ms
         );
         self.model.time_ms = time_ms;
-        Ok(())
+        self.lifetimes.check_expiries(
+            self.model.entries.values(),
+            sequence,
+            time_ms,
+            self.get_visible_us(sequence),
+        )
     }
 
     /// Orders a request that started at `start_us` after everything that was replayed.
@@ -197,15 +205,21 @@ impl Replay<'_> {
             return Err(build_violation!(RealTimeOrder, "{call:?} is ordered before the earlier {observer}"));
         }
         self.order_request(start_us)?;
-        let (expected, writes) = self.model.evaluate_bundle(bundle, event.versionstamp);
-        require!(result == WriteResult::from(&expected), WrongOutcome, "{call:?}, expected {expected:?}");
-        if let Some(key) = self.model.find_wrong_change(&writes, &event.changes) {
-            return Err(build_violation!(
-                WrongFeed,
-                "{event:?} is wrong for key {} of {call:?}",
-                format_key(key)
-            ));
-        }
+        let evaluations = self.lifetimes.list_evaluations(&self.model, bundle, event.versionstamp, start_us);
+        let results = evaluations.into_iter().map(|evaluation| {
+            let expected = &evaluation.outcome;
+            require!(result == WriteResult::from(expected), WrongOutcome, "{call:?}, expected {expected:?}");
+            match self.model.find_wrong_change(&evaluation.writes, &event.changes).map(format_key) {
+                Some(key) => Err(build_violation!(WrongFeed, "{event:?} is wrong for key {key} of {call:?}")),
+                None => Ok(evaluation),
+            }
+        });
+        let evaluation = results.reduce(Result::or).expect("a bundle has an evaluation")?;
+        self.lifetimes.check_evaluation(
+            &evaluation,
+            start_us,
+            self.get_visible_us(event.versionstamp.sequence),
+        )?;
         self.apply_changes(&event.changes, event.versionstamp);
         self.summary.committed_count += 1;
         Ok(())
@@ -222,8 +236,9 @@ impl Replay<'_> {
         };
         let explanations = self.list_explanations(request, versionstamp);
         // The request is correct if any one explanation is.
-        let results = explanations.into_iter().map(|(call, expected, writes)| {
-            self.check_explanation(call, outcome, &expected, &writes, event).map(|()| writes)
+        let results = explanations.into_iter().map(|(call, expected)| {
+            self.check_explanation(call, outcome, &expected.outcome, &expected.writes, event)
+                .map(|()| (call, expected))
         });
         let result = results.reduce(Result::or).unwrap_or_else(|| {
             let (id, calls) = (request.id, request.describe_calls());
@@ -232,11 +247,12 @@ impl Replay<'_> {
                 "no single call of request {id} can have caused {outcome:?}: {calls}"
             ))
         });
-        let writes = result?;
+        let (call, evaluation) = result?;
+        self.lifetimes.check_evaluation(&evaluation, call.start_us, self.get_visible_us(sequence))?;
         self.order_request(request.find_start_us())?;
         match event {
             Some(event) => self.apply_changes(&event.changes, versionstamp),
-            None => self.apply_changes(&convert_to_changes(writes), versionstamp),
+            None => self.apply_changes(&convert_to_changes(evaluation.writes), versionstamp),
         }
         match outcome {
             Outcome::Committed(_) => self.summary.committed_count += 1,
@@ -252,13 +268,14 @@ impl Replay<'_> {
         &self,
         request: &Request<'a>,
         versionstamp: Versionstamp,
-    ) -> Vec<(&'a Call, Outcome, Writes)> {
+    ) -> Vec<(&'a Call, Evaluation)> {
         if !request.is_cancelled() {
-            let evaluate_candidate = |(bundle, call)| {
-                let (outcome, writes) = self.model.evaluate_bundle(bundle, versionstamp);
-                (call, outcome, writes)
+            let evaluate_candidate = |(bundle, call): (_, &'a Call)| {
+                let evaluations =
+                    self.lifetimes.list_evaluations(&self.model, bundle, versionstamp, call.start_us);
+                evaluations.into_iter().map(move |evaluation| (call, evaluation))
             };
-            return request.list_candidates().into_iter().map(evaluate_candidate).collect();
+            return request.list_candidates().into_iter().flat_map(evaluate_candidate).collect();
         }
         let outcome = Outcome::NotCommitted(Rejection {
             sequence: versionstamp.sequence,
@@ -267,7 +284,8 @@ impl Replay<'_> {
             mutation_index: None,
             failed_checks: Vec::new(),
         });
-        Vec::from_iter(request.find_first_cancellation().map(|call| (call, outcome, Writes::new())))
+        let evaluation = Evaluation { outcome, writes: Writes::new(), ttl_start_ms: None };
+        Vec::from_iter(request.find_first_cancellation().map(|call| (call, evaluation)))
     }
 
     fn check_explanation(
@@ -325,7 +343,13 @@ impl Replay<'_> {
             self.summary.system_bundle_count += 1;
         } else {
             let visible_us = self.get_visible_us(event.versionstamp.sequence);
-            let is_matched = self.matching.add_event(event, &self.model, self.latest_start_us, visible_us);
+            let is_matched = self.matching.add_event(
+                event,
+                &self.model,
+                &self.lifetimes,
+                self.latest_start_us,
+                visible_us,
+            );
             require!(
                 is_matched || !event.changes.is_empty(),
                 SequenceGap,

@@ -23,6 +23,8 @@ pub enum ViolationKind {
     WrongFeed,
     /// A commit time decreased, or lies outside the [`ClockBounds`](crate::ClockBounds).
     CommitTime,
+    /// A TTL counts from before its request was sent, or a key became absent before its deadline.
+    EarlyExpiry,
     /// An answer has the wrong type, or contradicts the validity of its request.
     WrongResponse,
     /// A restored database differs from the model's state at the restored sequence number.

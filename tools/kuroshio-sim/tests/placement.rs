@@ -491,6 +491,24 @@ fn cluster_of_1000_nodes_with_60000_databases_replaces_a_zone() {
 }
 
 #[test]
+fn estimate_of_the_commit_time_returns_with_the_corrected_clocks() {
+    let mut simulation = start_cluster(&[3], build_fast_placement());
+    simulation.wait_until_placed();
+    for offset_ms in [0, 48 * 3_600_000, 0] {
+        simulation.list_nodes().into_iter().for_each(|node| simulation.set_clock_offset(node, offset_ms));
+        simulation.run_for(11 * SECOND);
+    }
+    for node in simulation.list_nodes() {
+        let (time_ms, expected_ms) =
+            (simulation.get_catalog(node).unwrap().estimate_time_ms(), simulation.get_handle().get_wall_ms());
+        assert!(
+            time_ms.abs_diff(expected_ms) < 1000,
+            "node {node}: time_ms {time_ms}, expected {expected_ms}"
+        );
+    }
+}
+
+#[test]
 fn node_with_a_wrong_clock_reports_and_estimates_the_commit_time() {
     for (offset_hours, restarts_node) in [(-2, false), (-2, true), (-48, true), (48, false), (48, true)] {
         let mut simulation = start_cluster(&[3], build_fast_placement());

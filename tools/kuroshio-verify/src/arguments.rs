@@ -34,9 +34,10 @@ pub struct VerifyArguments {
     /// The time within which the cluster must serve again after a fault has ended.
     #[arg(long, value_name = "S", default_value_t = 120)]
     pub(crate) recovery_timeout_s: u32,
-    /// The most by which the clocks of the nodes differ from this machine's, apart from injected jumps.
-    #[arg(long, value_name = "MS", default_value_t = 1000)]
-    pub(crate) max_clock_error_ms: u32,
+    /// The most by which the clocks of the nodes differ from this machine's, apart from injected jumps
+    /// [default: 1000 with --cluster, otherwise 50]
+    #[arg(long, value_name = "MS")]
+    max_clock_error_ms: Option<u32>,
     /// The seed of the workload and the faults. Timing still differs between runs [default: random]
     #[arg(long, value_name = "N")]
     pub(crate) seed: Option<u64>,
@@ -55,6 +56,11 @@ pub struct VerifyArguments {
 }
 
 impl VerifyArguments {
+    /// The nodes of a temporary cluster read this machine's clock.
+    pub(crate) fn get_max_clock_error_ms(&self) -> u64 {
+        self.max_clock_error_ms.unwrap_or(if self.cluster.is_some() { 1000 } else { 50 }).into()
+    }
+
     pub(crate) fn list_fault_kinds(&self) -> &[FaultKind] {
         match (self.no_faults, self.faults.is_empty()) {
             (true, _) => &[],

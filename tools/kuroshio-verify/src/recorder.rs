@@ -33,9 +33,9 @@ impl RunClock {
         Self { origin: Instant::now(), origin_unix_ms }
     }
 
-    /// Returns the bounds of commit times that are at most `max_lead_ms` ahead and `max_lag_ms` behind.
-    pub fn build_bounds(&self, max_lead_ms: u64, max_lag_ms: Option<u64>) -> ClockBounds {
-        ClockBounds { origin_unix_ms: self.origin_unix_ms, max_lead_ms, max_lag_ms }
+    /// Returns the bounds for a cluster in which a majority of the clocks is within `max_error_ms` of this one.
+    pub fn build_bounds(&self, max_error_ms: u64) -> ClockBounds {
+        ClockBounds::for_correct_majority(self.origin_unix_ms, max_error_ms)
     }
 
     pub(crate) fn read_elapsed_us(&self) -> u64 {

@@ -37,8 +37,8 @@ const BURST_RATE_SHARE: f64 = 0.25;
 const HOT_RATE_SHARE: f64 = 0.16;
 const LONG_ROUND_FACTOR: u32 = 30;
 const PROBE_DATABASES_PER_REGION: usize = 6;
-/// The most by which the quorum's time may trail correct clocks, for example after a pause.
-const MAX_QUORUM_LAG_MS: u64 = 30_000;
+/// The most by which a commit time may trail correct clocks: the delay of a clock reading between distant regions.
+const MAX_QUORUM_LAG_MS: u64 = 1000;
 /// The replicas of a `survive = "region"` database need this many regions.
 const MIN_SURVIVING_REGION_COUNT: usize = 3;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
@@ -154,16 +154,20 @@ impl Run {
                 })
             }))
         };
-        let (clock, clock_error_ms) = (RunClock::start(), u64::from(arguments.max_clock_error_ms));
+        let (clock, clock_error_ms) = (RunClock::start(), arguments.get_max_clock_error_ms());
         // A slow clock holds the commit time back while another replica is down. That may also be injected
         // from outside.
         let has_slow_clocks =
             arguments.no_faults || arguments.list_fault_kinds().contains(&FaultKind::ClockJump);
-        let max_lag_ms = (!has_slow_clocks).then_some(clock_error_ms + MAX_QUORUM_LAG_MS);
+        let mut clock_bounds = clock.build_bounds(clock_error_ms);
+        if !has_slow_clocks {
+            clock_bounds.max_lag_ms = Some(clock_error_ms + MAX_QUORUM_LAG_MS);
+            clock_bounds.max_skew_ms = 2 * clock_error_ms;
+        }
         Ok(Self {
             seed: arguments.seed.unwrap_or_else(rand::random),
             clock,
-            clock_bounds: clock.build_bounds(clock_error_ms, max_lag_ms),
+            clock_bounds,
             directory: directory.to_owned(),
             database_prefix: format!("verify-{:08x}", rand::random::<u32>()),
             regions: file.regions.clone(),

@@ -134,7 +134,7 @@ impl Database {
                     continue;
                 }
             }
-            self.sequencer.push_input(input);
+            self.sequencer.push_input(input, context);
         }
 
         context.metrics.id_lookup_count += uncertain_ids.len() as u64;
@@ -180,7 +180,7 @@ impl Database {
             }
         }
         new_indexes.sort_by_key(|&index| context.gate.get_arrival_number(&self.requests[index].waiters[0].0));
-        new_indexes.into_iter().for_each(|index| self.sequencer.push_input(Input::Request(index)));
+        new_indexes.into_iter().for_each(|index| self.sequencer.push_input(Input::Request(index), context));
         Ok(())
     }
 

@@ -22,6 +22,7 @@ use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
+use crate::quorum_time::BatchTime;
 use crate::record_limit::RecordUsage;
 use crate::requests::RequestIndex;
 use crate::resolved_batch::{ResolvedBatch, append_deadline_writes};
@@ -38,6 +39,8 @@ const PREFETCH_GROUP_BUNDLE_COUNT: usize = 32;
 /// A stamped batch that is not completely evaluated.
 pub(super) struct UnresolvedBatch {
     pub header: Header,
+    time: BatchTime,
+    earliest_deadline_ms: Option<u64>,
     bundles: Vec<StampedWork>,
     final_effect: FinalEffect,
     outputs: Vec<GatedOutput>,
@@ -129,9 +132,21 @@ impl Database {
             evaluated: &self.evaluated.contents,
             reserved_bytes: self.unresolved_batches.iter().map(|batch| batch.max_record_bytes).sum(),
         };
-        let batch = self.sequencer.cut_batch(self.id, usage, &mut self.requests, &mut refusals, context);
+        let deadlines_ms = self.unresolved_batches.iter().map(|batch| batch.earliest_deadline_ms);
+        let deadline_ms = deadlines_ms.fold(self.evaluated.contents.earliest_deadline_ms, select_earliest);
+        let batch =
+            self.sequencer.cut_batch(self.id, deadline_ms, usage, &mut self.requests, &mut refusals, context);
         refusals.into_iter().for_each(|(index, refusal)| self.refuse_request(index, refusal, context));
-        let Some(SequencedBatch { header, bundles, final_effect, outputs, max_record_bytes }) = batch else {
+        let Some(SequencedBatch {
+            header,
+            time,
+            earliest_deadline_ms,
+            bundles,
+            final_effect,
+            outputs,
+            max_record_bytes,
+        }) = batch
+        else {
             return Ok(false);
         };
 
@@ -144,6 +159,8 @@ impl Database {
             prefetched_bytes: 0,
             fetched_range_count: 0,
             header,
+            time,
+            earliest_deadline_ms,
             bundles,
             final_effect,
             outputs,
@@ -222,13 +239,14 @@ impl Database {
             if batch.bundles.len() > PREFETCH_GROUP_BUNDLE_COUNT {
                 prefetch_group(&self.overlay, &batch.bundles, batch.next_index);
             }
-            let mut evaluation = match self.evaluate_bundle(bundle, &mut resolved, operation_count, context) {
-                Ok(evaluation) => evaluation,
-                Err(data) => {
-                    missing = Some(data);
-                    break;
-                }
-            };
+            let mut evaluation =
+                match self.evaluate_bundle(bundle, batch.time, &mut resolved, operation_count, context) {
+                    Ok(evaluation) => evaluation,
+                    Err(data) => {
+                        missing = Some(data);
+                        break;
+                    }
+                };
             let size_bytes =
                 self.evaluated.contents.size_bytes.saturating_add_signed(evaluation.size_change_bytes);
             if evaluation.size_change_bytes > 0 && size_bytes > max_size_bytes {
@@ -294,6 +312,7 @@ impl Database {
     fn evaluate_bundle(
         &mut self,
         bundle: &StampedWork,
+        time: BatchTime,
         resolved: &mut ResolvedBatch,
         operation_count: &mut usize,
         context: &mut Context,
@@ -303,7 +322,7 @@ impl Database {
         let evaluation = bundle.work.evaluate_work(
             &self.overlay,
             bundle.versionstamp,
-            resolved.time_ms,
+            time,
             &mut scan_work,
             &mut resolved.row_writes,
         );
@@ -502,7 +521,7 @@ impl Database {
                 }
                 GatedOutput::Status(query) => {
                     let reply = encode_result(&Ok(Response::Database(
-                        self.committed.get_status(context.quorum_time_ms),
+                        self.committed.get_status(context.quorum_time.estimate_ms),
                     )));
                     self.answer_query(query, reply, context);
                 }

@@ -179,7 +179,7 @@ impl Database {
             && self
                 .applied
                 .get_maintenance_time_ms(self.id)
-                .is_some_and(|due_ms| due_ms <= context.quorum_time_ms)
+                .is_some_and(|due_ms| due_ms <= context.quorum_time.confirmed_ms)
     }
 
     /// Returns whether [`Self::advance_stages`] may have work after a commit or an apply.
@@ -258,9 +258,10 @@ impl Database {
             Task::ScanForMaintenance(scan) => {
                 self.has_expiry_backlog = scan.has_expiry_backlog;
                 for keys in scan.overdue_keys.chunks(EXPIRY_BUNDLE_KEY_COUNT).map(<[Key]>::to_vec) {
-                    self.sequencer.push_input(Input::Expiry(keys, Vec::new()));
+                    self.sequencer.raise_commit_time(scan.time_ms);
+                    self.sequencer.push_input(Input::Expiry(keys, Vec::new()), context);
                 }
-                self.sequencer.push_input(Input::Trim(Box::new(scan.plan)));
+                self.sequencer.push_input(Input::Trim(Box::new(scan.plan)), context);
             }
             Task::ScanSchedule(_) | Task::EncodeEntry { .. } | Task::FreeValues(_) => {
                 unreachable!("the pipeline completes the tasks of the shard")
@@ -283,7 +284,7 @@ impl Database {
         self.maintenance_floors = Some(floors.fold(Floors::default(), Floors::merge_floors));
         let scan = MaintenanceScan::new(
             self.applied.clone(),
-            context.quorum_time_ms,
+            context.quorum_time.confirmed_ms,
             std::mem::take(&mut self.written_deadline_count),
         );
         self.dispatch_task(Task::ScanForMaintenance(Box::new(scan)), None, context)

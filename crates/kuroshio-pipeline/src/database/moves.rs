@@ -267,6 +267,7 @@ impl Database {
                     }
                 }
                 Input::Expiry(_, reads) => queries.extend(reads),
+                Input::ExpiredLookup(_, query) => queries.push(*query),
                 Input::Control(control) => queries.push(control.2),
                 Input::Trim(_) | Input::Move(..) => {}
             }
@@ -321,7 +322,7 @@ impl Database {
                 if !waiting.is_queued && self.get_forwarding().is_none() =>
             {
                 waiting.is_queued = true;
-                self.sequencer.push_input(Input::Move(generation, Box::new(waiting.step.clone())));
+                self.sequencer.push_input(Input::Move(generation, Box::new(waiting.step.clone())), context);
             }
             (MoveStep::Release, &Residence::Sealed { target }) if header.move_generation == generation => {
                 self.remove_data(generation, generation, Residence::Departed { successor: target }, context);

@@ -17,6 +17,7 @@ use crate::gate::{
 };
 use crate::job::Task;
 use crate::read::ReadAttempt;
+use crate::sequencer::Input;
 
 /// The size of in-memory feed records whose decoding costs as much as one point read.
 const FEED_BYTES_PER_READ: usize = 1024;
@@ -124,7 +125,7 @@ impl Database {
                 }
             },
             QueryKind::Describe { start_time_ms } if !query.is_confirmed => {
-                *start_time_ms = context.quorum_time_ms;
+                *start_time_ms = context.quorum_time.estimate_ms;
                 Bytes::new()
             }
             _ if !query.is_confirmed => Bytes::new(),
@@ -135,9 +136,10 @@ impl Database {
                 return self.find_outcome(query, id, context);
             }
             QueryKind::Describe { start_time_ms } if is_active => {
-                let mut status = self.committed.get_status(context.quorum_time_ms);
-                status.min_next_time_ms =
-                    self.find_uncommitted_time_ms().unwrap_or(u64::MAX).min(*start_time_ms);
+                let mut status = self.committed.get_status(context.quorum_time.estimate_ms);
+                // A later commit time can be before an estimate, but not before a confirmed time.
+                let time_ms = context.quorum_time.confirmed_ms.min(*start_time_ms);
+                status.min_next_time_ms = self.find_uncommitted_time_ms().unwrap_or(u64::MAX).min(time_ms);
                 encode_result(&Ok(Response::Database(status)))
             }
             _ => encode_database_not_found(),
@@ -206,6 +208,10 @@ impl Database {
         let header = &self.committed.header;
         let reply = if header.is_behind_horizon(&id) {
             encode_request_id_expired(&id, header.horizon_ms)
+        } else if let Some(horizon_ms) = header.find_expiring_horizon_ms(&id, context.quorum_time.estimate_ms)
+        {
+            self.sequencer.push_input(Input::ExpiredLookup(horizon_ms, Box::new(query)), context);
+            return Ok(());
         } else {
             encode_unknown(UnknownReason::NotSeen, format!("request_id {id} has no record"))
         };

@@ -137,9 +137,8 @@ impl Database {
             unreachable!("the caller found a read")
         };
         let (request, header) = (Arc::clone(request), &self.committed.header);
-        // A repeated read keeps its start time, so it waits for at most one system bundle.
         let current_time_ms = match request.consistency {
-            Consistency::Strong => *start_time_ms.get_or_insert(context.quorum_time_ms),
+            Consistency::Strong => *start_time_ms.get_or_insert(context.quorum_time.estimate_ms),
             Consistency::Eventual => 0,
         };
         let limit =
@@ -169,7 +168,7 @@ impl Database {
 
     pub(super) fn complete_read(
         &mut self,
-        query: Query,
+        mut query: Query,
         read: &CapturedRead,
         output: ReadOutput,
         is_inline: bool,
@@ -188,7 +187,11 @@ impl Database {
         } else if output.overdue_keys.is_empty() {
             self.answer_query(query, output.reply, context);
         } else {
-            self.sequencer.push_overdue_read(output.overdue_keys, query);
+            // The commit time of the system bundle decides, so the read waits for only one even if the estimate was ahead.
+            if let QueryKind::Read { start_time_ms, .. } = &mut query.kind {
+                *start_time_ms = Some(0);
+            }
+            self.sequencer.push_overdue_read(output.overdue_keys, query, context);
         }
     }
 

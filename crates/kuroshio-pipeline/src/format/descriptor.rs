@@ -88,6 +88,12 @@ impl Header {
     pub fn is_behind_horizon(&self, request_id: &RequestId) -> bool {
         request_id.get_time_ms().is_some_and(|time_ms| time_ms < self.horizon_ms)
     }
+
+    /// Returns the lowest horizon that excludes `request_id`, if that id is older than the retention at `now_ms`.
+    pub fn find_expiring_horizon_ms(&self, request_id: &RequestId, now_ms: u64) -> Option<u64> {
+        let horizon_ms = request_id.get_time_ms()? + 1;
+        (horizon_ms <= now_ms.saturating_sub(self.settings.request_retention_ms)).then_some(horizon_ms)
+    }
 }
 
 /// The part of a descriptor that follows from evaluation and trimming.

@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 
 use super::generator::Generator;
 use super::host::{Host, Record, Replica, SHARD, START_MS};
-use super::oracle::{State, compute_size_bytes, execute_within_quota};
+use super::oracle::{State, compute_size_bytes, defer_deadlines, execute_within_quota};
 use crate::format::descriptor::Descriptor;
 use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
@@ -46,6 +46,10 @@ struct Model {
     tokens: Vec<RangeToken>,
     sent_commits: Vec<(RequestId, Bundle)>,
     revision: u64,
+    /// The first and the latest reading of the clock in the current epoch. It can be behind the commit time after an epoch change.
+    epoch_times_ms: (u64, u64),
+    /// The highest reading of the clock in earlier epochs.
+    max_wall_ms: u64,
 }
 
 /// A request without a reply, and what was committed when it was sent.
@@ -296,8 +300,12 @@ impl Simulation {
         for index in 0..surviving_count {
             self.replay_entry(&self.host.proposed[index].clone());
         }
+        for model in self.models.values_mut() {
+            model.max_wall_ms = model.max_wall_ms.max(self.host.now.wall_ms);
+        }
         // The next leader's quorum time may be lower.
         self.host.now.wall_ms -= self.generator.choose_value(&[0, 0, 1500]);
+        self.models.values_mut().for_each(|model| model.epoch_times_ms.0 = self.host.now.wall_ms);
         let tokens = self.host.change_epoch(surviving_count);
         assert_eq!(tokens, self.pending.keys().copied().collect::<Vec<_>>());
         self.barrier_steps.clear();
@@ -310,7 +318,9 @@ impl Simulation {
         self.follower.apply_entries(&[(self.host.term, entry.clone())]);
         for batch in decode_entry(entry).unwrap().1 {
             let batch = batch.unwrap();
-            self.models.get_mut(&batch.database).unwrap().replay_batch(&batch, self.host.term, self.step);
+            let model = self.models.get_mut(&batch.database).unwrap();
+            model.epoch_times_ms.1 = self.host.now.wall_ms;
+            model.replay_batch(&batch, self.host.term, self.step);
         }
     }
 
@@ -400,8 +410,9 @@ impl Model {
             sequence += 1;
             let versionstamp = Versionstamp { sequence, term: term as u16 };
             assert_eq!(reader.peek_versionstamp(), Some(versionstamp));
-            let mut keys = Vec::new();
-            let collect_key = |key: &[u8], _| {
+            let (mut keys, mut deadlines_ms) = (Vec::new(), Vec::new());
+            let collect_key = |key: &[u8], row: Option<&[u8]>| {
+                deadlines_ms.extend(row.and_then(Row::decode_deadline_ms));
                 keys.push(Key(Bytes::copy_from_slice(key)));
                 Ok(())
             };
@@ -413,7 +424,7 @@ impl Model {
                         !self.expired_ids.contains(&id) && !new.is_behind_horizon(&id),
                         "{id} had expired"
                     );
-                    let changes = self.replay_request(&id, hash, &outcome, versionstamp);
+                    let changes = self.replay_request(&id, hash, &outcome, &deadlines_ms, versionstamp);
                     if let RequestId::Permanent(text) = id {
                         self.permanent_record_bytes += (32 + text.len() + outcome_bytes) as u64;
                     }
@@ -457,13 +468,35 @@ impl Model {
         id: &RequestId,
         hash: Option<BundleHash>,
         outcome: &Outcome,
+        deadlines_ms: &[u64],
         versionstamp: Versionstamp,
     ) -> Vec<Change> {
         let settings = &self.descriptor.header.settings;
         let mut bundles = self.sent_commits.iter().filter(|sent| sent.0 == *id).map(|sent| &sent.1);
         let bundle = hash.map(|hash| bundles.find(|bundle| bundle.compute_hash() == hash).unwrap());
         let max_size_bytes = settings.max_size_bytes.saturating_sub(self.permanent_record_bytes);
-        let (expected, changes) = execute_within_quota(&mut self.state, bundle, versionstamp, max_size_bytes);
+        // The entry does not show at which reading of the clock it was stamped. Only those next to a deadline differ.
+        let ((first_ms, last_ms), time_ms) = (self.epoch_times_ms, self.state.time_ms);
+        let wall_times_ms =
+            bundle.into_iter().flat_map(Bundle::iter_expiries).filter_map(|expiry| match expiry {
+                Expiry::AtMs(deadline_ms) if (first_ms + 1..=last_ms.min(time_ms)).contains(&deadline_ms) => {
+                    Some(deadline_ms - 1)
+                }
+                _ => None,
+            });
+        let execute_at = |wall_ms| {
+            let (mut state, bundle) =
+                (self.state.clone(), bundle.map(|bundle| defer_deadlines(bundle, wall_ms, time_ms)));
+            (execute_within_quota(&mut state, bundle.as_ref(), versionstamp, max_size_bytes), state)
+        };
+        // A commit time that advances equals the clock.
+        let mut alternatives =
+            wall_times_ms.filter(|_| time_ms == self.descriptor.header.time_ms).map(execute_at);
+        let alternative = alternatives.find(|((expected, changes), _)| {
+            expected == outcome && changes.iter().flat_map(|change| &change.expires_at_ms).eq(deadlines_ms)
+        });
+        let ((expected, changes), state) = alternative.unwrap_or_else(|| execute_at(last_ms));
+        self.state = state;
         assert_eq!(*outcome, expected, "{bundle:?}");
         let trim_time_ms = id
             .get_time_ms()
@@ -565,9 +598,8 @@ impl Model {
                 }
                 (UnknownReason::RequestIdExpired, _) if self.is_deleted_uuid(id.unwrap()) => false,
                 (UnknownReason::RequestIdExpired, _) if header.is_behind_horizon(id.unwrap()) => {
-                    // Epoch changes move the clock back, so the horizon bounds the time of the trimming.
-                    let latest_time_ms =
-                        time_ms.max(header.horizon_ms + header.settings.request_retention_ms);
+                    // Epoch changes move the clock back, so its highest reading bounds the time of the trimming.
+                    let latest_time_ms = time_ms.max(self.max_wall_ms);
                     assert!(
                         record.is_none_or(|record| record.2 <= latest_time_ms),
                         "the record was trimmed early"

@@ -2,7 +2,7 @@
 //! ignores the limits on range and result sizes.
 
 pub use kuroshio_checker::Model as State;
-use kuroshio_proto::{Bundle, Change, Outcome, RejectionReason, Versionstamp};
+use kuroshio_proto::{Bundle, Change, Expiry, Mutation, Outcome, RejectionReason, Versionstamp};
 
 /// Returns the size of the stored entries, including those that are past their deadline and not removed yet.
 pub fn compute_size_bytes(state: &State) -> u64 {
@@ -24,4 +24,22 @@ pub fn execute_within_quota(
     state.entries = previous_entries;
     let rejection = state.build_rejection(versionstamp.sequence, RejectionReason::QuotaExceeded);
     (Outcome::NotCommitted(rejection), Vec::new())
+}
+
+/// Returns what `bundle` means while the clock, at `wall_ms`, is behind the commit time `time_ms`: a deadline that the
+/// clock has not reached follows the commit time.
+pub fn defer_deadlines(bundle: &Bundle, wall_ms: u64, time_ms: u64) -> Bundle {
+    let mut bundle = bundle.clone();
+    for mutation in &mut bundle.mutations {
+        if let Mutation::Set { expiry, .. }
+        | Mutation::Counter { expiry, .. }
+        | Mutation::Push { expiry, .. }
+        | Mutation::SetVersionstamped { expiry, .. } = mutation
+            && let Some(Expiry::AtMs(deadline_ms)) = expiry
+            && *deadline_ms > wall_ms
+        {
+            *deadline_ms = (time_ms + 1).max(*deadline_ms);
+        }
+    }
+    bundle
 }

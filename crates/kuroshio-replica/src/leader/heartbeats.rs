@@ -26,6 +26,7 @@ impl Leader {
         let is_quiescent = is_settled && self.can_quiesce(context);
         self.round += 1;
         self.round_started_us = time_us;
+        self.record_round_start(context);
         let timing = context.config.timing;
         // Quiescent followers need another round only if this one is lost, and between regions it outlasts the interval.
         let awaits_replies = is_quiescent && self.peers.values().all(|peer| peer.is_quiescent);
@@ -56,6 +57,7 @@ impl Leader {
     }
 
     pub fn handle_heartbeat_reply(&mut self, context: &Context, sender: Address, reply: HeartbeatReply) {
+        let is_delayed = self.is_reply_delayed(context, reply.round);
         if let Some(peer) = self.peers.get_mut(&sender.id)
             && (peer.answered_round + 1..=self.round).contains(&reply.round)
         {
@@ -66,6 +68,10 @@ impl Leader {
             if reply.round > peer.installed_round {
                 peer.record_install(context.clock.time_us, reply.install);
             }
+            let reading = peer.last_reading.expect("the reply was recorded as a contact");
+            peer.answered_wall_ms = reading.wall_ms;
+            peer.undelayed_reading = (!is_delayed).then_some(reading);
+            self.narrow_round_bounds(context, reply.round);
         }
     }
 
@@ -79,6 +85,7 @@ impl Leader {
         let (membership, last_index) = (&context.membership, context.get_last_position().index);
         self.pipeline.is_some()
             && self.running_jobs.is_empty()
+            && !self.quorum_clock.is_round_awaited()
             && self.transfer.is_none()
             && membership.learners.is_empty()
             && membership.voters.len() == membership.target.len()

@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kuroshio_proto::{NodeId, Now};
+use kuroshio_proto::NodeId;
 use kuroshio_storage::LogReader;
 use raft::ProgressState;
 
 use super::Leader;
 use super::append_window::AppendWindow;
 use super::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
+use super::quorum_clock::ClockReading;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::entry_log::{Entry, EntryPosition, collect_entries};
@@ -28,9 +29,12 @@ pub(super) struct Peer {
     pub address: Address,
     /// The time of the last reply, or of the creation of this value.
     pub contact_us: u64,
-    /// The peer's wall clock at its last reply, with the local monotonic time of receipt.
-    pub wall_clock: Option<Now>,
+    /// The peer's wall clock in its last reply, and in its last heartbeat reply unless that was delayed.
+    pub last_reading: Option<ClockReading>,
+    pub undelayed_reading: Option<ClockReading>,
     pub answered_round: u64,
+    /// The peer's wall clock in its reply to `answered_round`.
+    pub answered_wall_ms: u64,
     pub can_lead: bool,
     pub storage_delay_us: u64,
     pub is_disk_full: bool,
@@ -61,8 +65,10 @@ impl Peer {
         Self {
             address,
             contact_us: time_us,
-            wall_clock: None,
+            last_reading: None,
+            undelayed_reading: None,
             answered_round: 0,
+            answered_wall_ms: 0,
             can_lead: false,
             storage_delay_us: 0,
             is_disk_full: false,
@@ -83,7 +89,7 @@ impl Peer {
 
     pub fn record_contact(&mut self, clock: &Clock, wall_ms: u64) {
         (self.contact_us, self.is_unavailable, self.is_disconnected) = (clock.time_us, false, false);
-        self.wall_clock = Some(Now { wall_ms, ..clock.now });
+        self.last_reading = Some(ClockReading { wall_ms, received_at: clock.now });
     }
 
     /// Returns whether the peer is presumed to receive messages.

@@ -1,6 +1,7 @@
 //! Scenarios in which several replicas, with the real pipeline and log, run in virtual time.
 
 mod catch_up;
+mod clock_rounds;
 mod cluster;
 mod elections;
 mod membership;

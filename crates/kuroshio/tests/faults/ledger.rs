@@ -56,8 +56,7 @@ impl Ledger {
             DatabaseDefinition { survive: Some(survive), ..DatabaseDefinition::new(DATABASE_NAME, region) };
         client.create_databases(vec![definition]).await.unwrap();
         let clock = RunClock::start();
-        let options =
-            HistoryOptions { clock: Some(clock.build_bounds(1000, None)), ..HistoryOptions::default() };
+        let options = HistoryOptions { clock: Some(clock.build_bounds(1000)), ..HistoryOptions::default() };
         Arc::new(Self {
             database: RecordedDatabase::new(DATABASE_NAME, clock, options),
             client,

@@ -1,6 +1,7 @@
 //! Tests of the checker: the model against literal examples, valid histories, and each kind of violation.
 
 mod application;
+mod lifetimes;
 mod semantics;
 mod server;
 mod violations;

@@ -18,7 +18,11 @@ pub(super) struct SerialServer {
 
 impl SerialServer {
     pub(super) fn new() -> Self {
-        let clock = ClockBounds { origin_unix_ms: ORIGIN_UNIX_MS, max_lead_ms: 10, max_lag_ms: Some(10_000) };
+        let clock = ClockBounds {
+            max_lag_ms: Some(10_000),
+            max_skew_ms: 0,
+            ..ClockBounds::for_correct_majority(ORIGIN_UNIX_MS, 10)
+        };
         let history = History::new(HistoryOptions { clock: Some(clock), ..HistoryOptions::default() });
         Self { database: SerialDatabase::new(1), records: BTreeMap::new(), now_us: 0, history }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kuroshio_pipeline::{list_move_statuses, list_request_sizes};
+use kuroshio_pipeline::{list_move_statuses, list_request_sizes, list_written_deadlines};
 use kuroshio_proto::{DatabaseId, NodeId, OperationResult, Response, Route, ShardId};
 use kuroshio_replica::{EntryContent, decode_log_entry};
 use kuroshio_storage::{StateStore, StoreSnapshot};
@@ -48,6 +48,8 @@ pub(crate) struct ShardAudit {
     reference: ReferenceState,
     /// A lower bound of the committed sequence number of each database.
     known_sequences: HashMap<DatabaseId, u64>,
+    /// The database, the sequence number and the deadline of each committed row that expires.
+    pub written_deadlines: Vec<(DatabaseId, u64, u64)>,
     /// The committed batches that the audit of moves has yet to take.
     pub move_batches: Vec<MoveBatch>,
 }
@@ -73,6 +75,7 @@ impl ShardAudit {
             sequencers: HashMap::default(),
             reference: ReferenceState::new(shard),
             known_sequences: HashMap::default(),
+            written_deadlines: Vec::new(),
             move_batches: Vec::new(),
         }
     }
@@ -177,6 +180,7 @@ impl ShardAudit {
                 self.reference
                     .apply_entry(term, data.clone())
                     .unwrap_or_else(|error| panic!("unique stamps: index {index} does not apply: {error}"));
+                self.written_deadlines.extend(list_written_deadlines(&data).expect("the entry applies"));
                 for (database, status) in list_move_statuses(&data).expect("the entry applies") {
                     let (route, state) = (Route { shard, database }, self.reference.store.take_snapshot());
                     self.move_batches.push(MoveBatch { route, status, state });

@@ -14,8 +14,9 @@ pub(crate) struct Clock {
     base_wall_us: u64,
     /// Thousandths of the correct rate.
     rate: u64,
-    /// The most by which the wall clock was ahead, and the highest rate, up to `base_time_us`.
+    /// The most by which the wall clock was ahead and behind, and the highest rate, up to `base_time_us`.
     pub max_lead_us: u64,
+    pub max_lag_us: u64,
     pub max_rate: u64,
 }
 
@@ -27,6 +28,7 @@ impl Default for Clock {
             base_wall_us: START_WALL_MS * 1000,
             rate: NOMINAL_RATE,
             max_lead_us: 0,
+            max_lag_us: 0,
             max_rate: NOMINAL_RATE,
         }
     }
@@ -69,6 +71,7 @@ impl Clock {
     pub fn skip_interval(&mut self, start_us: u64, end_us: u64) {
         self.move_base(start_us.max(self.base_time_us));
         self.base_time_us = end_us;
+        self.move_base(end_us);
     }
 
     /// Brings `base_time_us` up to `time_us`, which changes no reading.
@@ -77,8 +80,9 @@ impl Clock {
         self.base_time_us = time_us;
         self.base_monotonic_us += elapsed_us;
         self.base_wall_us += elapsed_us;
-        self.max_lead_us =
-            self.max_lead_us.max(self.base_wall_us.saturating_sub(START_WALL_MS * 1000 + time_us));
+        let correct_wall_us = START_WALL_MS * 1000 + time_us;
+        self.max_lead_us = self.max_lead_us.max(self.base_wall_us.saturating_sub(correct_wall_us));
+        self.max_lag_us = self.max_lag_us.max(correct_wall_us.saturating_sub(self.base_wall_us));
         self.max_rate = self.max_rate.max(self.rate);
     }
 

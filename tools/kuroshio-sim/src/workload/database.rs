@@ -173,6 +173,14 @@ impl DatabaseClient {
         });
         self.follow_automatic_moves(simulation);
         (1..self.0.routes.borrow().len()).for_each(|_| history.record_move());
+        for route in self.0.routes.borrow().iter() {
+            let deadlines = &simulation.environment.auditor.get_shard(route.shard).written_deadlines;
+            for &(_, sequence, deadline_ms) in
+                deadlines.iter().filter(|(database, ..)| *database == route.database)
+            {
+                history.record_written_deadline(sequence, deadline_ms);
+            }
+        }
         // The closing calls take numbers too, and a shard can shrink to one voter or move while they run.
         history.set_clock_bounds(measure_clock_bounds(simulation, &self.0.routes.borrow()));
         check_history(&history)
@@ -180,9 +188,9 @@ impl DatabaseClient {
     }
 }
 
-/// One fast clock must not advance the commit time, unless its node was the only voter.
+/// One wrong clock must neither advance the commit time nor shorten a lifetime, unless its node was the only voter.
 fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockBounds {
-    let (mut leads_us, mut max_rate) = (vec![0], NOMINAL_RATE);
+    let (mut leads_us, mut lags_us, mut max_rate) = (vec![0], vec![0], NOMINAL_RATE);
     for node in simulation.nodes.values() {
         let mut clock = node.clock.lock();
         clock.move_base(simulation.environment.time_us);
@@ -191,14 +199,28 @@ fn measure_clock_bounds(simulation: &mut Simulation, routes: &[Route]) -> ClockB
         let was_sole_voter =
             routes.iter().any(|route| auditor.get_shard(route.shard).sole_voters.contains(&node.id));
         leads_us.extend(std::iter::repeat_n(clock.max_lead_us, 1 + usize::from(was_sole_voter)));
+        lags_us.extend(std::iter::repeat_n(clock.max_lag_us, 1 + usize::from(was_sole_voter)));
     }
-    leads_us.sort_unstable();
+    let [[max_majority_lead_ms, highest_lead_ms], [max_majority_lag_ms, highest_lag_ms]] =
+        [leads_us, lags_us].map(|mut errors_us| {
+            errors_us.sort_unstable();
+            errors_us.last_chunk().expect("there is a node").map(|error_us| error_us.div_ceil(1000))
+        });
     // A leader extrapolates a follower's reading by up to `max_age_us` of its own clock, of which only a part has passed.
     let rtts_ms = simulation.environment.spec.regions.iter().flat_map(|region| &region.rtt_ms);
     let timing =
         Timing::for_round_trip(Duration::from_secs_f64(rtts_ms.copied().fold(0.0, f64::max) / 1000.0));
     let max_age_us = 2 * timing.election_timeout_us + timing.quiescent_interval_us;
     let excess_us = max_age_us - max_age_us * NOMINAL_RATE / max_rate;
-    let max_lead_ms = (leads_us[leads_us.len() - 2] + excess_us).div_ceil(1000);
-    ClockBounds { origin_unix_ms: START_WALL_MS, max_lead_ms, max_lag_ms: None }
+    let max_skew_ms = highest_lead_ms + highest_lag_ms;
+    let max_reading_delay_us = timing.retransmit_timeout_us + timing.round_trip_us;
+    ClockBounds {
+        origin_unix_ms: START_WALL_MS,
+        max_lead_ms: max_majority_lead_ms + excess_us.div_ceil(1000),
+        // Readings and their ages are rounded to milliseconds.
+        max_lag_ms: (max_skew_ms == 0).then_some(max_reading_delay_us / 1000 + 5),
+        max_majority_lead_ms,
+        max_majority_lag_ms,
+        max_skew_ms,
+    }
 }

@@ -1,6 +1,9 @@
 //! Clock jumps and stopped clocks.
 
-use kuroshio_proto::{Consistency, Expiry, Mutation, Value, key};
+use kuroshio_proto::{
+    Bundle, Check, Consistency, Expiry, Mutation, Operation, Outcome, RequestId, Response, UnknownReason,
+    Value, key,
+};
 use kuroshio_sim::LinkFault;
 
 use crate::scenario::*;
@@ -42,5 +45,131 @@ fn expired_key_stays_absent_after_the_clocks_return_and_the_leader_stops() {
     scenario.simulation.resume_node(A);
     expect_unknown(scenario.call_operation(A, &build_gold_read(Consistency::Strong)));
     assert_eq!(scenario.read_gold(), 1);
+    scenario.finish();
+}
+
+/// Returns whether a request through the node `A` has acquired the lock.
+fn try_acquire_lock(scenario: &mut Scenario, expiry: Expiry) -> bool {
+    let checks = vec![Check::Versionstamp { key: key!["lock"], expected: None }];
+    let mutations = vec![Mutation::Set { key: key!["lock"], value: Value::Int(1), expiry: Some(expiry) }];
+    let operation = scenario.build_commit(checks, mutations);
+    match scenario.call_operation(A, &operation) {
+        Ok(Response::Outcome(outcome)) => matches!(outcome, Outcome::Committed(_)),
+        result => panic!("the acquisition returned {result:?}, expected an outcome"),
+    }
+}
+
+fn get_correct_time_ms(scenario: &Scenario) -> u64 {
+    scenario.simulation.get_handle().get_wall_ms()
+}
+
+#[test]
+fn lock_that_is_acquired_after_a_pause_lasts_for_its_ttl() {
+    for stops_leader_clock in [false, true] {
+        let mut scenario = Scenario::start(|_| {});
+        scenario.commit_increments(1);
+        [A, B, C]
+            .into_iter()
+            .for_each(|node| scenario.simulation.pause_node(node, stops_leader_clock && node == A));
+        scenario.simulation.run_for(20 * SECOND);
+        [A, B, C].into_iter().for_each(|node| scenario.simulation.resume_node(node));
+        assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(10_000)));
+        scenario.simulation.run_for(9 * SECOND);
+        assert!(!try_acquire_lock(&mut scenario, Expiry::AfterMs(10_000)));
+        scenario.simulation.run_for(1_100 * MILLISECOND);
+        assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(10_000)));
+        scenario.finish();
+    }
+}
+
+#[test]
+fn lock_that_expired_during_a_pause_is_absent_for_the_first_commit() {
+    let mut scenario = Scenario::start(|_| {});
+    assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(10_000)));
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.pause_node(node, false));
+    scenario.simulation.run_for(20 * SECOND);
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.resume_node(node));
+    let operation =
+        scenario.build_commit(vec![Check::Versionstamp { key: key!["lock"], expected: None }], Vec::new());
+    let result = scenario.call_operation(A, &operation);
+    assert!(matches!(result, Ok(Response::Outcome(Outcome::Committed(_)))), "{result:?}");
+    scenario.finish();
+}
+
+#[test]
+fn lock_that_is_acquired_beside_a_slow_clock_survives_the_return_of_the_third_voter() {
+    for slow_node in [A, B] {
+        let mut scenario = Scenario::start(|_| {});
+        scenario.simulation.set_clock_offset(slow_node, -HOUR_MS);
+        scenario.commit_increments(1);
+        scenario.simulation.kill_node(C);
+        scenario.simulation.run_for(18 * SECOND);
+        assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(15_000)));
+        scenario.simulation.start_node(C);
+        scenario.simulation.run_for(14 * SECOND);
+        assert!(!try_acquire_lock(&mut scenario, Expiry::AfterMs(15_000)));
+        scenario.simulation.run_for(1_100 * MILLISECOND);
+        assert!(try_acquire_lock(&mut scenario, Expiry::AfterMs(15_000)));
+        scenario.finish();
+    }
+}
+
+#[test]
+fn fast_leader_clock_neither_shortens_nor_extends_a_lock() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.simulation.set_clock_rate(A, 2_000);
+    for trial_index in 0..20 {
+        scenario.simulation.run_for(1_550 * MILLISECOND);
+        let expiry = [Expiry::AfterMs(1_500), Expiry::AtMs(get_correct_time_ms(&scenario) + 1_500)];
+        assert!(try_acquire_lock(&mut scenario, expiry[trial_index as usize % 2]), "trial {trial_index}");
+        scenario.simulation.run_for((800 + 30 * trial_index) * MILLISECOND);
+        assert!(!try_acquire_lock(&mut scenario, Expiry::AfterMs(1)), "trial {trial_index}");
+    }
+    scenario.finish();
+}
+
+#[test]
+fn absolute_deadline_before_a_commit_time_that_is_ahead_does_not_pass_early() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.simulation.set_clock_rate(A, 2_000);
+    let has_leading_commit_time = (0..20).any(|trial_index| {
+        scenario.simulation.run_for((800 + 30 * trial_index) * MILLISECOND);
+        scenario.commit_mutations(Vec::new()).time_ms > get_correct_time_ms(&scenario) + 300
+    });
+    assert!(has_leading_commit_time);
+    let expiry = Expiry::AtMs(get_correct_time_ms(&scenario) + 200);
+    assert!(try_acquire_lock(&mut scenario, expiry));
+    assert!(!try_acquire_lock(&mut scenario, expiry));
+    scenario.finish();
+}
+
+#[test]
+fn fresh_ids_commit_after_all_clocks_were_ahead_and_earlier_ids_never_execute() {
+    let build_increment = |scenario: &Scenario, lead_ms: i64| {
+        let request_id =
+            RequestId::from_time(get_correct_time_ms(scenario).strict_add_signed(lead_ms), &[7; 10]);
+        let mutations = vec![build_add(key!["gold"], 1)];
+        Operation::new_commit(request_id, Bundle { checks: Vec::new(), mutations })
+    };
+    let mut scenario = Scenario::start(|_| {});
+    let trimmed = build_increment(&scenario, 0);
+    scenario.call_operation(A, &trimmed).unwrap();
+
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.set_clock_offset(node, 24 * HOUR_MS));
+    scenario.simulation.run_for(3 * SECOND);
+    let (refused, leading) = (build_increment(&scenario, 0), build_increment(&scenario, 24 * HOUR_MS));
+    let leading_outcome = scenario.call_operation(A, &leading).unwrap();
+    assert_eq!(expect_unknown(scenario.call_operation(A, &refused)), UnknownReason::RequestIdExpired);
+    scenario.simulation.run_for(8 * SECOND);
+
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.set_clock_offset(node, 0));
+    scenario.simulation.run_for(3 * SECOND);
+    let fresh = build_increment(&scenario, 0);
+    scenario.call_operation(A, &fresh).unwrap();
+    for operation in [trimmed, refused] {
+        assert_eq!(expect_unknown(scenario.call_operation(A, &operation)), UnknownReason::RequestIdExpired);
+    }
+    assert_eq!(scenario.call_operation(A, &leading), Ok(leading_outcome));
+    assert_eq!(scenario.read_gold(), 3);
     scenario.finish();
 }

@@ -1,0 +1,67 @@
+//! Lifetimes of keys against the times of the calls.
+
+use kuroshio_proto::*;
+
+use super::server::{ORIGIN_UNIX_MS, SerialServer, build_set};
+use crate::ViolationKind::{self, EarlyExpiry, WrongFeed};
+use crate::{ClockBounds, History, check_history};
+
+const TTL_MS: u64 = 500;
+
+fn find_violation(history: &History) -> Option<ViolationKind> {
+    check_history(history).err().map(|violation| violation.kind)
+}
+
+/// Returns a history that sets a key with `TTL_MS` after 1 s, and commits again `delay_ms` later.
+fn build_history(delay_ms: u64) -> History {
+    let mut server = SerialServer::new();
+    server.now_us = 1_000_000;
+    server.commit_bundle("a", vec![], vec![build_set(key!["lock"], 1, Some(TTL_MS))]);
+    server.now_us += delay_ms * 1000;
+    server.commit_bundle("b", vec![], vec![]);
+    let mut history = server.close_history(true);
+    history.set_clock_bounds(ClockBounds {
+        max_lead_ms: 1000,
+        ..ClockBounds::for_correct_majority(ORIGIN_UNIX_MS, 10)
+    });
+    history
+}
+
+fn shift_calls(history: &mut History, first_index: usize, offset_ms: i64) {
+    for call in &mut history.calls[first_index..] {
+        call.start_us = call.start_us.strict_add_signed(offset_ms * 1000);
+        call.end_us = call.end_us.strict_add_signed(offset_ms * 1000);
+    }
+}
+
+#[test]
+fn ttl_that_counts_from_before_its_request_is_reported() {
+    for (lag_ms, expected) in [(10, None), (11, Some(EarlyExpiry))] {
+        let mut history = build_history(0);
+        shift_calls(&mut history, 0, lag_ms);
+        assert_eq!(find_violation(&history), expected, "lag_ms is {lag_ms}");
+    }
+}
+
+#[test]
+fn commit_time_may_be_ahead_unless_it_expires_a_key() {
+    for (delay_ms, expected) in [(TTL_MS - 2, None), (TTL_MS, Some(EarlyExpiry))] {
+        let mut history = build_history(delay_ms);
+        shift_calls(&mut history, 1, -100);
+        assert_eq!(find_violation(&history), expected, "delay_ms is {delay_ms}");
+    }
+}
+
+#[test]
+fn ttl_may_start_after_the_commit_time_by_the_skew() {
+    for (max_skew_ms, expected) in [(100, None), (99, Some(WrongFeed))] {
+        let mut history = build_history(0);
+        let Operation::Commit { bundle, .. } = &mut history.calls[0].operation else {
+            panic!("expected a commit")
+        };
+        bundle.mutations = vec![build_set(key!["lock"], 1, Some(TTL_MS - 100))];
+        shift_calls(&mut history, 0, 100);
+        history.set_clock_bounds(ClockBounds { max_skew_ms, ..history.options.clock.unwrap() });
+        assert_eq!(find_violation(&history), expected, "max_skew_ms is {max_skew_ms}");
+    }
+}
