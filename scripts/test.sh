@@ -6,6 +6,7 @@ cd "$(dirname "$0")/.."
 scripts/install-build-tools.sh
 scripts/install-browser.sh
 scripts/lint.sh
+scripts/run-known-issues.py --check-list
 # A test of the `kuroshio` package starts a whole cluster, so few run at a time.
 cargo test --workspace --locked --no-fail-fast -- --test-threads "$((($(nproc) + 3) / 4))"
 KUROSHIO_PROGRAM=$(realpath "${CARGO_TARGET_DIR:-target}/debug/kuroshio") scripts/test-typescript.sh
