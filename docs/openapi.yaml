@@ -242,7 +242,16 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: "#/components/schemas/TokenDefinition", unevaluatedProperties: false}
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/TokenDefinition"
+                - type: object
+                  properties:
+                    id:
+                      description: A random id, with which a second copy of the request is a `conflict`.
+                      type: string
+                      pattern: "^[0-9a-f]{16}$"
+              unevaluatedProperties: false
       responses:
         "201": {$ref: "#/components/responses/IssuedToken"}
         default: {$ref: "#/components/responses/Error"}

@@ -41,5 +41,4 @@ The figures are computed for 1,000 nodes in 9 regions.
 | **A request in the catalog's feed, answered in each region's reports database** | Chosen. One commit in the catalog, about 110 per control shard, and polls of 9 shards |
 
 A node answers only after its copy is on disk, so a restart cannot revive the token. A stopped node is unconfirmed for the same reason.
-A node whose disk is replaced by an older copy accepts that copy's tokens until it reaches the catalog. The alternative is to refuse
-all tokens after every restart without the catalog.
+For a disk that is replaced by an older copy, see [the check after a start](bug-kb17-revoked-token-returns.md).

@@ -6,6 +6,7 @@
 //! when the feed delivers it. The caller learns which nodes have not confirmed that.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
@@ -17,7 +18,7 @@ use crate::membership::build_conflict;
 use crate::record::{Record, Table};
 use crate::succession::DRAIN_DURATION;
 use crate::token::{TOKEN_ID_BYTES, parse_token_id, validate_token_id};
-use crate::{Catalog, ClusterSpec, Grant, IssuedToken, TokenDefinition, TokenHash, TokenRecord};
+use crate::{Catalog, ClusterSpec, Credential, Grant, IssuedToken, TokenDefinition, TokenRecord};
 
 const COPY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -29,42 +30,105 @@ impl Catalog {
     /// Checks `token` against this node's copy. It may refuse a token that was issued a moment ago, so use
     /// [`Self::resolve_token`] before refusing a client.
     pub fn authenticate_token(&self, token: &str) -> Result<Grant, Unknown> {
-        let hash = TokenHash::from_token(token);
-        if self.admin_token_hashes.read().contains(&Some(hash)) {
+        self.authenticate_credential(&Credential::from_token(token))
+    }
+
+    /// Like [`Self::authenticate_token`]. The error is retryable if this node cannot rule out that the token is invalid.
+    pub fn authenticate_credential(&self, credential: &Credential) -> Result<Grant, Unknown> {
+        if self.admin_token_hashes.read().contains(&Some(credential.hash)) {
             return Ok(Grant::ClusterAdmin);
         }
-        let record = parse_token_id(token).and_then(|id| self.cache.get_token(id));
-        record.filter(|record| record.hash == hash).map(Grant::Scoped).ok_or_else(build_invalid_token_error)
+        self.require_membership()?;
+        // The flag is set after the copy has been updated, so it is read first.
+        let has_verified_tokens = self.has_verified_tokens.load(Ordering::Acquire);
+        let record = credential.token_id.and_then(|id| self.cache.get_token(id));
+        let record =
+            record.filter(|record| record.hash == credential.hash).ok_or_else(build_invalid_token_error)?;
+        let message = if !has_verified_tokens {
+            "this node has not verified its tokens with the catalog or the control shard since its start"
+        } else if self.is_binding_undecided(&record) {
+            "the token is from before the upgrade, and the catalog has not migrated it yet"
+        } else {
+            return Ok(Grant::Scoped(record));
+        };
+        Err(Unknown::new(UnknownReason::Unavailable, message))
+    }
+
+    /// Refuses if this node was removed from the cluster.
+    pub fn require_membership(&self) -> Result<(), Unknown> {
+        if self.is_removed.load(Ordering::Acquire) {
+            return Err(Unknown::new(UnknownReason::Unavailable, "the node was removed from the cluster"));
+        }
+        Ok(())
+    }
+
+    /// Makes this node refuse all scoped tokens and databases, because it receives no further revocation or deletion.
+    pub fn record_own_removal(&self) {
+        if !self.is_removed.swap(true, Ordering::AcqRel) {
+            tracing::warn!("the node was removed from the cluster, and serves no database");
+            self.cache.advance_token_revision();
+        }
+    }
+
+    /// Makes the tokens of the copy usable after a start. The copy may come from an old disk or an earlier release.
+    pub(crate) async fn verify_tokens(&self) {
+        self.wait_for_version(0).await;
+        self.wait_for_confirmed_copy().await;
+        self.has_verified_tokens.store(true, Ordering::Release);
+        self.migrate_tokens().await;
     }
 
     /// Checks `token` against this node's copy, and then against the catalog itself. The error is retryable if
     /// the catalog could not be asked, or if the copy does not reach a valid token in time.
     pub async fn resolve_token(&self, token: &str) -> Result<Grant, Unknown> {
-        if let Ok(grant) = self.authenticate_token(token) {
-            return Ok(grant);
+        let credential = Credential::from_token(token);
+        match self.wait_for_authentication(&credential).await {
+            Err(error) if error.reason == UnknownReason::Unauthenticated => {}
+            result => return result,
         }
         let id = parse_token_id(token).ok_or_else(build_invalid_token_error)?;
         let stored = self.token_reader.read_record(Table::Token.build_key(id)).await?;
         let Stored { record, versionstamp } = stored.ok_or_else(build_invalid_token_error)?;
-        self.cache.suspend_token(id, versionstamp.sequence);
-        if record.into_token().is_some_and(|record| record.hash == TokenHash::from_token(token)) {
+        let stored_hash = record.into_token().map(|record| record.hash);
+        // A wrong secret must not end the streams of a token whose binding alone has changed.
+        if stored_hash != self.cache.find_token_hash(id) {
+            self.cache.suspend_token(id, versionstamp.sequence);
+        }
+        if stored_hash == Some(credential.hash) {
             self.wait_for_copy(versionstamp.sequence).await?;
         }
-        self.authenticate_token(token)
+        self.wait_for_authentication(&credential).await
+    }
+
+    /// Repeats [`Self::authenticate_credential`] while its error is retryable, for at most `LOOKUP_TIMEOUT`.
+    async fn wait_for_authentication(&self, credential: &Credential) -> Result<Grant, Unknown> {
+        self.require_membership()?;
+        self.poll_until(|| {
+            !self.authenticate_credential(credential).is_err_and(|error| error.reason.is_retryable())
+        })
+        .await;
+        self.authenticate_credential(credential)
     }
 
     pub(crate) async fn wait_for_copy(&self, sequence: u64) -> Result<(), Unknown> {
+        if self.poll_until(|| self.cache.get_sequence() >= Some(sequence)).await {
+            return Ok(());
+        }
+        let message = format!("this node's copy of the catalog has not reached sequence number {sequence}");
+        Err(Unknown::new(UnknownReason::Unavailable, message))
+    }
+
+    /// Returns whether `condition` holds within `LOOKUP_TIMEOUT`.
+    async fn poll_until(&self, condition: impl Fn() -> bool) -> bool {
         let cluster = &self.client.cluster;
         let deadline_us = cluster.read_clock().monotonic_us + LOOKUP_TIMEOUT.as_micros() as u64;
-        while self.cache.get_sequence() < Some(sequence) {
+        while !condition() {
             if cluster.read_clock().monotonic_us >= deadline_us {
-                let message =
-                    format!("this node's copy of the catalog has not reached sequence number {sequence}");
-                return Err(Unknown::new(UnknownReason::Unavailable, message));
+                return false;
             }
             cluster.sleep_for(COPY_POLL_INTERVAL).await;
         }
-        Ok(())
+        true
     }
 
     /// Accepts the admin tokens of `spec` in place of the current ones, on this node.
@@ -79,15 +143,24 @@ impl Catalog {
         self.cache.get_token_revision()
     }
 
-    /// Issues a token, which is then valid on every node.
-    pub async fn create_token(&self, mut definition: TokenDefinition) -> Result<IssuedToken, RequestError> {
+    /// Issues a token, which is then valid on every node. With `requested_id`, a second copy of the request is a `Conflict`.
+    pub async fn create_token(
+        &self,
+        requested_id: Option<&str>,
+        mut definition: TokenDefinition,
+    ) -> Result<IssuedToken, RequestError> {
+        requested_id.map(validate_token_id).transpose()?;
         definition.validate_definition()?;
         self.bind_scopes(&mut definition.scopes).await?;
         for _ in 0..MAX_ROUND_COUNT {
-            let id = hex::encode(self.client.generate_random_bytes::<TOKEN_ID_BYTES>());
+            let generate_id = || hex::encode(self.client.generate_random_bytes::<TOKEN_ID_BYTES>());
+            let id = requested_id.map_or_else(generate_id, String::from);
             let issued = self.generate_token(&id, definition.clone(), 0);
             if self.swap_token(&id, None, Record::Token(issued.record.clone())).await? {
                 return Ok(issued);
+            }
+            if requested_id.is_some() {
+                return Err(build_conflict(format!("id is {id}, expected an id that no token has")));
             }
         }
         Err(build_contention_error().into())
@@ -153,11 +226,13 @@ impl Catalog {
             let Some(current) = self.read_token_record(id).await? else { return Ok(None) };
             let tombstone = Record::RevokedToken(id.into());
             let key = tombstone.build_key();
+            // The id may belong to a new token once a concurrent call has removed the tombstone.
+            let checks = vec![Check::Equals { key: key.clone(), expected: tombstone.encode_value() }];
             if current.record == tombstone
                 || self.swap_token(id, Some(current.versionstamp), tombstone).await?
             {
                 let unconfirmed_nodes = self.confirm_replication().await?;
-                let removal = Bundle { checks: Vec::new(), mutations: vec![Mutation::Delete { key }] };
+                let removal = Bundle { checks, mutations: vec![Mutation::Delete { key }] };
                 if unconfirmed_nodes.is_empty()
                     && let Err(error) = self.client.commit_bundle(removal).await
                 {

@@ -108,14 +108,18 @@ impl CatalogCache {
         self.state.read().moving_databases.values().map(|record| record.name.clone()).collect()
     }
 
-    pub(crate) fn get_token(&self, id: &str) -> Option<Arc<TokenRecord>> {
+    pub(crate) fn get_token(&self, id: impl AsRef<[u8]>) -> Option<Arc<TokenRecord>> {
         let key = Table::Token.build_key(id);
         let state = self.state.read();
         state.records.get(&key).filter(|_| !state.suspended_tokens.contains_key(&key))?.clone().into_token()
     }
 
+    pub(crate) fn list_tokens(&self) -> Vec<Arc<TokenRecord>> {
+        self.state.read().records.values().cloned().filter_map(Record::into_token).collect()
+    }
+
     /// Returns the hash of the token in the copy, even if it is suspended.
-    fn find_token_hash(&self, id: &str) -> Option<TokenHash> {
+    pub(crate) fn find_token_hash(&self, id: &str) -> Option<TokenHash> {
         Some(self.state.read().records.get(&Table::Token.build_key(id))?.clone().into_token()?.hash)
     }
 

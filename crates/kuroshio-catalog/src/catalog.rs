@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future;
@@ -22,6 +23,7 @@ use parking_lot::RwLock;
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, build_catalog_error};
 use crate::change_finisher::FinishAttempts;
+use crate::change_permit::PermitTable;
 use crate::coalesced_reader::CoalescedReader;
 use crate::confirmation::ConfirmationQueue;
 use crate::database::PlannedChange;
@@ -65,6 +67,11 @@ pub struct Catalog {
     pub(crate) server: PeerServer,
     pub(crate) confirmations: ConfirmationQueue,
     pub(crate) read_leases: ReadLeases,
+    pub(crate) change_permits: PermitTable,
+    /// Whether the copy is known to have every revocation that was confirmed before the start of this process.
+    pub(crate) has_verified_tokens: AtomicBool,
+    /// Whether this node was removed from the cluster.
+    pub(crate) is_removed: AtomicBool,
 }
 
 /// Returns the `DatabaseNotFound` of the database `name`.
@@ -114,6 +121,9 @@ impl Catalog {
             server: PeerServer::new(),
             confirmations: ConfirmationQueue::new(),
             read_leases: ReadLeases::default(),
+            change_permits: PermitTable::default(),
+            has_verified_tokens: AtomicBool::new(false),
+            is_removed: AtomicBool::new(false),
         })
     }
 
@@ -122,7 +132,7 @@ impl Catalog {
     pub async fn run_replication(&self) {
         future::join5(
             self.run_bootstrap(),
-            self.verify_freshness(),
+            future::join(self.verify_freshness(), self.verify_tokens()),
             self.replicate_copy(),
             self.lifecycle.run_reconciliation(),
             self.run_move_reconciliation(),
@@ -326,7 +336,6 @@ impl Catalog {
         revision: Option<u64>,
     ) -> Result<(), RequestError> {
         validate_database_name(name).map_err(|_| build_not_found_error(name))?;
-        self.record_own_deletion(grant, name, revision).await?;
         let plan_deletion = |_, current: Option<&DatabaseRecord>| match current {
             None => Err(build_not_found_error(name)),
             Some(record) if record.state == DatabaseState::Deleted => Ok(PlannedChange::Keep),
@@ -344,6 +353,9 @@ impl Catalog {
                 record.build_next_revision(DatabaseState::Deleting, record.settings.clone()),
             )),
         };
+        if self.begin_own_deletion(grant, name, &plan_deletion).await? {
+            return self.lifecycle.finish_changes(&[name]).await.map(drop);
+        }
         self.lifecycle.change_databases(&[name], &plan_deletion).await.map(drop)
     }
 
@@ -500,7 +512,7 @@ mod tests {
         require_send(catalog.describe_database(""));
         require_send(catalog.list_databases(None, 1));
         require_send(catalog.resolve_token(""));
-        require_send(catalog.create_token(definition));
+        require_send(catalog.create_token(None, definition));
         require_send(catalog.list_tokens());
         require_send(catalog.rotate_token("", None, 0));
         require_send(catalog.revoke_token(""));

@@ -27,7 +27,7 @@ pub(crate) const CATALOG_ROUTE: Route = Route { shard: ShardId::CATALOG, databas
 /// The timeout of a read on which a client's request waits.
 pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The timeout of each window of a bulk operation.
-const WINDOW_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const WINDOW_TIMEOUT: Duration = Duration::from_secs(15);
 /// The bounds on the size of the operations that one bulk call keeps in flight.
 const MIN_WINDOW_BYTES: usize = 128 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;

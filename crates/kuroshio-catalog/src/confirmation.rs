@@ -1,13 +1,15 @@
 //! Proof that every node's copy of the catalog durably includes all changes up to some moment.
 //!
 //! 1. The requester writes `Record::ConfirmationRequest` to the catalog, whose feed carries it to every node.
-//! 2. A node that has stored it writes its copy's sequence number to its region's reports database.
+//! 2. A node that has stored it writes its copy's sequence number to its region's reports database. It first
+//!    waits for the changes that invalid secrets have in flight, and reports that it does.
 //! 3. The requester reads the reports database of each region until every node has reached the request's number.
 //!
 //! So the catalog's leader performs one commit and one read, a control shard one commit per node of its region, and
 //! the requester addresses one shard per region.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::channel::mpsc;
@@ -15,7 +17,7 @@ use futures::{StreamExt, future};
 use kuroshio_proto::limits::MAX_READ_KEY_COUNT;
 use kuroshio_proto::{
     Bundle, CounterOperation, Entry, Key, KeyPart, Mutation, NodeId, Operation, ReadRequest, RegionId,
-    RequestError, Response, Unknown, Value,
+    RequestError, Response, Unknown, UnknownReason, Value,
 };
 
 use crate::Catalog;
@@ -25,6 +27,8 @@ use crate::regional::RegionalDatabase;
 
 /// Covers a node's change from a silent parent to another.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(7);
+/// The further time for a node that waits for changes in flight. It covers the timeout of a commit.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const REGIONAL_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Carries the sequence numbers of stored copies with an unanswered request, from the replicator to the reporter.
@@ -44,6 +48,11 @@ fn build_confirmation_key(node: NodeId) -> Key {
     Key::from_parts(&["catalog".into(), KeyPart::Bytes(node.0.to_be_bytes().into())])
 }
 
+/// The key under which `node` reports a stored copy that it cannot confirm yet.
+fn build_deferral_key(node: NodeId) -> Key {
+    Key::from_parts(&["deferral".into(), KeyPart::Bytes(node.0.to_be_bytes().into())])
+}
+
 impl Catalog {
     /// Reports the progress of the copy of `node` to its region. It never returns. `run_placement` includes it.
     pub async fn run_confirmation(&self, node: NodeId) {
@@ -58,13 +67,78 @@ impl Catalog {
                 while let Ok(later_sequence) = receiver.try_recv() {
                     sequence = later_sequence;
                 }
-                let Err(error) = self.raise_regional_counter(build_confirmation_key(node), sequence).await
-                else {
-                    break;
-                };
+                let Err(error) = self.write_confirmation(node, sequence).await else { break };
                 tracing::debug!(%error, sequence, "cannot confirm the copy of the catalog");
                 self.client.sleep_backoff(attempt_index).await;
             }
+        }
+    }
+
+    async fn write_confirmation(&self, node: NodeId, sequence: u64) -> Result<(), RequestError> {
+        if self.has_revoked_permits() {
+            self.raise_regional_counter(build_deferral_key(node), sequence).await?;
+            return Err(
+                Unknown::new(UnknownReason::Unavailable, "an invalid secret has a change in flight").into()
+            );
+        }
+        self.raise_regional_counter(build_confirmation_key(node), sequence).await
+    }
+
+    /// Waits until the copy has every change that this node has confirmed, also in an earlier process.
+    pub(crate) async fn wait_for_confirmed_copy(&self) {
+        let from_catalog = self.retry_until_success(async || self.wait_for_latest_request().await.is_ok());
+        let from_region = self.retry_until_success(async || self.wait_for_own_confirmation().await.is_ok());
+        future::select(pin!(from_catalog), pin!(from_region)).await;
+    }
+
+    async fn retry_until_success<F: Future<Output = bool>>(&self, run_attempt: impl Fn() -> F) {
+        let mut attempt_index = 0;
+        while !run_attempt().await {
+            self.client.sleep_backoff(attempt_index).await;
+            attempt_index += 1;
+        }
+    }
+
+    /// Waits until the copy includes the latest confirmation request in the catalog.
+    pub(crate) async fn wait_for_latest_request(&self) -> Result<(), Unknown> {
+        let request = self.database_reader.read_record(Record::ConfirmationRequest.build_key()).await?;
+        self.wait_for_copy(request.map_or(0, |request| request.versionstamp.sequence)).await
+    }
+
+    async fn wait_for_own_confirmation(&self) -> Result<(), RequestError> {
+        let (region, topology) = (self.node.get_region(), self.get_topology());
+        let keys = ([self.node].iter().chain(topology.nodes.keys()))
+            .filter(|node| node.get_region() == region)
+            .map(|&node| build_confirmation_key(node))
+            .take(MAX_READ_KEY_COUNT)
+            .collect();
+        let sequences = self.read_regional_counters(region, keys).await?;
+        // A new node has confirmed nothing, and its first copy may come from the old disk of a peer.
+        let sequence = if sequences[0] > 0 { sequences[0] } else { sequences.into_iter().fold(0, u64::max) };
+        Ok(self.wait_for_copy(sequence).await?)
+    }
+
+    /// Returns the counter under each of `keys` in the reports database of `region`, or 0 for an absent one.
+    pub(crate) async fn read_regional_counters(
+        &self,
+        region: RegionId,
+        keys: Vec<Key>,
+    ) -> Result<Vec<u64>, RequestError> {
+        let (route, key_count) = (RegionalDatabase::Reports.get_route(region), keys.len());
+        let read = Operation::Read(ReadRequest { keys, ..ReadRequest::default() });
+        let decode_counter = |entry| match entry {
+            Some(Entry { value: Value::Int(counter), .. }) => counter as u64,
+            _ => 0,
+        };
+        match self.client.cluster.call_operation(route, &read, REGIONAL_TIMEOUT).await {
+            Ok(Response::Read(response)) if response.entries.len() == key_count => {
+                Ok(response.entries.into_iter().map(decode_counter).collect())
+            }
+            Ok(_) => Err(build_response_type_error().into()),
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
+                Ok(vec![0; key_count])
+            }
+            Err(error) => Err(error),
         }
     }
 
@@ -108,33 +182,39 @@ impl Catalog {
         Ok(unconfirmed_nodes.map(|node| topology.get_node_name(node)).collect())
     }
 
-    /// Returns those `nodes` of `region` that have not reported `sequence` by `deadline_us`.
+    /// Returns those `nodes` of `region` that have not reported `sequence` by `deadline_us`, or `PERMIT_TIMEOUT`
+    /// later if they have deferred it.
     async fn poll_region(
         &self,
         region: RegionId,
-        mut nodes: BTreeSet<NodeId>,
+        nodes: BTreeSet<NodeId>,
         sequence: u64,
         deadline_us: u64,
     ) -> BTreeSet<NodeId> {
-        let (cluster, route) = (&self.client.cluster, RegionalDatabase::Reports.get_route(region));
+        let mut deadlines_us: BTreeMap<_, _> = nodes.into_iter().map(|node| (node, deadline_us)).collect();
         for attempt_index in 0.. {
-            for chunk in Vec::from_iter(nodes.iter().copied()).chunks(MAX_READ_KEY_COUNT) {
-                let keys = chunk.iter().copied().map(build_confirmation_key).collect();
-                let read = Operation::Read(ReadRequest { keys, ..ReadRequest::default() });
-                let result = cluster.call_operation(route, &read, REGIONAL_TIMEOUT).await;
-                let Ok(Response::Read(response)) = result else { break };
-                for (node, entry) in chunk.iter().zip(response.entries) {
-                    if matches!(entry, Some(Entry { value: Value::Int(stored), .. }) if stored as u64 >= sequence)
-                    {
-                        nodes.remove(node);
+            for chunk in Vec::from_iter(deadlines_us.keys().copied()).chunks(MAX_READ_KEY_COUNT / 2) {
+                let keys = chunk
+                    .iter()
+                    .flat_map(|&node| [build_confirmation_key(node), build_deferral_key(node)])
+                    .collect();
+                let Ok(sequences) = self.read_regional_counters(region, keys).await else { break };
+                for (&node, &[confirmed_sequence, deferred_sequence]) in
+                    chunk.iter().zip(sequences.as_chunks().0)
+                {
+                    if confirmed_sequence >= sequence {
+                        deadlines_us.remove(&node);
+                    } else if deferred_sequence >= sequence {
+                        deadlines_us.insert(node, deadline_us + PERMIT_TIMEOUT.as_micros() as u64);
                     }
                 }
             }
-            if nodes.is_empty() || cluster.read_clock().monotonic_us >= deadline_us {
+            let now_us = self.client.cluster.read_clock().monotonic_us;
+            if deadlines_us.values().all(|&deadline_us| now_us >= deadline_us) {
                 break;
             }
             self.client.sleep_backoff(attempt_index).await;
         }
-        nodes
+        deadlines_us.into_keys().collect()
     }
 }

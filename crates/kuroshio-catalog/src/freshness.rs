@@ -7,14 +7,9 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use kuroshio_proto::{
-    Entry, Key, Operation, ReadRequest, RequestError, Response, Unknown, UnknownReason, Value,
-};
+use kuroshio_proto::{Key, RequestError, Unknown};
 
-use crate::catalog_client::build_response_type_error;
-use crate::confirmation::REGIONAL_TIMEOUT;
 use crate::record::Record;
-use crate::regional::RegionalDatabase;
 use crate::{Catalog, Topology};
 
 /// The time after which a node asks its region in place of the catalog. It covers an election between regions.
@@ -96,7 +91,7 @@ impl Catalog {
         }
     }
 
-    async fn wait_for_version(&self, version: u64) {
+    pub(crate) async fn wait_for_version(&self, version: u64) {
         let mut topologies = self.subscribe_topology();
         while !self.is_ready() || self.get_topology().sum_versions() < version {
             topologies.next().await;
@@ -119,16 +114,6 @@ impl Catalog {
     }
 
     async fn fetch_regional_version(&self) -> Result<u64, RequestError> {
-        let route = RegionalDatabase::Reports.get_route(self.node.get_region());
-        let read = Operation::Read(ReadRequest { keys: vec![build_version_key()], ..ReadRequest::default() });
-        match self.client.cluster.call_operation(route, &read, REGIONAL_TIMEOUT).await {
-            Ok(Response::Read(response)) => match response.entries[..] {
-                [Some(Entry { value: Value::Int(version), .. })] => Ok(version as u64),
-                _ => Ok(0),
-            },
-            Ok(_) => Err(build_response_type_error().into()),
-            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => Ok(0),
-            Err(error) => Err(error),
-        }
+        Ok(self.read_regional_counters(self.node.get_region(), vec![build_version_key()]).await?[0])
     }
 }

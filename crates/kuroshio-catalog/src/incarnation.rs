@@ -14,6 +14,9 @@ const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
 pub struct Incarnation(u64);
 
 impl Incarnation {
+    /// The binding of a token whose database cannot be identified. No revision belongs to it.
+    pub(crate) const UNKNOWN: Self = Self(u64::MAX);
+
     /// Returns the incarnation that owns `revision`.
     pub fn from_revision(revision: u64) -> Self {
         Self(revision / REVISIONS_PER_INCARNATION)

@@ -17,7 +17,6 @@ use futures::future;
 use kuroshio_proto::{DatabaseId, Now, Operation, RequestError, Unknown};
 use parking_lot::RwLock;
 
-use crate::record::Record;
 use crate::succession::DRAIN_DURATION;
 use crate::{AuthorizedDatabase, Catalog};
 
@@ -45,8 +44,7 @@ impl Catalog {
 
     async fn renew_node_lease(&self) -> Result<(), Unknown> {
         let start = self.client.cluster.read_clock();
-        let request = self.database_reader.read_record(Record::ConfirmationRequest.build_key()).await?;
-        self.wait_for_copy(request.map_or(0, |request| request.versionstamp.sequence)).await?;
+        self.wait_for_latest_request().await?;
         *self.read_leases.node.write() = Some(start);
         Ok(())
     }

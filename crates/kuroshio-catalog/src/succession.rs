@@ -108,6 +108,7 @@ impl Catalog {
         grant: &Grant,
         record: &DatabaseRecord,
     ) -> Result<AuthorizedDatabase, Unknown> {
+        self.require_membership()?;
         let succession = self.cache.successions.find_succession(record.route.database);
         let first_revision = succession.map_or(0, |succession| succession.incarnation.get_first_revision());
         let min_revision = record.get_confirmed_revision().max(first_revision);

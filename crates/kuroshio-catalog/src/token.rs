@@ -38,7 +38,7 @@ pub enum Access {
 /// A set of database names. Its text form is a name, or a prefix followed by `*`. Add variants at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DatabaseScope {
-    /// One name, in a request for a token. In a stored token, the first incarnation of that name.
+    /// One name, in a request for a token. A stored token has it only until its migration.
     Name(String),
     /// Every name that begins with the prefix, which may be empty.
     Prefix(String),
@@ -192,6 +192,22 @@ pub(crate) fn parse_token_id(token: &str) -> Option<&str> {
     (is_lowercase_hex(id, TOKEN_ID_BYTES) && is_lowercase_hex(secret, TOKEN_SECRET_BYTES)).then_some(id)
 }
 
+/// Identifies one secret of a token, and does not reveal it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Credential {
+    /// The hex digits of the id, or `None` if the catalog cannot have issued the token.
+    pub(crate) token_id: Option<[u8; 2 * TOKEN_ID_BYTES]>,
+    pub(crate) hash: TokenHash,
+}
+
+impl Credential {
+    /// Hashes `token`, which need not be valid.
+    pub fn from_token(token: &str) -> Self {
+        let token_id = parse_token_id(token).and_then(|id| id.as_bytes().try_into().ok());
+        Self { token_id, hash: TokenHash::from_token(token) }
+    }
+}
+
 /// The permissions of an authenticated caller.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Grant {
@@ -228,6 +244,13 @@ impl Grant {
         incarnation: Incarnation,
     ) -> Result<(), Unknown> {
         match self.get_incarnation(database_name) {
+            Some(Incarnation::UNKNOWN) => {
+                let message = format!(
+                    "the token is from before the upgrade, and may have been issued for a deleted database named \
+                     {database_name:?}; issue a new token"
+                );
+                Err(Unknown::new(UnknownReason::PermissionDenied, message))
+            }
             Some(bound) if bound != incarnation => {
                 let message = format!(
                     "the token was issued for a deleted database named {database_name:?}; issue a new token"

@@ -6,16 +6,20 @@
 
 use std::sync::Arc;
 
-use kuroshio_proto::{RegionId, RequestError, Unknown};
+use kuroshio_proto::{RegionId, RequestError, Unknown, Versionstamp};
 
 use crate::authentication::build_invalid_token_error;
+use crate::catalog_client::Stored;
 use crate::database::PlannedChange;
-use crate::lifecycle::{MAX_ROUND_COUNT, build_contention_error};
+use crate::lifecycle::{ChangePlanner, MAX_ROUND_COUNT, build_contention_error};
 use crate::record::{Record, Table};
-use crate::{Catalog, DatabaseDefinition, DatabaseScope, DatabaseState, Grant, Incarnation, TokenRecord};
+use crate::{
+    Catalog, DatabaseDefinition, DatabaseRecord, DatabaseScope, DatabaseState, Grant, Incarnation,
+    TokenRecord,
+};
 
 impl TokenRecord {
-    fn rebind_name(&self, name: &str, incarnation: Incarnation, may_recreate: bool) -> Arc<Self> {
+    pub(crate) fn rebind_name(&self, name: &str, incarnation: Incarnation, may_recreate: bool) -> Arc<Self> {
         let mut record = self.clone();
         for scope in &mut record.definition.scopes {
             if scope.get_incarnation().is_some() && scope.contains_name(name) {
@@ -53,35 +57,54 @@ impl Catalog {
         Ok(())
     }
 
-    /// If `grant` is bound to `name` and is about to delete it at `revision`, lets it create the name again.
-    pub(crate) async fn record_own_deletion(
+    /// If `grant` is bound to `name`, begins the deletion that `plan_deletion` decides and returns true. The same
+    /// transaction lets the token create the name again.
+    pub(crate) async fn begin_own_deletion(
         &self,
         grant: &Grant,
         name: &str,
-        revision: Option<u64>,
-    ) -> Result<(), RequestError> {
+        plan_deletion: ChangePlanner<'_>,
+    ) -> Result<bool, RequestError> {
         let (Grant::Scoped(token), Some(incarnation)) = (grant, grant.get_incarnation(name)) else {
-            return Ok(());
+            return Ok(false);
         };
-        let database = self.lifecycle.read_database(name).await?.record;
-        if !database.state.is_visible()
-            || database.get_incarnation() != incarnation
-            || revision.is_some_and(|revision| revision != database.revision)
-        {
-            return Ok(());
-        }
-        for _ in 0..MAX_ROUND_COUNT {
-            let stored = self.read_token(&token.id).await?.ok_or_else(build_invalid_token_error)?;
-            let is_rebound = Grant::Scoped(stored.record.clone()).get_incarnation(name) != Some(incarnation);
-            let record = Record::Token(stored.record.rebind_name(name, incarnation, true));
-            // The token is not suspended, because no node's copy is consulted for `may_recreate`.
-            if is_rebound
-                || self.client.swap_records(&[(Some(stored.versionstamp), record)]).await.remove(0)?.is_some()
-            {
-                return Ok(());
+        for round_index in 0..MAX_ROUND_COUNT {
+            let current = self.lifecycle.read_database(name).await?;
+            if current.record.state.is_pending() {
+                self.lifecycle.finish_changes(&[name]).await?;
+                continue;
             }
+            let PlannedChange::Replace(database) = plan_deletion(0, Some(&current.record))? else {
+                return Ok(false);
+            };
+            let stored = self.read_own_token(token).await?;
+            let token = stored.record.rebind_name(name, incarnation, true);
+            // The token is not suspended, because no node's copy is consulted for `may_recreate`.
+            if self.swap_binding((stored.versionstamp, token), (current.versionstamp, database)).await? {
+                return Ok(true);
+            }
+            self.client.sleep_backoff(round_index).await;
         }
         Err(build_contention_error().into())
+    }
+
+    /// Reads the record of a caller's `token`, and refuses if its secret has been replaced or revoked.
+    async fn read_own_token(&self, token: &TokenRecord) -> Result<Stored<Arc<TokenRecord>>, RequestError> {
+        let stored = self.read_token(&token.id).await?.filter(|stored| stored.record.hash == token.hash);
+        Ok(stored.ok_or_else(build_invalid_token_error)?)
+    }
+
+    /// Writes both records in one bundle if each key has the given versionstamp, and returns whether it did.
+    async fn swap_binding(
+        &self,
+        token: (Versionstamp, Arc<TokenRecord>),
+        database: (Versionstamp, DatabaseRecord),
+    ) -> Result<bool, Unknown> {
+        let writes = [
+            (Some(token.0), Record::Token(token.1)),
+            (Some(database.0), Record::Database(Arc::new(database.1))),
+        ];
+        Ok(self.client.swap_records(&writes).await.remove(0)?.is_some())
     }
 
     /// If `grant` has deleted the database of `definition`, begins to create it again and returns true. It also
@@ -98,8 +121,7 @@ impl Catalog {
             return Ok(false);
         };
         for _ in 0..MAX_ROUND_COUNT {
-            let stored = self.read_token(&token.id).await?.filter(|stored| stored.record.hash == token.hash);
-            let stored = stored.ok_or_else(build_invalid_token_error)?;
+            let stored = self.read_own_token(&token).await?;
             *grant = Grant::Scoped(stored.record.clone());
             if !stored.record.permits_recreation(name, incarnation) {
                 return Ok(false);
@@ -119,12 +141,10 @@ impl Catalog {
                 continue;
             };
             let token = stored.record.rebind_name(name, database.get_incarnation(), false);
-            // Both records fit in one bundle, so they are written atomically.
-            let writes = [
-                (Some(stored.versionstamp), Record::Token(token.clone())),
-                (Some(tombstone.versionstamp), Record::Database(Arc::new(database))),
-            ];
-            if self.client.swap_records(&writes).await.remove(0)?.is_some() {
+            if self
+                .swap_binding((stored.versionstamp, token.clone()), (tombstone.versionstamp, database))
+                .await?
+            {
                 *grant = Grant::Scoped(token);
                 return Ok(true);
             }

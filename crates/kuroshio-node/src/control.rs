@@ -20,9 +20,12 @@ impl Node {
     pub(crate) fn apply_topology(&self) {
         let (view, transport) = (TopologyView::from_catalog(self.get_catalog()), self.get_transport());
         // The watermarks add the removals that the copy of the catalog on an old or empty disk lacks.
-        transport.set_revoked_peers(
-            self.core.get_watermark_table().record_removed_nodes(&view.topology.removed_nodes),
-        );
+        let removed_nodes =
+            self.core.get_watermark_table().record_removed_nodes(&view.topology.removed_nodes);
+        if removed_nodes.contains(&self.id) {
+            self.get_catalog().record_own_removal();
+        }
+        transport.set_revoked_peers(removed_nodes);
         for (&id, record) in &view.topology.nodes {
             transport.set_peer_address(id, record.spec.peer_address.clone());
         }

@@ -164,6 +164,10 @@ impl MessageHandler for Node {
         self.ticker.defer_write(waker)
     }
 
+    fn handle_own_removal(&self, _peer: NodeId) {
+        self.get_catalog().record_own_removal();
+    }
+
     fn handle_disconnect(&self, peer: NodeId) {
         self.get_catalog().handle_peer_disconnected(peer);
         self.update_core(|core, now, outputs| core.handle_disconnect(now, peer, outputs));

@@ -123,9 +123,7 @@ impl Node {
                     .into(),
             );
         }
-        if topology.removed_nodes.contains(&self.id) {
-            problems.push("the node was removed from the cluster".into());
-        }
+        problems.extend(self.get_catalog().require_membership().err().map(|error| error.message));
         if self.is_stopping.load(Ordering::Relaxed) {
             problems.push("the node is stopping".into());
         }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use kuroshio_proto::{
@@ -88,14 +89,21 @@ impl dyn ClusterClient {
         operation: &Operation,
         timeout: Duration,
     ) -> Delivery {
-        let (sender, receiver) = oneshot::channel();
+        let (sink, delivery) = create_oneshot_sink();
         let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
-        self.submit_requests(vec![submission], timeout, Arc::new(OneshotSink(Mutex::new(Some(sender)))));
-        receiver.await.unwrap_or_else(|_| {
-            let error = Unknown::new(UnknownReason::Unavailable, "the node is shutting down");
-            Delivery::new(0, codec::encode::<OperationResult>(&Err(error.into())))
-        })
+        self.submit_requests(vec![submission], timeout, sink);
+        delivery.await
     }
+}
+
+/// Returns a sink for one submission, and its result.
+pub fn create_oneshot_sink() -> (Arc<dyn ResultSink>, impl Future<Output = Delivery>) {
+    let (sender, receiver) = oneshot::channel();
+    let delivery = receiver.unwrap_or_else(|_| {
+        let error = Unknown::new(UnknownReason::Unavailable, "the node is shutting down");
+        Delivery::new(0, codec::encode::<OperationResult>(&Err(error.into())))
+    });
+    (Arc::new(OneshotSink(Mutex::new(Some(sender)))), delivery)
 }
 
 /// Decodes a result that a [`ResultSink`] received. An undecodable result leaves the outcome unknown.

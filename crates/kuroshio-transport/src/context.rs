@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::MessageHandler;
 use crate::connector::resume_channel;
-use crate::error::{ConnectionError, validate_field};
+use crate::error::ConnectionError;
 use crate::peer::{Channel, ConnectionSignal, Peer, PeerState};
 use crate::queue::QueueUsage;
 use crate::tls::TlsConfigs;
@@ -64,8 +64,19 @@ impl Context {
 
     /// Refuses a node whose certificate is valid but revoked.
     pub fn check_revocation(&self, node: NodeId) -> Result<(), ConnectionError> {
-        let is_revoked = self.revoked_peers.read().contains(&node);
-        validate_field(!is_revoked, "node", node.0 as usize, "a node that has not been removed")
+        if self.revoked_peers.read().contains(&node) {
+            Err(ConnectionError::RemovedPeer(node))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Handles the refusal of this node's certificate by the authenticated `peer`. A revoked peer is not trusted.
+    pub fn report_own_removal(&self, peer: NodeId) -> ConnectionError {
+        self.check_revocation(peer).err().unwrap_or_else(|| {
+            self.handler.handle_own_removal(peer);
+            ConnectionError::RemovedLocalNode
+        })
     }
 
     pub fn get_or_create_peer(&self, node: NodeId) -> Arc<Peer> {

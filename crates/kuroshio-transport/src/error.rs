@@ -63,6 +63,10 @@ pub(crate) enum ConnectionError {
     UnsupportedVersion,
     #[error("the peer's certificate is not valid for node {0}")]
     WrongNode(NodeId),
+    #[error("node {0} was removed from the cluster")]
+    RemovedPeer(NodeId),
+    #[error("the peer reports that this node was removed from the cluster")]
+    RemovedLocalNode,
     #[error("message length is {0} bytes, expected at most {MAX_MESSAGE_BYTES}")]
     MessageTooLarge(usize),
     #[error("protocol violation: {field} is {value}, expected {expected}")]

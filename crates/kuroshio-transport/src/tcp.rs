@@ -1,7 +1,7 @@
 //! Connections within a region: multiplexed queues over TCP with mutual TLS.
 //!
 //! After the handshake, the initiator sends its `NodeId` and the channel, and the acceptor confirms
-//! with one byte. Both directions then carry messages. The writer coalesces everything that was queued
+//! or refuses with one byte. Both directions then carry messages. The writer coalesces everything that was queued
 //! since its last write, in the handler's write phase.
 //!
 //! After a simultaneous open, the node with the higher id sends on the connection on which it receives. TCP
@@ -52,6 +52,8 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// The unsent bytes above which a socket accepts no write. A backlog then stays in the queues, where it can be overtaken.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const CONFIRMATION_BYTE: u8 = 1;
+/// Replaces the confirmation if the initiator was removed from the cluster.
+const REMOVAL_BYTE: u8 = 2;
 
 /// rustls reads 4 KiB at a time; the buffer below it reduces the number of system calls.
 type Stream = TlsStream<BufReader<TcpStream>>;
@@ -106,6 +108,9 @@ pub(crate) async fn connect_to_peer(
         stream.write_all(&[&context.node.0.to_be_bytes()[..], &[channel as u8]].concat()).await?;
         stream.flush().await?;
         let confirmation = stream.read_u8().await?;
+        if confirmation == REMOVAL_BYTE {
+            return Err(context.report_own_removal(peer.node));
+        }
         validate_field(confirmation == CONFIRMATION_BYTE, "confirmation", confirmation.into(), "1")?;
         Ok::<_, ConnectionError>(stream)
     };
@@ -177,7 +182,11 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     let channel_index = usize::from(stream.read_u8().await?);
     validate_field(channel_index < Channel::ALL.len(), "channel", channel_index, "0..=2")?;
     verify_node(stream.get_ref().1.peer_certificates(), node)?;
-    context.check_revocation(node)?;
+    if let Err(error) = context.check_revocation(node) {
+        stream.write_u8(REMOVAL_BYTE).await?;
+        stream.shutdown().await?;
+        return Err(error);
+    }
     let region = node.get_region();
     validate_field(region == context.node.get_region(), "region", region.0.into(), "the local region")?;
     stream.write_u8(CONFIRMATION_BYTE).await?;

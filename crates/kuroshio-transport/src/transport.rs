@@ -52,6 +52,9 @@ pub trait MessageHandler: Send + Sync {
     /// round trip plus about 300 ms.
     fn handle_disconnect(&self, peer: NodeId);
 
+    /// Reports that the authenticated `peer` has refused a connection because this node was removed from the cluster.
+    fn handle_own_removal(&self, _peer: NodeId) {}
+
     /// Called before a task writes to its socket. If this returns `true`, the write waits until the handler wakes
     /// `waker`, and includes the messages that were queued in the meantime.
     fn defer_write(&self, _waker: &Waker) -> bool {

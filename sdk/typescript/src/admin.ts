@@ -147,10 +147,13 @@ const TOKEN_FIELDS = {
   access: createEnumParser("monitor", "read", "write", "admin"),
 };
 
-export function formatTokenDefinition(definition: TokenDefinition): string {
-  return JSON.stringify(
-    parseFields("definition", definition, TOKEN_FIELDS, { description: allowUndefined(parseString) }),
-  );
+export function generateTokenId(): string {
+  return Array.from(crypto.getRandomValues(new Uint8Array(8)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+export function formatTokenDefinition(id: string, definition: TokenDefinition): string {
+  const fields = parseFields("definition", definition, TOKEN_FIELDS, { description: allowUndefined(parseString) });
+  return JSON.stringify({ id, ...fields });
 }
 
 export function decodeDatabaseRecord(reply: WireDatabaseRecord): DatabaseRecord {

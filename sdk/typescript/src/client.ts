@@ -10,6 +10,7 @@ import {
   decodeUnconfirmedNodes,
   encodeDefinition,
   formatTokenDefinition,
+  generateTokenId,
   parseSurvive,
   requireConfirmation,
   type DatabaseDefinition,
@@ -192,11 +193,18 @@ export class Client {
     }
   }
 
-  /** Issues a token. The request is never retried, because each copy would issue another token. */
+  /** Issues at most one token. The request is never retried. */
   async createToken(definition: TokenDefinition): Promise<IssuedToken> {
     checkArgumentCount("createToken", arguments.length, 1);
-    const request = { method: "POST", path: "/v1/tokens", body: formatTokenDefinition(definition) } as const;
-    return await this.#sendRequest(request, decodeIssuedToken, true);
+    const id = generateTokenId();
+    const request = { method: "POST", path: "/v1/tokens", body: formatTokenDefinition(id, definition) } as const;
+    try {
+      return await this.#sendRequest(request, decodeIssuedToken, true);
+    } catch (error) {
+      if (!hasReason(error, "conflict")) throw error;
+      // `fetch` or a proxy has re-sent the request, and nobody received the secret of its first copy.
+      return await this.rotateToken(id);
+    }
   }
 
   async listTokens(): Promise<TokenRecord[]> {

@@ -311,6 +311,21 @@ test("tokens are issued, listed, rotated and revoked", async () => {
   await waitUntil("the new token is invalid", async () => (await commitWith(rotated.token)) === "unauthenticated");
 });
 
+test("a re-sent copy of a token's creation issues no second token", async () => {
+  const client = cluster.connectClient({
+    fetch: async (url, init) => {
+      if (url.endsWith("/v1/tokens")) await fetch(url, init);
+      return await fetch(url, init);
+    },
+  });
+  const { database } = await cluster.createDatabase();
+  const { id, token } = await client.createToken({ databases: [database.name], access: "read" });
+  const records = (await client.listTokens()).filter((record) => record.databases.includes(database.name));
+  assert.equal(records.length, 1);
+  assert.equal(await cluster.connectClient({ token }).getDatabase(database.name).getEntry(["key"]), null);
+  assert.equal(await client.revokeToken(id), true);
+});
+
 test("a re-sent or delayed copy of a rotation leaves the returned token valid", async () => {
   const copies: [string, RequestInit][] = [];
   const client = cluster.connectClient({

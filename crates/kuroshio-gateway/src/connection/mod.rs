@@ -66,7 +66,7 @@ pub async fn serve_connections(
         TlsAcceptor::from(Arc::new(config))
     });
     let mut connections = JoinSet::new();
-    let slots = SlotTable::new(max_connection_count);
+    let slots = SlotTable::new(handler.service.catalog.clone(), max_connection_count);
     let mut last_warning_time: Option<Instant> = None;
     let serve_connection = |stream, address: SocketAddr| {
         let connection = slots.add_connection(|slot| {

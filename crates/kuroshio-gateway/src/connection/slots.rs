@@ -1,25 +1,26 @@
 //! Selects the connection to close when a new one arrives at `max_connection_count`.
 //!
-//! A connection is evictable until it presents a valid token, and the oldest evictable one is closed first. So
-//! clients without a token can neither lock out nor disconnect a client that has one. A token other than the admin
-//! token protects at most twice as many connections as can still be protected, and its further ones stay evictable.
+//! A connection is evictable unless it has presented a secret that is still valid, and the oldest evictable one is closed
+//! first. So clients without a token can neither lock out nor disconnect a client that has one. A token other than the
+//! admin token protects at most twice as many connections as can still be protected, and its further ones stay evictable.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use axum::http::Extensions;
 use futures::future::{AbortHandle, Abortable};
-use kuroshio_catalog::Grant;
+use kuroshio_catalog::{Catalog, Credential, Grant};
 use parking_lot::Mutex;
 
 /// One in this many connections is never protected, so that a new connection has time to authenticate.
 const EVICTABLE_DIVISOR: usize = 16;
 
-/// The id of a token, or `None` for the admin token.
-type TokenId = Option<String>;
+/// By slot id, which is the order of arrival.
+type Connections = BTreeMap<u64, AbortHandle>;
 
 /// The open connections of a gateway.
 pub(super) struct SlotTable {
+    catalog: Arc<Catalog>,
     max_protected_count: usize,
     state: Mutex<SlotState>,
 }
@@ -27,25 +28,51 @@ pub(super) struct SlotTable {
 #[derive(Default)]
 struct SlotState {
     next_slot_id: u64,
-    /// By slot id, which is the order of arrival.
-    evictable_connections: BTreeMap<u64, AbortHandle>,
+    evictable_connections: Connections,
+    /// Has no empty values.
+    protected_connections: HashMap<Credential, Connections>,
     protected_count: usize,
-    /// Has no zero counts.
-    protected_counts: HashMap<TokenId, usize>,
+    /// A token revision at which all keys of `protected_connections` were valid.
+    token_revision: u64,
 }
 
 /// One connection's entry in the table, which is removed on drop.
 pub struct ConnectionSlot {
     table: Arc<SlotTable>,
     id: u64,
-    /// Set once the connection is protected.
-    token_id: OnceLock<TokenId>,
+    /// The secret that has last protected the connection, and a token revision at which it was valid.
+    protection: Mutex<Option<(Credential, u64)>>,
+}
+
+impl SlotState {
+    /// Makes the connections of invalid secrets evictable.
+    fn release_invalid_credentials(&mut self, catalog: &Catalog) {
+        let token_revision = catalog.get_token_revision();
+        if std::mem::replace(&mut self.token_revision, token_revision) != token_revision {
+            let is_invalid = |credential: &_, _: &mut _| catalog.authenticate_credential(credential).is_err();
+            for (_, connections) in self.protected_connections.extract_if(is_invalid) {
+                self.protected_count -= connections.len();
+                self.evictable_connections.extend(connections);
+            }
+        }
+    }
+
+    /// Makes the connection `slot_id` evictable if `credential` protects it.
+    fn release_connection(&mut self, credential: &Credential, slot_id: u64) {
+        let Some(connections) = self.protected_connections.get_mut(credential) else { return };
+        let Some(handle) = connections.remove(&slot_id) else { return };
+        if connections.is_empty() {
+            self.protected_connections.remove(credential);
+        }
+        self.protected_count -= 1;
+        self.evictable_connections.insert(slot_id, handle);
+    }
 }
 
 impl SlotTable {
-    pub fn new(max_connection_count: usize) -> Arc<Self> {
+    pub fn new(catalog: Arc<Catalog>, max_connection_count: usize) -> Arc<Self> {
         let max_protected_count = max_connection_count - max_connection_count.div_ceil(EVICTABLE_DIVISOR);
-        Arc::new(Self { max_protected_count, state: Mutex::default() })
+        Arc::new(Self { catalog, max_protected_count, state: Mutex::default() })
     }
 
     /// Returns the future that `serve_connection` builds, which ends early if the connection is evicted.
@@ -59,38 +86,66 @@ impl SlotTable {
         state.next_slot_id += 1;
         state.evictable_connections.insert(id, handle);
         drop(state);
-        let slot = ConnectionSlot { table: self.clone(), id, token_id: OnceLock::new() };
+        let slot = ConnectionSlot { table: self.clone(), id, protection: Mutex::default() };
         Abortable::new(serve_connection(Arc::new(slot)), registration)
     }
 
     /// Ends the oldest evictable connection, and returns whether there was one.
     pub fn evict_connection(&self) -> bool {
-        let oldest = self.state.lock().evictable_connections.pop_first();
+        let mut state = self.state.lock();
+        state.release_invalid_credentials(&self.catalog);
+        let oldest = state.evictable_connections.pop_first();
+        drop(state);
         oldest.map(|(_, handle)| handle.abort()).is_some()
     }
 }
 
 impl ConnectionSlot {
-    /// Adds the slot of an unprotected connection to the `extensions` of a request, for its authentication.
+    /// Adds the slot to the `extensions` of a request for its authentication, unless the connection is protected and
+    /// no token has changed since.
     pub(super) fn attach_to_request(self: &Arc<Self>, extensions: &mut Extensions) {
-        if self.token_id.get().is_none() {
+        if self
+            .protection
+            .lock()
+            .is_none_or(|(_, revision)| revision != self.table.catalog.get_token_revision())
+        {
             extensions.insert(self.clone());
         }
     }
 
-    /// Exempts the connection from eviction, if the share of `grant` permits it.
-    pub fn protect_connection(&self, grant: &Grant) {
-        let token_id = match grant {
-            Grant::ClusterAdmin => None,
-            Grant::Scoped(token) => Some(token.id.clone()),
+    /// Exempts the connection from eviction, if the share of `credential` permits it. That secret had `grant` at
+    /// `token_revision`.
+    pub fn protect_connection(&self, credential: &Credential, grant: &Grant, token_revision: u64) {
+        let SlotTable { catalog, max_protected_count, state } = &*self.table;
+        let (mut protection, mut state) = (self.protection.lock(), state.lock());
+        if let Some((current, revision)) = &mut *protection {
+            if state
+                .protected_connections
+                .get(current)
+                .is_some_and(|connections| connections.contains_key(&self.id))
+                && catalog.authenticate_credential(current).is_ok()
+            {
+                *revision = token_revision;
+                return;
+            }
+            state.release_connection(current, self.id);
+        }
+        let has_share = |state: &SlotState| {
+            let connections =
+                state.protected_connections.get(credential).filter(|_| !grant.is_cluster_admin());
+            state.protected_count + connections.map_or(0, |connections| connections.len() / 2)
+                < *max_protected_count
         };
-        let mut state = self.table.state.lock();
-        let token_count = state.protected_counts.get(&token_id).filter(|_| token_id.is_some());
-        if state.protected_count + token_count.map_or(0, |count| count / 2) < self.table.max_protected_count
-            && state.evictable_connections.remove(&self.id).is_some()
+        if !has_share(&state) {
+            state.release_invalid_credentials(catalog);
+        }
+        if has_share(&state)
+            && let Some(handle) = state.evictable_connections.remove(&self.id)
         {
             state.protected_count += 1;
-            *state.protected_counts.entry(self.token_id.get_or_init(|| token_id).clone()).or_default() += 1;
+            state.protected_connections.entry(*credential).or_default().insert(self.id, handle);
+            state.token_revision = state.token_revision.min(token_revision);
+            *protection = Some((*credential, token_revision));
         }
     }
 }
@@ -98,12 +153,9 @@ impl ConnectionSlot {
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         let mut state = self.table.state.lock();
-        state.evictable_connections.remove(&self.id);
-        let Some(token_id) = self.token_id.get() else { return };
-        state.protected_count -= 1;
-        match state.protected_counts.get_mut(token_id) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = state.protected_counts.remove(token_id),
+        if let Some((credential, _)) = self.protection.get_mut() {
+            state.release_connection(credential, self.id);
         }
+        state.evictable_connections.remove(&self.id);
     }
 }

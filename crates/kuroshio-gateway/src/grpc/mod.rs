@@ -95,7 +95,7 @@ impl GrpcApi {
             let DatabaseOperation { database, operation } = parse_message(message)?;
             let route =
                 self.0.resolve_database(&session, &database, get_required_access(&operation)).await?.route;
-            Ok(self.0.fetch_outcome(route, &operation).await?.into())
+            Ok(self.0.fetch_outcome(&session, route, &operation).await?.into())
         })
         .await
     }
@@ -123,7 +123,7 @@ impl Kuroshio for GrpcApi {
             let (name, read) = message.parse_request()?;
             let database = self.0.resolve_database(&session, &name, Access::Read).await?;
             let mut reservation = self.0.create_reservation(&session);
-            let response = self.0.read_entries(&database, read, &mut reservation).await?;
+            let response = self.0.read_entries(&session, &database, read, &mut reservation).await?;
             let message = convert_result(reservation.get_size_bytes(), || {
                 encode_message(&v1::ReadResponse::from(response), reservation)
             });
@@ -237,7 +237,10 @@ impl Kuroshio for GrpcApi {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
             let definition = admin::parse_token_definition(message)?;
-            self.0.catalog.create_token(definition).await.map(admin::convert_issued_token)
+            self.0
+                .perform_change(&session, self.0.catalog.create_token(None, definition))
+                .await
+                .map(admin::convert_issued_token)
         })
         .await
     }
@@ -245,7 +248,7 @@ impl Kuroshio for GrpcApi {
     async fn list_tokens(&self, request: Request<v1::Empty>) -> CallResult<v1::ListTokensResponse> {
         self.handle_call(request, |session, _| async move {
             session.authorize_cluster_admin()?;
-            let records = self.0.catalog.list_tokens().await?;
+            let records = self.0.authorize_result(&session, self.0.catalog.list_tokens().await)?;
             Ok(v1::ListTokensResponse {
                 tokens: records.iter().map(|record| admin::convert_token(record)).collect(),
             })
@@ -256,7 +259,9 @@ impl Kuroshio for GrpcApi {
     async fn describe_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::DescribeTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            let record = self.0.catalog.describe_token(&parse_token_id(message)?).await?;
+            let record = self
+                .0
+                .authorize_result(&session, self.0.catalog.describe_token(&parse_token_id(message)?).await)?;
             Ok(v1::DescribeTokenResponse { record: record.as_deref().map(admin::convert_token) })
         })
         .await
@@ -265,12 +270,9 @@ impl Kuroshio for GrpcApi {
     async fn rotate_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::RotateTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            let (issued, unconfirmed_nodes) = self
-                .0
-                .catalog
-                .rotate_token(&message.id, message.issued_at_ms, session.received_us)
-                .await?
-                .unzip();
+            let rotation =
+                self.0.catalog.rotate_token(&message.id, message.issued_at_ms, session.received_us);
+            let (issued, unconfirmed_nodes) = self.0.perform_change(&session, rotation).await?.unzip();
             Ok(v1::RotateTokenResponse {
                 issued: issued.map(admin::convert_issued_token),
                 unconfirmed_nodes: unconfirmed_nodes.unwrap_or_default(),
@@ -282,7 +284,8 @@ impl Kuroshio for GrpcApi {
     async fn revoke_token(&self, request: Request<v1::TokenId>) -> CallResult<v1::RevokeTokenResponse> {
         self.handle_call(request, |session, message| async move {
             session.authorize_cluster_admin()?;
-            let unconfirmed_nodes = self.0.catalog.revoke_token(&parse_token_id(message)?).await?;
+            let id = parse_token_id(message)?;
+            let unconfirmed_nodes = self.0.perform_change(&session, self.0.catalog.revoke_token(&id)).await?;
             let revoked = unconfirmed_nodes.as_ref().is_some_and(Vec::is_empty);
             Ok(v1::RevokeTokenResponse { revoked, unconfirmed_nodes: unconfirmed_nodes.unwrap_or_default() })
         })

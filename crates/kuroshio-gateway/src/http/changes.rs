@@ -24,7 +24,7 @@ use serde::Deserialize;
 use super::extract::{PathParameters, QueryParameters};
 use super::reply::{HttpResult, reply_within_budget};
 use crate::UNBUFFERED_HEADER;
-use crate::service::{FeedPage, Service, Session, Subscription, convert_result};
+use crate::service::{FeedPage, PageStream, Service, Session, convert_result};
 
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
@@ -100,7 +100,7 @@ fn parse_prefix(text: &str) -> Result<Key, InvalidRequest> {
     })
 }
 
-fn stream_events(first_chunk: Bytes, subscription: Subscription) -> Body {
+fn stream_events(first_chunk: Bytes, subscription: PageStream) -> Body {
     let later_chunks = stream::unfold(Some(subscription), |subscription| async {
         let mut subscription = subscription?;
         Some(match subscription.receive_page().await? {

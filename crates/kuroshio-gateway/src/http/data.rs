@@ -37,7 +37,7 @@ pub async fn commit_bundle(
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Write).await?.route;
     let (CommitRequest { request_id, bundle }, _reservation) = read_json(&service, &session, body).await?;
-    let outcome = service.commit_bundle(route, require_request_id(request_id)?, bundle).await?;
+    let outcome = service.commit_bundle(&session, route, require_request_id(request_id)?, bundle).await?;
     Ok(add_gateway_hint(&service, route, reply_with_json(&outcome)))
 }
 
@@ -61,7 +61,9 @@ pub async fn cancel_request(
     let route = service.resolve_database(&session, &name, Access::Write).await?.route;
     let (OutcomeRequest { request_id }, _reservation) =
         read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
-    Ok(reply_with_json(&service.fetch_outcome(route, &Operation::Cancel(request_id.parse()?)).await?))
+    Ok(reply_with_json(
+        &service.fetch_outcome(&session, route, &Operation::Cancel(request_id.parse()?)).await?,
+    ))
 }
 
 pub async fn look_up_request(
@@ -70,7 +72,9 @@ pub async fn look_up_request(
     PathParameters((name, request_id)): PathParameters<(String, String)>,
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Read).await?.route;
-    Ok(reply_with_json(&service.fetch_outcome(route, &Operation::Lookup(request_id.parse()?)).await?))
+    Ok(reply_with_json(
+        &service.fetch_outcome(&session, route, &Operation::Lookup(request_id.parse()?)).await?,
+    ))
 }
 
 pub async fn read_entries(
@@ -82,7 +86,7 @@ pub async fn read_entries(
     let database = service.resolve_database(&session, &name, Access::Read).await?;
     let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
     let ranges = request.ranges.clone();
-    let response = service.read_entries(&database, request, &mut reservation).await?;
+    let response = service.read_entries(&session, &database, request, &mut reservation).await?;
     let reply = convert_result(reservation.get_size_bytes(), move || {
         reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
     });

@@ -77,18 +77,31 @@ pub fn require_cluster_admin(router: Router, service: Arc<Service>) -> Router {
     if !router.has_routes() {
         return router;
     }
-    router.route_layer(from_fn_with_state(service, async |session: Session, request: Request, next: Next| {
-        let path = request.uri().path();
-        if request.method() == Method::GET && (path == METRICS_PATH || path.ends_with("/status")) {
-            session.authorize_access("*", Access::Monitor)?;
-        } else {
-            session.authorize_cluster_admin()?;
-        }
-        if path != METRICS_PATH {
-            require_empty_query(request.uri())?;
-        }
-        HttpResult::Ok(next.run(request).await)
-    }))
+    router.route_layer(from_fn_with_state(service, run_admin_request))
+}
+
+async fn run_admin_request(
+    State(service): State<Arc<Service>>,
+    session: Session,
+    request: Request,
+    next: Next,
+) -> HttpResult {
+    let path = request.uri().path();
+    if request.method() == Method::GET && (path == METRICS_PATH || path.ends_with("/status")) {
+        session.authorize_access("*", Access::Monitor)?;
+    } else {
+        session.authorize_cluster_admin()?;
+    }
+    if path != METRICS_PATH {
+        require_empty_query(request.uri())?;
+    }
+    if request.method().is_safe() {
+        return Ok(service.authorize_result(&session, Ok(next.run(request).await))?);
+    }
+    let (head, body) = request.into_parts();
+    let (content, _reservation) = service.read_body(&session, body).await?;
+    let change = async { Ok(next.run(Request::from_parts(head, content.into())).await) };
+    Ok(service.perform_change(&session, change).await?)
 }
 
 /// Answers unknown paths and methods of `router` in the JSON form of errors.

@@ -14,14 +14,17 @@ use super::extract::{PathParameters, read_json};
 use super::reply::{HttpError, HttpResult, reply_with_confirmation, reply_with_object};
 use crate::service::{Service, Session};
 
-struct TokenRequest(TokenDefinition);
+struct TokenRequest {
+    id: Option<String>,
+    definition: TokenDefinition,
+}
 
 impl FromJson for TokenRequest {
     fn from_json(element: Element) -> Result<Self, InvalidRequest> {
-        let object = element.parse_object(&["databases", "access", "description"])?;
+        let object = element.parse_object(&["id", "databases", "access", "description"])?;
         let scopes: Vec<String> = object.get_field("databases")?.parse_array(MAX_TOKEN_SCOPE_COUNT)?;
         let access = object.get_field("access")?;
-        Ok(Self(TokenDefinition {
+        let definition = TokenDefinition {
             description: object.parse_nullable("description")?.unwrap_or_default(),
             scopes: scopes.iter().map(|scope| scope.parse()).collect::<Result<_, _>>()?,
             access: match &*access.parse_string()? {
@@ -31,7 +34,8 @@ impl FromJson for TokenRequest {
                 "admin" => Access::Admin,
                 _ => return Err(access.describe_mismatch("monitor, read, write or admin")),
             },
-        }))
+        };
+        Ok(Self { id: object.parse_optional("id")?, definition })
     }
 }
 
@@ -70,15 +74,16 @@ fn describe_missing_token(id: &str) -> HttpError {
 
 pub async fn create_token(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
     session.authorize_cluster_admin()?;
-    let (TokenRequest(definition), _reservation) = read_json(&service, &session, body).await?;
-    let issued = service.catalog.create_token(definition).await?;
+    let (TokenRequest { id, definition }, _reservation) = read_json(&service, &session, body).await?;
+    let issued =
+        service.perform_change(&session, service.catalog.create_token(id.as_deref(), definition)).await?;
     Ok((StatusCode::CREATED, reply_with_object(|object| add_issued_token_fields(object, &issued)))
         .into_response())
 }
 
 pub async fn list_tokens(State(service): State<Arc<Service>>, session: Session) -> HttpResult {
     session.authorize_cluster_admin()?;
-    let records = service.catalog.list_tokens().await?;
+    let records = service.authorize_result(&session, service.catalog.list_tokens().await)?;
     Ok(reply_with_object(|object| {
         write_array(object.begin_field("tokens"), &records, |record, output| {
             write_object(output, |object| add_token_fields(object, record));
@@ -92,7 +97,8 @@ pub async fn describe_token(
     PathParameters(id): PathParameters<String>,
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
-    let record = service.catalog.describe_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?;
+    let record = service.authorize_result(&session, service.catalog.describe_token(&id).await)?;
+    let record = record.ok_or_else(|| describe_missing_token(&id))?;
     Ok(reply_with_object(|object| add_token_fields(object, &record)))
 }
 
@@ -109,11 +115,9 @@ pub async fn rotate_token(
         b"" | b"null" => RotationRequest::default(),
         _ => parse_json(&content)?,
     };
-    let (issued, unconfirmed_nodes) = service
-        .catalog
-        .rotate_token(&id, issued_at_ms, session.received_us)
-        .await?
-        .ok_or_else(|| describe_missing_token(&id))?;
+    let rotation = service.catalog.rotate_token(&id, issued_at_ms, session.received_us);
+    let (issued, unconfirmed_nodes) =
+        service.perform_change(&session, rotation).await?.ok_or_else(|| describe_missing_token(&id))?;
     Ok(reply_with_confirmation(unconfirmed_nodes, |object| add_issued_token_fields(object, &issued)))
 }
 
@@ -123,8 +127,10 @@ pub async fn revoke_token(
     PathParameters(id): PathParameters<String>,
 ) -> HttpResult {
     session.authorize_cluster_admin()?;
-    let unconfirmed_nodes =
-        service.catalog.revoke_token(&id).await?.ok_or_else(|| describe_missing_token(&id))?;
+    let unconfirmed_nodes = service
+        .perform_change(&session, service.catalog.revoke_token(&id))
+        .await?
+        .ok_or_else(|| describe_missing_token(&id))?;
     let is_revoked = unconfirmed_nodes.is_empty();
     Ok(reply_with_confirmation(unconfirmed_nodes, |object| object.add_field("revoked", &is_revoked)))
 }

@@ -25,7 +25,7 @@ pub(super) async fn read_snapshot(
     consistency: Consistency,
     request: Request,
 ) -> Result<Response, KvError> {
-    let AdmittedRequest { database, message: SnapshotRead { ranges }, mut reservation, .. } =
+    let AdmittedRequest { session, database, message: SnapshotRead { ranges }, mut reservation } =
         admit_request(&service, &name, Access::Read, request).await?;
     validate_limits(&ranges)?;
     let is_point_read: Vec<bool> = ranges.iter().map(covers_one_key).collect();
@@ -39,7 +39,7 @@ pub(super) async fn read_snapshot(
         }
     }
 
-    let response = service.read_entries(&database, request, &mut reservation).await?;
+    let response = service.read_entries(&session, &database, request, &mut reservation).await?;
     let body = convert_result(reservation.get_size_bytes(), move || {
         reservation.hold_buffer(encode_response(response, is_point_read, consistency))
     });

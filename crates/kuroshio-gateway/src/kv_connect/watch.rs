@@ -24,7 +24,7 @@ use prost::Message;
 use tokio::time::Instant;
 
 use super::{AdmittedRequest, KvError, admit_request, encode_entry};
-use crate::service::{FeedPage, Reservation, Service, Session, Subscription};
+use crate::service::{FeedPage, PageStream, Reservation, Service, Session};
 
 const MAX_WATCHED_KEY_COUNT: usize = 10;
 /// The size of the largest value that a watch keeps between frames.
@@ -55,7 +55,7 @@ pub(super) async fn watch_keys(
     let mut reservation = service.create_stream_reservation(&session);
     watcher.read_states(&mut reservation).await?;
     let first_frame = reservation.hold_buffer(watcher.encode_frame());
-    let subscription = Subscription::new_stream(&service, session, &name, watcher.read_sequence, None);
+    let subscription = PageStream::new(&service, session, &name, watcher.read_sequence, None);
     let later_frames = stream::unfold((watcher, subscription), |(mut watcher, mut subscription)| async {
         Some((watcher.receive_frame(&mut subscription).await?, (watcher, subscription)))
     });
@@ -100,7 +100,8 @@ impl Watcher {
     async fn read_states(&mut self, reservation: &mut Reservation) -> Result<(), RequestError> {
         let request = ReadRequest { keys: self.keys.clone(), ..ReadRequest::default() };
         let mut read_reservation = self.service.create_reservation(&self.session);
-        let snapshot = self.service.read_entries(&self.database, request, &mut read_reservation).await?;
+        let snapshot =
+            self.service.read_entries(&self.session, &self.database, request, &mut read_reservation).await?;
         reservation.resize_to(read_reservation.get_size_bytes())?;
         self.states = snapshot.entries.into_iter().map(KeyState::from).collect();
         self.read_sequence = snapshot.sequence;
@@ -108,7 +109,7 @@ impl Watcher {
     }
 
     /// Returns `None` at the end of the stream.
-    async fn receive_frame(&mut self, subscription: &mut Subscription) -> Option<Bytes> {
+    async fn receive_frame(&mut self, subscription: &mut PageStream) -> Option<Bytes> {
         let started_at = Instant::now();
         loop {
             let FeedPage { events, mut reservation, .. } = subscription.receive_page().await?.ok()?;

@@ -27,7 +27,7 @@ use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
 };
 use prost::Message;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::bundle::KvWrite;
 use super::{AdmittedRequest, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
@@ -66,10 +66,11 @@ pub(super) async fn write_atomically(
     if let Some(receipt) = receipt.filter(|_| !is_idempotent) {
         let confirmation = receipt.request_confirmation();
         return Ok(reply_with_protobuf(Body::from_stream(stream::once(async move {
-            confirmation.await;
-            let output = perform_write(&service, &session, &database, write)
-                .await
-                .unwrap_or_else(describe_error_in_body);
+            let result = match timeout(WRITE_TIMEOUT, confirmation).await {
+                Ok(()) => perform_write(&service, &session, &database, write).await,
+                Err(_) => Err(WriteError::Rejected(format!("no PING was acknowledged in {WRITE_TIMEOUT:?}"))),
+            };
+            let output = result.unwrap_or_else(describe_error_in_body);
             drop(reservation);
             Ok::<_, Infallible>(output.encode_to_vec())
         }))));
@@ -178,7 +179,7 @@ impl Writer<'_> {
             RequestId::from_time(self.service.catalog.estimate_time_ms(), &random_bytes)
         });
         let operation = Operation::new_commit(request_id, bundle);
-        self.retry_request(|| self.service.fetch_outcome(self.database.route, &operation))
+        self.retry_request(|| self.service.fetch_outcome(self.session, self.database.route, &operation))
             .await
             .map_err(WriteError::Unknown)
     }
@@ -191,6 +192,7 @@ impl Writer<'_> {
             .retry_request(async || {
                 self.service
                     .read_entries(
+                        self.session,
                         self.database,
                         read.clone(),
                         &mut self.service.create_reservation(self.session),

@@ -26,7 +26,8 @@ impl Service {
         definitions
             .iter()
             .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
-        self.catalog.create_databases_as(&session.grant, session.received_us, definitions).await
+        let creation = self.catalog.create_databases_as(&session.grant, session.received_us, definitions);
+        self.perform_change(session, creation).await
     }
 
     /// Returns the definition, placement and size of the database `name`.
@@ -36,7 +37,7 @@ impl Service {
         name: &str,
     ) -> Result<DatabaseDescription, RequestError> {
         session.authorize_access(name, Access::Read)?;
-        self.catalog.describe_database_as(&session.grant, name).await
+        self.authorize_result(session, self.catalog.describe_database_as(&session.grant, name).await)
     }
 
     /// Deletes the database `name`, unless it has another `revision`, which is required.
@@ -53,7 +54,7 @@ impl Service {
                  request cannot delete a later database of this name",
             )
         })?;
-        self.catalog.delete_database_as(&session.grant, name, revision).await
+        self.perform_change(session, self.catalog.delete_database_as(&session.grant, name, revision)).await
     }
 
     /// Starts a move of the database `name`, unless it is another database than the one that had `revision`.
@@ -74,7 +75,9 @@ impl Service {
                 self.authorize_database(session, &record, Access::Admin)?.min_revision
             }
         };
-        self.catalog.move_database_as(&session.grant, name, home_region, survive, Some(revision)).await
+        let change =
+            self.catalog.move_database_as(&session.grant, name, home_region, survive, Some(revision));
+        self.perform_change(session, change).await
     }
 
     /// Lists the databases that the token may read. Neither the page nor its continuation names any other.
@@ -86,7 +89,7 @@ impl Service {
     ) -> Result<DatabasePage, RequestError> {
         let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
         let Grant::Scoped(token) = &session.grant else {
-            return self.catalog.list_databases(after, limit).await;
+            return self.authorize_result(session, self.catalog.list_databases(after, limit).await);
         };
         validate_list_limit(limit)?;
         let (mut records, mut has_more) = (BTreeMap::new(), false);
@@ -101,7 +104,7 @@ impl Service {
             }
         }
         let next_after = records.keys().next_back().filter(|_| has_more).cloned();
-        Ok((records.into_values().collect(), next_after))
+        self.authorize_result(session, Ok((records.into_values().collect(), next_after)))
     }
 
     /// Returns the first `limit` or `limit + 1` databases of `scope` that follow `after`.

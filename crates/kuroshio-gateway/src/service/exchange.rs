@@ -22,11 +22,12 @@ use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
     RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
 };
-use kuroshio_routing::{Delivery, ResultSink, Submission};
+use kuroshio_routing::Submission;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, Sleep, interval, sleep};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
+use super::authorization::deliver_error;
 use super::query::{QueryAttempts, bind_read, build_read_operation, can_be_large, is_probably_large};
 use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
 use super::{FeedPage, Reservation, Service, Session, get_required_access};
@@ -68,7 +69,7 @@ pub struct Reply {
     pub client_tag: u64,
     pub result: OperationResult,
     pub preferred_gateway: Option<NodeId>,
-    /// See [`Delivery::credit_count`].
+    /// See [`kuroshio_routing::Delivery::credit_count`].
     pub credit_count: Option<u8>,
 }
 
@@ -287,7 +288,7 @@ impl<C: EncodedCall> Exchange<C> {
             }
         }
         if !submissions.is_empty() {
-            self.service.cluster.submit_requests(submissions, timeout, self.queue.clone());
+            self.service.submit_requests(&self.session, submissions, timeout, self.queue.clone());
         }
         for (name, operations) in unresolved_operations {
             self.spawn_resolution(name, operations, timeout);
@@ -351,14 +352,9 @@ impl<C: EncodedCall> Exchange<C> {
                         request: ShardRequest::new(record.route, &operation),
                     };
                     let submissions = operations.into_iter().map(build_submission).collect();
-                    service.cluster.submit_requests(submissions, timeout, queue);
+                    service.submit_requests(&session, submissions, timeout, queue);
                 }
-                Err(error) => {
-                    let result = codec::encode::<OperationResult>(&Err(error));
-                    queue.deliver_results(
-                        operations.iter().map(|(tag, _)| Delivery::new(*tag, result.clone())).collect(),
-                    );
-                }
+                Err(error) => deliver_error(&*queue, operations.iter().map(|(tag, _)| *tag), error),
             }
         });
     }

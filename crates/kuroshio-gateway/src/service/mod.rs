@@ -6,11 +6,13 @@
 //! `Unknown`, because another copy of the request may be in flight.
 
 mod admin;
+mod authorization;
 mod body;
 mod conversion;
 pub(crate) mod exchange;
 mod feed_tail;
 mod open_requests;
+mod page_stream;
 pub mod query;
 mod reply_queue;
 mod session;
@@ -25,18 +27,20 @@ use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Catalog, DatabaseRecord, Grant};
 use kuroshio_proto::{
-    Bundle, FencedRoute, Operation, Outcome, RequestError, RequestId, Response, Unknown, UnknownReason,
+    Bundle, FencedRoute, Operation, Outcome, RequestError, RequestId, Response, ShardRequest, Unknown,
+    UnknownReason,
 };
-use kuroshio_routing::ClusterClient;
+use kuroshio_routing::{ClusterClient, Submission, create_oneshot_sink, decode_result};
 use tokio_util::sync::CancellationToken;
 
 pub use self::conversion::convert_result;
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;
+pub use self::page_stream::PageStream;
 use self::query::WaitQueues;
 pub use self::session::Session;
 use self::stream_pages::StreamMemory;
-pub use self::subscription::{FeedPage, Subscription};
+pub use self::subscription::FeedPage;
 use crate::GatewayLimits;
 
 /// The state that all client connections of a node share.
@@ -91,7 +95,8 @@ impl Service {
     fn identify_holder(&self, grant: &Grant) -> Option<u64> {
         match grant {
             Grant::ClusterAdmin => None,
-            Grant::Scoped(token) => Some(self.token_hasher.hash_one(&token.id)),
+            // The requests of a replaced secret must not use the share of its successor.
+            Grant::Scoped(token) => Some(self.token_hasher.hash_one((&token.id, token.issued_at_ms))),
         }
     }
 
@@ -124,22 +129,26 @@ impl Service {
     /// Validates and commits `bundle`, or returns the recorded outcome of `request_id`.
     pub async fn commit_bundle(
         &self,
+        session: &Session,
         route: FencedRoute,
         request_id: RequestId,
         bundle: Bundle,
     ) -> Result<Outcome, RequestError> {
         bundle.validate_limits()?;
-        self.fetch_outcome(route, &Operation::new_commit(request_id, bundle)).await
+        self.fetch_outcome(session, route, &Operation::new_commit(request_id, bundle)).await
     }
 
     /// Performs an `operation` that an outcome answers: a validated `Commit`, a `Cancel` or a `Lookup`.
     pub async fn fetch_outcome(
         &self,
+        session: &Session,
         route: FencedRoute,
         operation: &Operation,
     ) -> Result<Outcome, RequestError> {
-        let result = self.cluster.call_operation(route, operation, self.request_timeout).await;
-        match self.catalog.resolve_fenced_result(result)? {
+        let (sink, delivery) = create_oneshot_sink();
+        let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
+        self.submit_requests(session, vec![submission], self.request_timeout, sink);
+        match self.catalog.resolve_fenced_result(decode_result(&delivery.await.result))? {
             Response::Outcome(outcome) => Ok(outcome),
             _ => Err(describe_unexpected_response("an outcome")),
         }

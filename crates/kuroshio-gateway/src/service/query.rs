@@ -19,7 +19,7 @@ use kuroshio_routing::{Delivery, decode_result};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Service, convert_result, describe_unexpected_response};
+use super::{Service, Session, convert_result, describe_unexpected_response};
 
 /// The number of entries from which a read is probably large.
 const LARGE_READ_ENTRY_COUNT: usize = 128;
@@ -100,16 +100,15 @@ impl Service {
     /// Validates and performs a read. Afterwards `reservation` has the size of the result.
     pub async fn read_entries(
         &self,
+        session: &Session,
         database: &AuthorizedDatabase,
         request: ReadRequest,
         reservation: &mut Reservation,
     ) -> Result<ReadResponse, RequestError> {
         request.validate_limits()?;
         let mut attempts = QueryAttempts::new(database.route, self.request_timeout);
-        match self
-            .run_query(&mut attempts, build_read_operation(&self.catalog, database, request), reservation)
-            .await?
-        {
+        let operation = build_read_operation(&self.catalog, database, request);
+        match self.authorize_result(session, self.run_query(&mut attempts, operation, reservation).await)? {
             Response::Read(response) => Ok(response),
             _ => Err(describe_unexpected_response("a read result")),
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{Extensions, HeaderMap};
-use kuroshio_catalog::{Access, Grant};
+use kuroshio_catalog::{Access, Credential, Grant};
 use kuroshio_proto::{Unknown, UnknownReason};
 
 use super::Service;
@@ -14,6 +14,7 @@ use crate::connection::ConnectionSlot;
 #[derive(Clone)]
 pub struct Session {
     token: Box<str>,
+    pub(super) credential: Credential,
     pub(super) grant: Grant,
     /// The catalog's token revision, read before `grant` was.
     token_revision: u64,
@@ -47,7 +48,7 @@ impl Service {
                 .and_then(|_| self.authenticate_token(token))?,
         };
         if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
-            slot.protect_connection(&session.grant);
+            slot.protect_connection(&session.credential, &session.grant, session.token_revision);
         }
         Ok(Session { received_us, ..session })
     }
@@ -64,15 +65,16 @@ impl Service {
     /// Refuses if the token of a request has become invalid while the request waited.
     pub fn verify_session(&self, session: &Session) -> Result<(), Unknown> {
         if self.catalog.get_token_revision() != session.token_revision {
-            self.catalog.authenticate_token(&session.token)?;
+            self.catalog.authenticate_credential(&session.credential)?;
         }
         Ok(())
     }
 
     fn authenticate_token(&self, token: &str) -> Result<Session, Unknown> {
-        let token_revision = self.catalog.get_token_revision();
+        let (token_revision, credential) = (self.catalog.get_token_revision(), Credential::from_token(token));
         Ok(Session {
-            grant: self.catalog.authenticate_token(token)?,
+            grant: self.catalog.authenticate_credential(&credential)?,
+            credential,
             token: token.into(),
             token_revision,
             received_us: 0,

@@ -11,16 +11,12 @@ use kuroshio_catalog::{Access, AuthorizedDatabase, Incarnation, build_not_found_
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
 use kuroshio_proto::{ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, RequestError};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::feed_tail::{EventWindow, STREAM_PAGE_EVENT_COUNT, SharedEvent};
 use super::stream_pages::{StreamPager, compute_max_page_bytes, take_page_events};
-use super::{Reservation, Service, Session};
+use super::{PageStream, Reservation, Service, Session};
 
-/// The time after which an idle stream yields an empty page and authenticates its token again.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
-/// The pause of a stream after a retryable failure.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A poll that waits less reads from the shard: the tail lags by up to a round trip, so a short wait on it
 /// could miss an event that was acknowledged before the poll began.
 const MIN_SHARED_WAIT_MS: u32 = 1000;
@@ -57,9 +53,9 @@ impl FeedPage {
 }
 
 /// One reader of a database's change feed.
-pub struct Subscription {
-    service: Arc<Service>,
-    session: Session,
+pub(super) struct Subscription {
+    pub(super) service: Arc<Service>,
+    pub(super) session: Session,
     name: Arc<str>,
     /// The database of that name to which `after` belongs. `None` before the first page.
     incarnation: Option<Incarnation>,
@@ -121,7 +117,7 @@ impl Service {
         name: &str,
         after: Option<u64>,
         prefix: Option<Key>,
-    ) -> Result<(FeedPage, Subscription), RequestError> {
+    ) -> Result<(FeedPage, PageStream), RequestError> {
         let limit = STREAM_PAGE_EVENT_COUNT;
         let request = ChangesRequest { after, limit, wait_ms: 0, prefix: prefix.clone(), min_revision: 0 };
         session.authorize_access(name, Access::Read)?;
@@ -129,12 +125,12 @@ impl Service {
         let Some(after) = after else {
             let page = self.poll_changes(session.clone(), name, request).await?;
             let subscription = Subscription::new_stream(self, session, name, page.next_after, prefix);
-            return Ok((subscription.build_empty_page(), subscription));
+            return Ok((subscription.build_empty_page(), subscription.into()));
         };
         let mut subscription = Subscription::new_stream(self, session, name, after, prefix);
         let result = subscription.fetch_page(0).await;
         let page = subscription.deliver_page(result.map(|(page, _)| page))?;
-        Ok((page, subscription))
+        Ok((page, subscription.into()))
     }
 }
 
@@ -174,23 +170,7 @@ impl Subscription {
         }
     }
 
-    /// Returns the next page. It is empty after `KEEP_ALIVE_INTERVAL` without an event and after a retryable
-    /// failure. An error is final, and `None` means that the node is shutting down.
-    pub async fn receive_page(&mut self) -> Option<Result<FeedPage, RequestError>> {
-        let service = self.service.clone();
-        let page = async {
-            match self.wait_for_page(Instant::now() + KEEP_ALIVE_INTERVAL).await {
-                Err(RequestError::Unknown(unknown)) if unknown.reason.is_retryable() => {
-                    sleep(RETRY_DELAY).await;
-                    Ok(self.build_empty_page())
-                }
-                result => result,
-            }
-        };
-        service.shutdown.run_until_cancelled(page).await
-    }
-
-    async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
+    pub(super) async fn wait_for_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let result = self.read_page(deadline).await;
         self.deliver_page(result)
     }
@@ -284,7 +264,7 @@ impl Subscription {
         Some(FeedPage { next_after: self.after + events.len() as u64, events, ..empty_page })
     }
 
-    fn build_empty_page(&self) -> FeedPage {
+    pub(super) fn build_empty_page(&self) -> FeedPage {
         let reservation = match self.pager {
             Some(_) => self.service.create_stream_reservation(&self.session),
             None => self.service.create_reservation(&self.session),

@@ -1,7 +1,7 @@
 //! The batch route of the HTTP API.
 
 use kuroshio_gateway::{GatewayLimits, GatewayMemory};
-use reqwest::{Method, RequestBuilder};
+use reqwest::RequestBuilder;
 use serde_json::{Value as Json, json};
 
 use crate::harness::{ADMIN_TOKEN, TestGateway, fetch_json, wait_until};
@@ -140,9 +140,13 @@ async fn revocation_refuses_exactly_the_unanswered_calls() {
     gateway.cluster.set_paused(true);
     let calls = [build_commit("other", "first"), build_commit("game", "second")];
     let lines = ReplyLines::send_batch(&gateway, &token, &calls).await;
-    let path = format!("/v1/tokens/{}", token.split('_').nth(1).unwrap());
-    assert_eq!(fetch_json(gateway.build_request(Method::DELETE, &path)).await.0, 200);
-    let replies = lines.collect_replies().await;
+    let (status, replies) = tokio::join!(gateway.revoke_token(&token), async {
+        let replies = lines.collect_replies().await;
+        // The revocation is confirmed only after the routed commit has ended.
+        gateway.cluster.set_paused(false);
+        replies
+    });
+    assert_eq!(status, 200);
     let reasons: Vec<_> = replies.iter().map(|reply| &reply["body"]["reason"]).collect();
     assert_eq!(reasons, ["permission_denied", "unauthenticated"]);
 }

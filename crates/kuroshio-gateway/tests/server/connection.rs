@@ -212,6 +212,36 @@ async fn connections_without_a_token_or_beyond_its_share_lock_out_no_client() {
 }
 
 #[tokio::test]
+async fn replaced_secret_protects_no_connection() {
+    const MAX_CONNECTION_COUNT: usize = 32;
+    let limits = GatewayLimits { max_connection_count: MAX_CONNECTION_COUNT, ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    let old_token = gateway.create_token("game", "read").await;
+    let open_connections = async |token: &str, connection_count| {
+        let mut streams = Vec::new();
+        for _ in 0..connection_count {
+            streams.push(TcpStream::connect(gateway.address).await.unwrap());
+            describe_game(streams.last_mut().unwrap(), token).await;
+        }
+        streams
+    };
+    let mut old_streams = open_connections(&old_token, 24).await;
+    let (issued, _) =
+        gateway.catalog.rotate_token(get_token_id(&old_token), None, u64::MAX).await.unwrap().unwrap();
+    let mut reused_stream = old_streams.remove(0);
+    describe_game(&mut reused_stream, &issued.token).await;
+    let mut new_streams = open_connections(&issued.token, 4).await;
+
+    let _anonymous_streams = open_connections("wrong", 2 * MAX_CONNECTION_COUNT).await;
+    for stream in new_streams.iter_mut().chain([&mut reused_stream]) {
+        assert_eq!(describe_game(stream, &issued.token).await, "HTTP/1.1 200 OK");
+    }
+    for stream in &mut old_streams {
+        assert_eq!(tokio::time::timeout(WAIT_TIMEOUT, stream.read(&mut [0])).await.unwrap().unwrap(), 0);
+    }
+}
+
+#[tokio::test]
 async fn metrics_require_a_token_for_every_database_and_a_monitor_token_reaches_no_data() {
     let gateway = TestGateway::start().await;
     let send_get = async |path: &str, token: &str| {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kuroshio_catalog::{
-    Catalog, ClusterSpec, DatabaseDefinition, MemoryControlStorage, NodeSpec, RegionSpec,
+    Catalog, ClusterSpec, DatabaseDefinition, MemoryControlStorage, NodeSpec, RegionSpec, TokenHash,
 };
 use kuroshio_gateway::{GatewayContext, GatewayLimits, KvWritePolicy, NodeInspector, serve_clients};
 use kuroshio_proto::{DiskId, Operation};
@@ -34,6 +34,7 @@ impl NodeInspector for RecoveringNode {
 pub struct TestGateway {
     pub address: SocketAddr,
     pub cluster: Arc<LocalCluster>,
+    pub catalog: Arc<Catalog>,
     pub spec: Arc<ClusterSpec>,
     pub client: Client,
     pub shutdown: CancellationToken,
@@ -73,11 +74,13 @@ impl TestGateway {
         wait_until("the catalog is ready", async || catalog.is_ready()).await;
         catalog.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
 
-        let (inspector, admin_routes) = (Arc::new(RecoveringNode), axum::Router::new());
+        let inspector = Arc::new(RecoveringNode);
+        let admin_routes =
+            axum::Router::new().route("/v1/cluster", axum::routing::post(async |body: String| body));
         let context = GatewayContext {
             cluster_id: "test".into(),
             cluster: cluster.clone(),
-            catalog,
+            catalog: catalog.clone(),
             inspector,
             allows_anonymous_metrics: false,
             kv_write_policy: KvWritePolicy::AllowAllClients,
@@ -88,7 +91,7 @@ impl TestGateway {
         let shutdown = CancellationToken::new();
         let server = tokio::spawn(serve_clients(listener, context, shutdown.clone().cancelled_owned()));
         let client = Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap();
-        Self { address, cluster, spec, client, shutdown, server, replication }
+        Self { address, cluster, catalog, spec, client, shutdown, server, replication }
     }
 
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
@@ -102,6 +105,17 @@ impl TestGateway {
     pub async fn create_token(&self, scope: &str, access: &str) -> String {
         let (_, issued) = self.post_json("/v1/tokens", json!({"databases": [scope], "access": access})).await;
         issued["token"].as_str().unwrap().to_owned()
+    }
+
+    /// Returns the status of the revocation of `token`.
+    pub async fn revoke_token(&self, token: &str) -> u16 {
+        fetch_json(self.build_request(Method::DELETE, &format!("/v1/tokens/{}", get_token_id(token)))).await.0
+    }
+
+    /// Makes `ADMIN_TOKEN` invalid.
+    pub fn replace_admin_token(&self) {
+        let admin_token_hash = TokenHash::from_token("replacement");
+        self.catalog.set_admin_tokens(&ClusterSpec { admin_token_hash, ..(*self.spec).clone() });
     }
 
     /// Sets a key of `game` to a string.
@@ -124,6 +138,10 @@ impl TestGateway {
     pub fn count_commits(&self) -> usize {
         self.cluster.count_operations(|operation| matches!(operation, Operation::Commit { .. }))
     }
+}
+
+pub fn get_token_id(token: &str) -> &str {
+    token.split('_').nth(1).unwrap()
 }
 
 pub async fn fetch_json(request: RequestBuilder) -> (u16, Json) {

@@ -20,7 +20,7 @@ const END_STREAM_OR_ACK: u8 = 0x1;
 const END_HEADERS: u8 = 0x4;
 const CANCEL: u32 = 0x8;
 
-fn encode_sum(request_id: Option<&str>) -> Vec<u8> {
+pub fn encode_sum(request_id: Option<&str>) -> Vec<u8> {
     let sum = Mutation {
         key: key!["gold"].to_vec(),
         value: Some(KvValue { data: 100u64.to_le_bytes().into(), encoding: ValueEncoding::VeLe64.into() }),
@@ -123,6 +123,18 @@ async fn write_is_submitted_only_after_a_ping_that_followed_its_headers_is_ackno
     client.0.shutdown().await.unwrap();
     client.0.read_to_end(&mut Vec::new()).await.unwrap();
     assert_eq!((read_gold(&gateway).await, gateway.count_commits()), (Some(100), 1));
+}
+
+#[tokio::test]
+async fn write_is_not_submitted_if_its_token_is_replaced_before_the_acknowledgment() {
+    let gateway = TestGateway::start().await;
+    let mut client = FrameClient::connect(&gateway).await;
+    client.start_sum(1).await;
+    let ping = client.expect_frame(PING, 0).await;
+    gateway.replace_admin_token();
+    client.send_frame(PING, END_STREAM_OR_ACK, 0, &ping).await;
+    while client.read_frame().await.0 != DATA {}
+    assert_eq!(gateway.count_commits(), 0);
 }
 
 #[tokio::test]

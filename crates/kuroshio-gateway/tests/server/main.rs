@@ -10,5 +10,7 @@ mod kv_connect;
 mod local_cluster;
 mod memory;
 mod open_requests;
+mod revocation;
+mod stored_tokens;
 mod successors;
 mod tokens;

@@ -21,6 +21,8 @@ use crate::tls::verify_node;
 /// The application error codes of a connection close.
 const CLOSE_CODE_ORDERLY: VarInt = VarInt::from_u32(0);
 const CLOSE_CODE_FAILURE: VarInt = VarInt::from_u32(1);
+/// The receiver was removed from the cluster.
+const CLOSE_CODE_REMOVAL: VarInt = VarInt::from_u32(2);
 /// Without any response, a new attempt starts sooner than exponential backoff would retransmit.
 const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Long, because restarting a slow handshake adds work for a peer that is already overloaded.
@@ -152,6 +154,12 @@ impl Link {
                 {
                     return Ok(false);
                 }
+                Event::ConnectionLost { reason: QuicError::ApplicationClosed(close) }
+                    if close.error_code == CLOSE_CODE_REMOVAL =>
+                {
+                    self.verify_peer()?;
+                    return Err(environment.context.report_own_removal(self.node));
+                }
                 Event::ConnectionLost { reason } => return Err(convert_quic_error(reason)),
                 Event::HandshakeDataReady
                 | Event::Connected
@@ -189,16 +197,20 @@ impl Link {
         is_acceptor_ready && !self.connection.is_handshaking() && !self.connection.is_closed()
     }
 
+    fn verify_peer(&self) -> Result<(), ConnectionError> {
+        let identity = self.connection.crypto_session().peer_identity();
+        let chain = identity.as_ref().and_then(|identity| identity.downcast_ref::<Vec<CertificateDer>>());
+        verify_node(chain.map(Vec::as_slice), self.node)
+    }
+
     fn establish_session(
         &mut self,
         now: Instant,
         environment: &LinkEnvironment,
     ) -> Result<(), ConnectionError> {
+        self.verify_peer()?;
         let Phase::Handshaking(request) = &mut self.phase else { return Ok(()) };
         let context = &environment.context;
-        let identity = self.connection.crypto_session().peer_identity();
-        let chain = identity.as_ref().and_then(|identity| identity.downcast_ref::<Vec<CertificateDer>>());
-        verify_node(chain.map(Vec::as_slice), self.node)?;
         context.check_revocation(self.node)?;
         let region = self.node.get_region();
         validate_field(region != context.node.get_region(), "region", region.0.into(), "a remote region")?;
@@ -219,6 +231,9 @@ impl Link {
     fn close_link(&mut self, now: Instant, context: &Arc<Context>, error: Option<ConnectionError>) {
         match &error {
             None => self.connection.close(now, CLOSE_CODE_ORDERLY, Default::default()),
+            Some(ConnectionError::RemovedPeer(_)) => {
+                self.connection.close(now, CLOSE_CODE_REMOVAL, Default::default())
+            }
             Some(error) => self.connection.close(now, CLOSE_CODE_FAILURE, error.to_string().into()),
         }
         match (std::mem::replace(&mut self.phase, Phase::Closed), error) {

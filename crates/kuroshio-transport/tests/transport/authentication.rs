@@ -56,6 +56,29 @@ async fn refuses_an_acceptor_with_another_node_id() {
 }
 
 #[tokio::test]
+async fn removed_node_learns_of_its_removal_only_from_a_current_member() {
+    for peer in PEERS {
+        for is_peer_revoked in [false, true] {
+            let (local, remote) = start_pair(peer, |config| {
+                config.revoked_peers.extend(if config.node == peer {
+                    Some(LOCAL)
+                } else {
+                    is_peer_revoked.then_some(peer)
+                });
+            });
+            wait_until("the refusal names a removal", async || {
+                local.send_text(peer, "message");
+                local.get_status(peer).last_error.is_some_and(|error| error.contains("was removed"))
+            })
+            .await;
+            let reporter = local.recorder.removal_reporters.lock().first().copied();
+            assert_eq!(reporter, (!is_peer_revoked).then_some(peer));
+            assert_eq!(remote.get_message_count(), 0);
+        }
+    }
+}
+
+#[tokio::test]
 async fn uses_rotated_credentials_for_new_connections() {
     for peer in PEERS {
         let (local, remote) = start_pair(peer, |_| {});

@@ -21,6 +21,8 @@ pub const PEERS: [NodeId; 2] = [SAME_REGION, OTHER_REGION];
 pub struct Recorder {
     pub messages: Mutex<Vec<(NodeId, Bytes)>>,
     pub disconnects: Mutex<Vec<NodeId>>,
+    /// The peers that have reported the removal of this node.
+    pub removal_reporters: Mutex<Vec<NodeId>>,
 }
 
 impl MessageHandler for Recorder {
@@ -30,6 +32,10 @@ impl MessageHandler for Recorder {
 
     fn handle_disconnect(&self, peer: NodeId) {
         self.disconnects.lock().push(peer);
+    }
+
+    fn handle_own_removal(&self, peer: NodeId) {
+        self.removal_reporters.lock().push(peer);
     }
 }
 

@@ -68,3 +68,32 @@ async fn commands_name_the_nodes_that_have_not_confirmed() {
     assert_eq!(expect_record("db delete global --yes", 0).await["deleted"], true);
     assert!(run_cluster_command("confirm").await.status.success());
 }
+
+#[tokio::test]
+async fn node_that_was_cut_off_during_its_removal_learns_of_it_from_its_peers() {
+    let cluster = TestCluster::start(&["--regions", "1", "--nodes-per-region", "4"]).await;
+    let (removed, members) = cluster.file.nodes.split_last().unwrap();
+    let run_cluster_command = async |subcommand: &str| {
+        let mut command =
+            build_command(&cluster, &format!("cluster {subcommand} {} --directory", removed.name));
+        let output = wait_for_output(command.arg(cluster.directory.path()).spawn().unwrap()).await;
+        assert!(output.status.success(), "{output:?}");
+    };
+    let block_peers = async |names: &[&String]| {
+        for member in members {
+            let request = cluster.http.put(format!("{}/v1/node/faults", member.url));
+            let request =
+                request.bearer_auth(&cluster.file.admin_token).json(&json!({"blocked_peers": names}));
+            assert_eq!(request.send().await.unwrap().status(), 200);
+        }
+    };
+    let reports_removal = async || {
+        let response = cluster.http.get(format!("{}/readyz", removed.url)).send().await.unwrap();
+        response.status() == 503 && response.text().await.unwrap().contains("the node was removed")
+    };
+    run_cluster_command("drain").await;
+    block_peers(&[&removed.name]).await;
+    run_cluster_command("remove").await;
+    block_peers(&[]).await;
+    wait_until("the node reports its removal", reports_removal).await;
+}

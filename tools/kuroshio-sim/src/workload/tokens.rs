@@ -46,7 +46,7 @@ impl TokenWorkload {
         catalog.create_databases(vec![definition]).await?;
         let scopes = vec![DatabaseScope::Name(TENANT_NAME.into())];
         let definition = TokenDefinition { description: String::new(), scopes, access: Access::Write };
-        let text = catalog.create_token(definition).await?.token;
+        let text = catalog.create_token(None, definition).await?.token;
         self.tokens.borrow_mut().push(Rc::new(TenantToken { text, observed_identity: None.into() }));
         Ok(())
     }

@@ -48,7 +48,7 @@ fn create_token(simulation: &mut Simulation) -> IssuedToken {
     let catalog = simulation.get_catalog(CATALOG_NODE).unwrap();
     let scopes = vec![DatabaseScope::Name("game".into())];
     let definition = TokenDefinition { description: String::new(), scopes, access: Access::Read };
-    simulation.block_on(async move { catalog.create_token(definition).await }).unwrap()
+    simulation.block_on(async move { catalog.create_token(None, definition).await }).unwrap()
 }
 
 /// Requires that the lookup of `name` fails with `expected` on each of `nodes`.

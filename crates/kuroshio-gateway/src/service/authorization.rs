@@ -1,0 +1,71 @@
+//! The authentication of a request at the moment when it takes effect. Every protocol passes through here.
+//!
+//! A client can delay a request for any time after its head was authenticated. So a change is authenticated when it
+//! starts, and holds a [`ChangePermit`] until it has ended. A query is authenticated when its result is known.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kuroshio_catalog::ChangePermit;
+use kuroshio_proto::{OperationResult, RequestError, codec};
+use kuroshio_routing::{Delivery, ResultSink, Submission};
+
+use super::{Service, Session};
+
+/// The router holds it until it has delivered the last result, even if the client has disconnected.
+struct PermittedSink {
+    sink: Arc<dyn ResultSink>,
+    _permit: ChangePermit,
+}
+
+impl ResultSink for PermittedSink {
+    fn deliver_results(&self, results: Vec<Delivery>) {
+        self.sink.deliver_results(results);
+    }
+}
+
+/// Delivers `error` as the result of each of `tags`.
+pub(super) fn deliver_error(sink: &dyn ResultSink, tags: impl Iterator<Item = u64>, error: RequestError) {
+    let result = codec::encode::<OperationResult>(&Err(error));
+    sink.deliver_results(tags.map(|tag| Delivery::new(tag, result.clone())).collect());
+}
+
+impl Service {
+    /// Routes `submissions`, which may change a database, or refuses each if the token has become invalid.
+    pub(super) fn submit_requests(
+        &self,
+        session: &Session,
+        submissions: Vec<Submission>,
+        timeout: Duration,
+        sink: Arc<dyn ResultSink>,
+    ) {
+        let _permit = self.catalog.acquire_change_permit(&session.credential);
+        match self.verify_session(session) {
+            Ok(()) => {
+                self.cluster.submit_requests(submissions, timeout, Arc::new(PermittedSink { sink, _permit }))
+            }
+            Err(error) => {
+                deliver_error(&*sink, submissions.iter().map(|submission| submission.tag), error.into())
+            }
+        }
+    }
+
+    /// Runs an administrative `change`, unless the token has become invalid.
+    pub async fn perform_change<T>(
+        &self,
+        session: &Session,
+        change: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        self.catalog.run_change(&session.credential, change).await?
+    }
+
+    /// Returns the `result` of a query, unless the token has become invalid.
+    pub fn authorize_result<T>(
+        &self,
+        session: &Session,
+        result: Result<T, RequestError>,
+    ) -> Result<T, RequestError> {
+        self.verify_session(session)?;
+        result
+    }
+}

@@ -1,0 +1,114 @@
+//! A stream of feed pages whose keep-alives and authentication do not wait for the shard.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use kuroshio_proto::{Key, RequestError};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::subscription::Subscription;
+use super::{FeedPage, Service, Session};
+
+/// The time after which an idle stream yields an empty page and authenticates its token again.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The pause of a stream after a retryable failure.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+type FetchOutput = (Box<Subscription>, Result<FeedPage, RequestError>);
+
+enum FetchState {
+    Idle(Box<Subscription>),
+    /// A fetch that has outlasted a keep-alive. It is a task because it may be the head of a queue for memory, which
+    /// must not wait for this stream's client.
+    Pending(AbortOnDropHandle<FetchOutput>),
+}
+
+/// The pages of an event stream or a watch.
+pub struct PageStream {
+    service: Arc<Service>,
+    session: Session,
+    /// The `next_after` of the latest page.
+    position: u64,
+    /// `None` after the end.
+    state: Option<FetchState>,
+}
+
+impl From<Subscription> for PageStream {
+    fn from(subscription: Subscription) -> Self {
+        Self {
+            service: subscription.service.clone(),
+            session: subscription.session.clone(),
+            position: subscription.build_empty_page().next_after,
+            state: Some(FetchState::Idle(Box::new(subscription))),
+        }
+    }
+}
+
+impl PageStream {
+    /// Starts a stream of the changes of the database `name` at `after`.
+    pub fn new(
+        service: &Arc<Service>,
+        session: Session,
+        name: &str,
+        after: u64,
+        prefix: Option<Key>,
+    ) -> Self {
+        Subscription::new_stream(service, session, name, after, prefix).into()
+    }
+
+    /// Returns the next page. It is empty after `KEEP_ALIVE_INTERVAL` without an event and after a retryable
+    /// failure. An error is final, and `None` means that the node is shutting down or was removed.
+    pub async fn receive_page(&mut self) -> Option<Result<FeedPage, RequestError>> {
+        let deadline = Instant::now() + KEEP_ALIVE_INTERVAL;
+        let result =
+            self.service.clone().shutdown.run_until_cancelled(self.wait_for_page(deadline)).await??;
+        match self
+            .service
+            .catalog
+            .require_membership()
+            .and_then(|()| self.service.refresh_session(&mut self.session))
+        {
+            Ok(()) => Some(result.inspect(|page| self.position = page.next_after)),
+            Err(error) => (!error.reason.is_retryable()).then(|| Err(error.into())),
+        }
+    }
+
+    async fn wait_for_page(&mut self, deadline: Instant) -> Option<Result<FeedPage, RequestError>> {
+        let output = match self.state.take()? {
+            FetchState::Idle(subscription) => {
+                let mut fetch = fetch_page(subscription, deadline).boxed();
+                let output = timeout_at(deadline, &mut fetch).await;
+                output.map_err(|_| AbortOnDropHandle::new(tokio::spawn(fetch)))
+            }
+            FetchState::Pending(mut task) => match timeout_at(deadline, &mut task).await {
+                Ok(output) => Ok(output.ok()?),
+                Err(_) => Err(task),
+            },
+        };
+        let (state, result) = match output {
+            Ok((subscription, result)) => (FetchState::Idle(subscription), result),
+            Err(task) => {
+                let reservation = self.service.create_stream_reservation(&self.session);
+                (
+                    FetchState::Pending(task),
+                    Ok(FeedPage { events: Vec::new(), next_after: self.position, reservation }),
+                )
+            }
+        };
+        self.state = Some(state);
+        Some(result)
+    }
+}
+
+async fn fetch_page(mut subscription: Box<Subscription>, deadline: Instant) -> FetchOutput {
+    let result = match subscription.wait_for_page(deadline).await {
+        Err(RequestError::Unknown(unknown)) if unknown.reason.is_retryable() => {
+            sleep(RETRY_DELAY).await;
+            Ok(subscription.build_empty_page())
+        }
+        result => result,
+    };
+    (subscription, result)
+}

@@ -1,0 +1,170 @@
+//! Requests and streams that were authenticated before their token became invalid.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kuroshio_catalog::Credential;
+use kuroshio_gateway::GatewayLimits;
+use kuroshio_gateway::service::{PageStream, Service};
+use kuroshio_proto::UnknownReason;
+use reqwest::header::AUTHORIZATION;
+use reqwest::{Method, RequestBuilder, Response};
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::harness::*;
+use crate::kv_connect::encode_sum;
+
+/// Far longer than a confirmation that waits for nothing.
+const OBSERVATION_DURATION: Duration = Duration::from_secs(1);
+
+fn build_post(gateway: &TestGateway, token: &str, path: &str) -> RequestBuilder {
+    gateway.client.post(format!("http://{}{path}", gateway.address)).bearer_auth(token)
+}
+
+async fn open_event_stream(gateway: &TestGateway, token: &str) -> Response {
+    let url = format!("http://{}/v1/databases/game/changes?after=now", gateway.address);
+    let request = gateway.client.get(url).bearer_auth(token).header("accept", "text/event-stream");
+    let mut response = request.send().await.unwrap();
+    response.chunk().await.unwrap().unwrap();
+    response
+}
+
+#[tokio::test]
+async fn confirmation_waits_for_a_routed_commit_even_if_its_client_has_disconnected() {
+    let gateway = TestGateway::start().await;
+    for (path, body) in [
+        ("/v1/databases/game/commit", br#"{"request_id": "http"}"#.to_vec()),
+        ("/v1/batch", br#"{"database": "game", "commit": {"request_id": "batch"}}"#.to_vec()),
+        ("/kv/game/atomic_write", encode_sum(None)),
+    ] {
+        let token = gateway.create_token("game", "write").await;
+        let unrelated_token = gateway.create_token("game", "write").await;
+        gateway.cluster.set_paused(true);
+        let request = build_post(&gateway, &token, path).body(body);
+        tokio::select! {
+            reply = async { request.send().await.unwrap().text().await } => panic!("{path} returned {reply:?}"),
+            () = wait_until("the commit is routed", async || gateway.cluster.count_held_results() > 0) => {}
+        }
+        assert_eq!(gateway.revoke_token(&unrelated_token).await, 200);
+        let mut revocation = pin!(gateway.revoke_token(&token));
+        assert!(timeout(OBSERVATION_DURATION, &mut revocation).await.is_err(), "{path}");
+        gateway.cluster.set_paused(false);
+        assert_eq!(revocation.await, 200);
+    }
+}
+
+#[tokio::test]
+async fn confirmation_waits_for_an_administrative_change_of_a_replaced_admin_token() {
+    let gateway = TestGateway::start().await;
+    let (credential, (sender, receiver)) = (Credential::from_token(ADMIN_TOKEN), oneshot::channel());
+    let mut change = pin!(gateway.catalog.run_change(&credential, receiver));
+    assert!(futures::poll!(&mut change).is_pending());
+    gateway.replace_admin_token();
+    assert!(gateway.catalog.run_change(&credential, async {}).await.is_err());
+
+    let mut confirmation = pin!(gateway.catalog.confirm_replication());
+    assert!(timeout(OBSERVATION_DURATION, &mut confirmation).await.is_err());
+    sender.send(()).unwrap();
+    assert_eq!(change.await, Ok(Ok(())));
+    assert_eq!(confirmation.await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn kv_write_starts_no_attempt_after_the_revocation() {
+    let gateway = TestGateway::start().await;
+    let token = gateway.create_token("game", "write").await;
+    gateway.cluster.state.lock().commit_failures = vec![UnknownReason::Unavailable; 1000];
+    let request = build_post(&gateway, &token, "/kv/game/atomic_write").body(encode_sum(Some("retried")));
+    let write = tokio::spawn(request.send());
+    wait_until("the write has started", async || gateway.count_commits() > 0).await;
+    assert_eq!(gateway.revoke_token(&token).await, 200);
+    let commit_count = gateway.count_commits();
+    gateway.cluster.state.lock().commit_failures.clear();
+    assert_eq!(write.await.unwrap().unwrap().status(), 401);
+    assert_eq!(gateway.count_commits(), commit_count);
+}
+
+#[tokio::test]
+async fn result_that_arrives_after_the_revocation_is_withheld() {
+    let gateway = TestGateway::start().await;
+    let token = gateway.create_token("game", "read").await;
+    gateway.cluster.set_paused(true);
+    let read = build_post(&gateway, &token, "/v1/databases/game/read").json(&json!({"keys": [["gold"]]}));
+    let read = tokio::spawn(fetch_json(read));
+    wait_until("the read is routed", async || gateway.cluster.count_held_results() > 0).await;
+    assert_eq!(gateway.revoke_token(&token).await, 200);
+    gateway.cluster.set_paused(false);
+    assert_eq!(read.await.unwrap().0, 401);
+}
+
+#[tokio::test]
+async fn cluster_route_refuses_a_body_that_follows_the_replacement_of_the_admin_token() {
+    let gateway = TestGateway::start().await;
+    let response = gateway.build_request(Method::POST, "/v1/cluster").body("{}").send().await.unwrap();
+    assert_eq!(response.text().await.unwrap(), "{}");
+    let head = format!(
+        "POST /v1/cluster HTTP/1.1\r\nhost: gateway\r\nauthorization: Bearer {ADMIN_TOKEN}\r\n\
+         expect: 100-continue\r\ncontent-length: 2\r\n\r\n"
+    );
+    let (reader, mut writer) = TcpStream::connect(gateway.address).await.unwrap().into_split();
+    let mut lines = BufReader::new(reader).lines();
+    writer.write_all(head.as_bytes()).await.unwrap();
+    for expected in ["HTTP/1.1 100 Continue", ""] {
+        assert_eq!(lines.next_line().await.unwrap().unwrap(), expected);
+    }
+    gateway.replace_admin_token();
+    assert_eq!(gateway.catalog.confirm_replication().await, Ok(Vec::new()));
+    writer.write_all(b"{}").await.unwrap();
+    assert_eq!(lines.next_line().await.unwrap().unwrap(), "HTTP/1.1 401 Unauthorized");
+}
+
+#[tokio::test]
+async fn stream_of_a_silent_shard_has_keep_alives_and_ends_after_the_revocation() {
+    let gateway = TestGateway::start().await;
+    let token = gateway.create_token("game", "read").await;
+    let service =
+        Arc::new(Service::new(gateway.cluster.clone(), gateway.catalog.clone(), &GatewayLimits::default()));
+    let open_stream = async |token: &str| {
+        let headers = [(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())].into_iter().collect();
+        let session = service.open_session(&headers, &Default::default()).await.unwrap();
+        PageStream::new(&service, session, "game", 0, None)
+    };
+    let receive_position = async |stream: &mut PageStream| {
+        let result = timeout(WAIT_TIMEOUT, stream.receive_page()).await.unwrap().unwrap();
+        result.map(|page| page.next_after).map_err(|error| error.to_string())
+    };
+    let (mut valid_stream, mut revoked_stream) = (open_stream(ADMIN_TOKEN).await, open_stream(&token).await);
+    gateway.set_key(json!([0]), "first").await;
+
+    gateway.cluster.set_paused(true);
+    let (position, refusal, status) = tokio::join!(
+        receive_position(&mut valid_stream),
+        receive_position(&mut revoked_stream),
+        gateway.revoke_token(&token)
+    );
+    assert_eq!((position, status), (Ok(0), 200));
+    let refusal = if refusal.is_ok() { receive_position(&mut revoked_stream).await } else { refusal };
+    assert!(refusal.unwrap_err().contains("the bearer token is not valid"));
+    gateway.cluster.set_paused(false);
+    assert_eq!(receive_position(&mut valid_stream).await, Ok(1));
+}
+
+#[tokio::test]
+async fn removed_node_ends_its_streams_and_refuses_every_token_retryably() {
+    let gateway = TestGateway::start().await;
+    let token = gateway.create_token("game", "read").await;
+    let streams = [open_event_stream(&gateway, &token).await, open_event_stream(&gateway, ADMIN_TOKEN).await];
+    gateway.catalog.record_own_removal();
+    for token in [&token, ADMIN_TOKEN] {
+        let read = build_post(&gateway, token, "/v1/databases/game/read").json(&json!({}));
+        assert_eq!(fetch_json(read).await.1["reason"], "unavailable");
+    }
+    for events in streams {
+        assert!(!events.text().await.unwrap().contains("unauthenticated"));
+    }
+}

@@ -1,0 +1,119 @@
+//! Tokens that an old disk, an earlier release or an interrupted deletion has stored.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use kuroshio_catalog::*;
+use kuroshio_proto::UnknownReason;
+
+use crate::harness::*;
+use crate::local_cluster::NODE;
+
+/// Returns the catalog of a new process whose disk is `storage`.
+fn open_catalog(gateway: &TestGateway, storage: Arc<MemoryControlStorage>) -> Arc<Catalog> {
+    Catalog::new(NODE, gateway.spec.clone(), gateway.cluster.clone(), storage)
+}
+
+async fn run_with_replication<T>(catalog: &Catalog, task: impl Future<Output = T>) -> T {
+    tokio::select! {
+        () = Box::pin(catalog.run_replication()) => unreachable!("replication never ends"),
+        output = task => output,
+    }
+}
+
+async fn fetch_record(gateway: &TestGateway, token: &str) -> Arc<TokenRecord> {
+    gateway.catalog.describe_token(get_token_id(token)).await.unwrap().unwrap()
+}
+
+/// Issues a token for `name` in the form that precedes incarnations.
+async fn create_unbound_token(gateway: &TestGateway, name: &str) -> String {
+    let token = gateway.create_token(name, "read").await;
+    let mut record = fetch_record(gateway, &token).await;
+    Arc::make_mut(&mut record).definition.scopes = vec![DatabaseScope::Name(name.into())];
+    let (topology, records) = (gateway.catalog.fetch_topology().await.unwrap(), [Record::Token(record)]);
+    commit_fenced_records(gateway.catalog.get_client(), &topology, Author::Operator, &records)
+        .await
+        .unwrap()
+        .unwrap();
+    token
+}
+
+#[tokio::test]
+async fn copy_on_an_old_disk_does_not_revive_a_revoked_token() {
+    let gateway = TestGateway::start().await;
+    let (revoked_token, valid_token) =
+        (gateway.create_token("game", "read").await, gateway.create_token("game", "read").await);
+    let storage = Arc::<MemoryControlStorage>::default();
+    let is_stored = async || open_catalog(&gateway, storage.clone()).is_ready();
+    run_with_replication(
+        &open_catalog(&gateway, storage.clone()),
+        wait_until("the copy is stored", is_stored),
+    )
+    .await;
+    assert_eq!(gateway.revoke_token(&revoked_token).await, 200);
+
+    let catalog = open_catalog(&gateway, storage);
+    assert_eq!(catalog.authenticate_token(&revoked_token).unwrap_err().reason, UnknownReason::Unavailable);
+    let resolutions =
+        async { tokio::join!(catalog.resolve_token(&revoked_token), catalog.resolve_token(&valid_token)) };
+    let (refusal, grant) = run_with_replication(&catalog, resolutions).await;
+    assert_eq!(refusal.unwrap_err().reason, UnknownReason::Unauthenticated);
+    assert!(grant.is_ok(), "{grant:?}");
+}
+
+#[tokio::test]
+async fn unbound_token_loses_a_name_that_may_have_been_reused() {
+    let gateway = TestGateway::start().await;
+    let set_quota = async |name: &str, max_size_bytes| {
+        let mut definition = DatabaseDefinition::new(name, "home");
+        definition.settings.max_size_bytes = Some(max_size_bytes);
+        gateway.catalog.create_databases(vec![definition]).await.unwrap();
+    };
+    let (earlier_token, other_token) =
+        (create_unbound_token(&gateway, "game").await, create_unbound_token(&gateway, "other").await);
+    // `game` reaches revision 3, as after a deletion and a creation by the earlier release. `other` reaches 2.
+    for max_size_bytes in [1000, 2000] {
+        tokio::join!(set_quota("game", max_size_bytes), set_quota("other", max_size_bytes));
+    }
+    let later_token = create_unbound_token(&gateway, "game").await;
+
+    let catalog = open_catalog(&gateway, Arc::default());
+    run_with_replication(&catalog, async {
+        for (token, name, expected) in [
+            (earlier_token, "game", Err(UnknownReason::PermissionDenied)),
+            (later_token, "game", Ok(())),
+            (other_token, "other", Ok(())),
+        ] {
+            let grant = catalog.resolve_token(&token).await.unwrap();
+            let result = catalog.authorize_database(&grant, &catalog.resolve_database(name).await.unwrap());
+            assert_eq!(result.map(drop).map_err(|error| error.reason), expected, "{grant:?}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn interrupted_deletion_permits_a_recreation_only_if_it_has_deleted_the_database() {
+    let gateway = TestGateway::start().await;
+    let token = gateway.create_token("game", "admin").await;
+    let grant = gateway.catalog.resolve_token(&token).await.unwrap();
+    for max_poll_count in 1.. {
+        let (mut deletion, mut poll_count) =
+            (Box::pin(gateway.catalog.delete_database_as(&grant, "game", 1)), 0);
+        poll_fn(move |context| {
+            poll_count += 1;
+            let progress = deletion.as_mut().poll(context).map(Result::unwrap);
+            if poll_count == max_poll_count { Poll::Ready(()) } else { progress }
+        })
+        .await;
+        // This commit follows the last one of the deletion.
+        gateway.catalog.confirm_replication().await.unwrap();
+        let is_deleted = gateway.catalog.fetch_database("game").await.unwrap().is_none();
+        let scope = &fetch_record(&gateway, &token).await.definition.scopes[0];
+        assert_eq!(matches!(scope, DatabaseScope::BoundName { may_recreate: true, .. }), is_deleted);
+        if is_deleted {
+            break;
+        }
+    }
+}
