@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use futures::{StreamExt, stream};
 use kuroshio_client::{Client, ClientConfig, ConnectError, DatabaseDescription};
+use kuroshio_progress::print_notice;
 use kuroshio_proto::{
     ChangesRequest, ChangesResponse, ReadRequest, ReadResponse, RequestError, Unknown, UnknownReason,
 };
@@ -129,7 +130,7 @@ impl Connection {
                 Ok((_, region @ Some(_))) if home_region.is_none() => home_region = region,
                 Ok((client, _)) => break client,
                 Err(error) if is_retryable(&error) && start_time.elapsed() < request_timeout => {
-                    eprintln!("retrying: {error}");
+                    print_notice!("retrying: {error}");
                     sleep(RETRY_DELAY).await;
                 }
                 Err(error) => return Err(error),
@@ -192,11 +193,11 @@ impl Connection {
                 (selector.selected_urls.clone(), self.0.home_region.borrow().clone());
             match selector.select_region(&self.0.name, home_region.as_deref()).await {
                 Ok((client, _)) if selector.selected_urls != previous_urls => {
-                    eprintln!("continuing through {}", selector.selected_urls.join(", "));
+                    print_notice!("continuing through {}", selector.selected_urls.join(", "));
                     self.0.client.send_replace(client);
                 }
                 Ok(_) => {}
-                Err(error) => eprintln!("retrying: {error:#}"),
+                Err(error) => print_notice!("retrying: {error:#}"),
             }
             sleep(FAILOVER_DELAY).await;
         }

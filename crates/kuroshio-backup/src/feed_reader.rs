@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use kuroshio_progress::print_notice;
 use kuroshio_proto::limits::{FEED_PAGE_BYTES, MAX_FEED_EVENT_COUNT};
 use kuroshio_proto::transfer::EXPORT_FEED_PREFIX;
 use kuroshio_proto::{
@@ -141,7 +142,7 @@ impl FeedReader {
                 (Err(error), FeedPosition::Identified(point) | FeedPosition::Unidentified(point))
                     if is_retryable(&error) =>
                 {
-                    eprintln!("retrying after sequence {}: {error}", point.sequence);
+                    print_notice!("retrying after sequence {}: {error}", point.sequence);
                     RETRY_DELAY
                 }
                 (Err(error), _) => return drop(self.sender.send(Err(error))),

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use kuroshio_progress::print_notice;
 use kuroshio_storage::create_directory;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::HttpError;
@@ -197,7 +198,7 @@ impl Location {
             };
             match result {
                 Err(error) if is_transient(&error) && start_time.elapsed() < retry_timeout => {
-                    eprintln!("retrying: {failure_message}: {}", error.root_cause());
+                    print_notice!("retrying: {failure_message}: {}", error.root_cause());
                 }
                 result => return result.context(failure_message),
             }

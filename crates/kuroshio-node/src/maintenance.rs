@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kuroshio_pipeline::DiskState;
 use kuroshio_rocksdb::RocksStore;
 use kuroshio_storage::{SegmentedStore, StorageError};
 
@@ -23,6 +24,25 @@ const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The default of the reserve's fixed part, which the log and the writes in flight need. The rest is for compaction.
 const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
+
+fn compute_default_reserve_bytes(total_bytes: u64) -> u64 {
+    (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES)
+}
+
+/// Removals also write records and feed events, so they may use only a part of the fixed reserve. `written_bytes` is
+/// what the log has written since the disk reached the reserve. While that is little, the space of compactions counts as
+/// free, so that removals work on a disk that something else has filled.
+fn choose_disk_state(disk: DiskReport, written_bytes: u64) -> DiskState {
+    let fixed_bytes =
+        (disk.reserve_bytes - disk.compaction_bytes).min(compute_default_reserve_bytes(disk.total_bytes));
+    let needed_bytes = if written_bytes > fixed_bytes / 8 { disk.compaction_bytes } else { 0 };
+    match disk.free_bytes.saturating_sub(needed_bytes) {
+        _ if !disk.is_full() => DiskState::Available,
+        spare_bytes if spare_bytes >= fixed_bytes / 2 => DiskState::AtReserve,
+        spare_bytes if spare_bytes >= fixed_bytes / 4 => DiskState::Low,
+        _ => DiskState::Exhausted,
+    }
+}
 
 impl Node {
     /// Starts the threads that write and remove history segments. They are two, so that a rewrite delays no seal.
@@ -70,19 +90,24 @@ impl Node {
     }
 
     pub(crate) async fn monitor_disk(self: Arc<Self>) {
-        let mut previous_log_bytes = 0;
+        let (mut previous_log_bytes, mut available_log_bytes) = (0, 0);
         loop {
+            let log_bytes = self.log_writer.get_statistics().written_bytes;
             let node = self.clone();
             match tokio::task::spawn_blocking(move || node.measure_disk())
                 .await
                 .expect("measuring does not panic")
             {
-                Ok(disk) => self.record_disk_report(disk),
+                Ok(disk) => {
+                    if !self.budget.is_disk_full() {
+                        available_log_bytes = log_bytes;
+                    }
+                    self.record_disk_report(disk, choose_disk_state(disk, log_bytes - available_log_bytes));
+                }
                 Err(error) => tracing::warn!(%error, "cannot measure the free disk space"),
             }
             let disk = *self.disk.lock();
             self.update_core(|core, _, outputs| core.release_disk_space(disk.is_full(), outputs));
-            let log_bytes = self.log_writer.get_statistics().written_bytes;
             let is_idle = log_bytes - std::mem::replace(&mut previous_log_bytes, log_bytes) < IDLE_LOG_BYTES;
             let interval = match disk.free_bytes.checked_sub(disk.reserve_bytes) {
                 Some(..FAST_POLL_MARGIN_BYTES) => FAST_DISK_POLL_INTERVAL,
@@ -94,9 +119,9 @@ impl Node {
         }
     }
 
-    fn record_disk_report(&self, disk: DiskReport) {
+    fn record_disk_report(&self, disk: DiskReport, state: DiskState) {
         let (is_full, DiskReport { free_bytes, reserve_bytes, .. }) = (disk.is_full(), disk);
-        self.budget.set_disk_full(is_full);
+        self.budget.set_disk_state(state);
         if std::mem::replace(&mut *self.disk.lock(), disk).is_full() != is_full {
             tracing::warn!(is_full, free_bytes, reserve_bytes, "the free disk space crossed the reserve");
         }

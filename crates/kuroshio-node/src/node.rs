@@ -203,6 +203,7 @@ impl Node {
 /// Ends the process without running exit handlers, which would destroy RocksDB's globals under its threads.
 /// Everything that was acknowledged is already durable.
 pub(crate) fn exit_process(exit_code: i32) -> ! {
+    crate::log_output::flush_before_exit(exit_code);
     #[cfg(profile_generation)]
     {
         // The exit handler of an instrumented build (scripts/build-optimized.sh).

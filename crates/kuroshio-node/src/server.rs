@@ -29,9 +29,7 @@ const RESERVED_FILE_COUNT: u64 = 3072;
 /// It returns only if the node cannot start. `release_freed_memory` makes the allocator return its free memory to the
 /// operating system.
 pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infallible> {
-    if cfg!(panic = "unwind") {
-        install_panic_hook();
-    }
+    install_panic_hook();
     let config = NodeConfig::load_file(config_path)?;
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
@@ -54,8 +52,11 @@ pub fn run_node(config_path: &Path, release_freed_memory: fn()) -> Result<Infall
 fn install_panic_hook() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        crate::log_output::flush_before_exit(1);
         print_panic(panic);
-        exit_process(1)
+        if cfg!(panic = "unwind") {
+            exit_process(1)
+        }
     }));
 }
 

@@ -26,11 +26,8 @@ pub(crate) fn start_watchdog() -> io::Result<()> {
         while missed_count.fetch_add(1, Ordering::Relaxed) < MAX_MISSED_CHECK_COUNT {
             thread::sleep(CHECK_INTERVAL);
         }
-        // A full log pipe may be the cause, so this thread must not write to it.
         let blocked_s = (CHECK_INTERVAL * MAX_MISSED_CHECK_COUNT).as_secs();
-        let _ = thread::Builder::new()
-            .spawn(move || tracing::error!(blocked_s, "every event loop is blocked; stopping the node"));
-        thread::sleep(Duration::from_millis(500));
+        tracing::error!(blocked_s, "every event loop is blocked; stopping the node");
         exit_process(1)
     })?;
     Ok(())

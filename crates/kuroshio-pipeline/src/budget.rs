@@ -7,11 +7,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicU8, AtomicUsize};
 
 use kuroshio_budget::{ByteBudget, compute_free_bytes};
 use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, NodeId, Operation};
 use kuroshio_scheduler::BulkRate;
+use serde::{Deserialize, Serialize};
 
 use crate::ResultLimit;
 
@@ -19,6 +20,24 @@ use crate::ResultLimit;
 const MIN_IN_FLIGHT_BYTES: usize = 64 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 320;
 const OPERATION_OVERHEAD_BYTES: usize = 128;
+
+/// What a replica's free disk space permits in tenant databases. Each state refuses all that the previous one does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskState {
+    /// The free space exceeds the reserve.
+    Available,
+    /// Bundles that can grow a database are refused.
+    AtReserve,
+    /// Checks and pops are refused, because their records hold values.
+    Low,
+    /// All bundles and cancellations are refused. Databases can still be deleted and configured.
+    Exhausted,
+}
+
+impl DiskState {
+    /// All states, in order.
+    pub const ALL: [Self; 4] = [Self::Available, Self::AtReserve, Self::Low, Self::Exhausted];
+}
 
 /// The memory and the bulk rate that the shards of one node share.
 #[derive(Debug)]
@@ -28,7 +47,7 @@ pub struct NodeBudget {
     in_flight_bytes: AtomicUsize,
     cache_bytes: AtomicUsize,
     pipeline_count: AtomicUsize,
-    is_disk_full: AtomicBool,
+    disk_state: AtomicU8,
     results: Arc<ByteBudget>,
     bulk_rate: Arc<BulkRate>,
 }
@@ -47,7 +66,7 @@ impl NodeBudget {
             in_flight_bytes: AtomicUsize::new(0),
             cache_bytes: AtomicUsize::new(0),
             pipeline_count: AtomicUsize::new(0),
-            is_disk_full: AtomicBool::new(false),
+            disk_state: AtomicU8::new(DiskState::Available as u8),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
         })
@@ -68,14 +87,19 @@ impl NodeBudget {
         ResultLimit { budget: self.results.clone(), requester, is_small_only }
     }
 
-    /// While `is_disk_full` holds, bundles that can grow a tenant database are refused.
-    pub fn set_disk_full(&self, is_disk_full: bool) {
-        self.is_disk_full.store(is_disk_full, Relaxed);
+    /// Returns what the free space of this node's disk permits.
+    pub fn get_disk_state(&self) -> DiskState {
+        DiskState::ALL[usize::from(self.disk_state.load(Relaxed))]
+    }
+
+    /// Takes the result of a measurement of the free space.
+    pub fn set_disk_state(&self, state: DiskState) {
+        self.disk_state.store(state as u8, Relaxed);
     }
 
     /// Returns whether the node's disk is at its free-space reserve.
     pub fn is_disk_full(&self) -> bool {
-        self.is_disk_full.load(Relaxed)
+        self.get_disk_state() > DiskState::Available
     }
 
     /// Returns the memory charged to requests in flight on all pipelines.
@@ -114,13 +138,18 @@ pub(crate) struct BudgetShare {
     pub node: Arc<NodeBudget>,
     pub in_flight: Usage,
     pub cache: Usage,
-    pub is_follower_disk_full: bool,
+    pub follower_disk_state: DiskState,
 }
 
 impl BudgetShare {
     pub fn new(node: Arc<NodeBudget>) -> Self {
         node.pipeline_count.fetch_add(1, Relaxed);
-        Self { node, in_flight: Usage::default(), cache: Usage::default(), is_follower_disk_full: false }
+        Self {
+            node,
+            in_flight: Usage::default(),
+            cache: Usage::default(),
+            follower_disk_state: DiskState::Available,
+        }
     }
 
     /// Returns whether a database may grow to `database_bytes` in flight.
@@ -135,9 +164,9 @@ impl BudgetShare {
             && self.cache.own_bytes > self.node.max_cache_bytes / self.node.pipeline_count.load(Relaxed)
     }
 
-    /// Returns whether the disk of any replica of the shard is at its free-space reserve.
-    pub fn is_disk_full(&self) -> bool {
-        self.is_follower_disk_full || self.node.is_disk_full()
+    /// Returns the state of the fullest disk among the replicas of the shard.
+    pub fn get_disk_state(&self) -> DiskState {
+        self.follower_disk_state.max(self.node.get_disk_state())
     }
 
     pub fn publish_usage(&mut self) {

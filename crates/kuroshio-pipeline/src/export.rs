@@ -46,6 +46,7 @@ impl ChunkRead {
             start: self.start.clone(),
             end: self.start.clone(),
             is_current: false,
+            is_sealed: self.committed.header.is_sealed(),
             is_deletion: false,
             writes: Bytes::new(),
             descriptor: Bytes::new(),

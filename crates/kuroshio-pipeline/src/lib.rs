@@ -53,7 +53,7 @@ mod write_set;
 mod writer;
 
 pub use applier::Applier;
-pub use budget::NodeBudget;
+pub use budget::{DiskState, NodeBudget};
 pub use config::PipelineConfig;
 pub use fetch::build_prefetch;
 pub use follower_feed::{FeedIndex, UnappliedFeed, serve_follower_changes};

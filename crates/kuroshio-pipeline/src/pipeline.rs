@@ -159,9 +159,9 @@ impl Pipeline {
         self.context.requested_round
     }
 
-    /// While `is_full` holds, bundles that can grow a tenant database are refused.
-    pub fn set_follower_disk_full(&mut self, is_full: bool) {
-        self.context.budget.is_follower_disk_full = is_full;
+    /// Takes the state of the fullest disk among the reachable followers.
+    pub fn set_follower_disk_state(&mut self, state: crate::DiskState) {
+        self.context.budget.follower_disk_state = state;
     }
 
     /// Runs timers, cuts batches and performs small work whose data is cached. It never blocks.

@@ -75,8 +75,18 @@ fn check_size_margin(
     Ok(())
 }
 
-/// Limits the records of UUIDv7s. Removals have a margin of half the limit. Their outcomes can hold values too, so
-/// cancellations and unconditional deletions have a second margin to themselves.
+/// Returns the number of margins beyond a limit that a request may use. Removals have one. Their outcomes can hold values
+/// too, so cancellations and unconditional deletions have a second margin to themselves.
+pub(crate) fn count_margins(bundle: Option<&Bundle>) -> u64 {
+    let is_pop = |mutation: &Mutation| matches!(mutation, Mutation::Pop { .. });
+    match bundle {
+        Some(bundle) if !has_only_removals(bundle) => 0,
+        Some(bundle) if !bundle.checks.is_empty() || bundle.mutations.iter().any(is_pop) => 1,
+        _ => 2,
+    }
+}
+
+/// Limits the records of UUIDv7s. Each margin is half the limit.
 fn check_timed_limit(
     bundle: Option<&Bundle>,
     max_request_bytes: u64,
@@ -86,13 +96,7 @@ fn check_timed_limit(
     let records = &contents.timed_records;
     let charged_bytes = records.get_charged_bytes(max_request_bytes) + reserved_bytes;
     let Some(excess_bytes) = charged_bytes.checked_sub(max_request_bytes) else { return Ok(()) };
-    let is_pop = |mutation: &Mutation| matches!(mutation, Mutation::Pop { .. });
-    let margin_count = match bundle {
-        Some(bundle) if !has_only_removals(bundle) => 0,
-        Some(bundle) if !bundle.checks.is_empty() || bundle.mutations.iter().any(is_pop) => 1,
-        _ => 2,
-    };
-    if excess_bytes >= margin_count * (max_request_bytes / 2) {
+    if excess_bytes >= count_margins(bundle) * (max_request_bytes / 2) {
         return Err(Refusal::RequestBytesExceeded { request_bytes: records.size_bytes, max_request_bytes });
     }
     Ok(())

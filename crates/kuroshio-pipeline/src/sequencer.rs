@@ -13,6 +13,7 @@ use kuroshio_proto::{
     Bundle, DatabaseId, DatabaseSettings, Key, MoveStep, Mutation, RequestId, Versionstamp,
 };
 
+use crate::DiskState;
 use crate::context::Context;
 use crate::evaluator::Work;
 use crate::format::descriptor::{DatabaseState, Header, select_earliest};
@@ -20,7 +21,7 @@ use crate::format::entry::BatchKind;
 use crate::gate::Query;
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan, compute_trim_margin_ms};
 use crate::quorum_time::BatchTime;
-use crate::record_limit::{RecordUsage, compute_max_record_bytes};
+use crate::record_limit::{RecordUsage, compute_max_record_bytes, count_margins};
 use crate::requests::{Request, RequestIndex, RequestTable};
 
 /// The rate quota permits a burst of this duration's worth of commits.
@@ -73,7 +74,7 @@ pub(crate) enum GatedOutput {
 /// The reason that a request takes no sequence number and leaves no record.
 pub(crate) enum Refusal {
     DatabaseNotFound,
-    DiskFull,
+    DiskFull(DiskState),
     /// The database's revision exceeds the `max_revision` of the request's first copy.
     Fenced,
     /// The request does not belong to the load of the settings.
@@ -196,7 +197,8 @@ impl Sequencer {
             quorum_time.select_batch_time(self.header.time_ms.max(self.min_time_ms), earliest_deadline_ms);
         let time_ms = time.commit_ms;
         self.advance_horizon(database, quorum_time.estimate_ms);
-        let refuses_growth = context.budget.is_disk_full() && !database.is_system();
+        let disk_state =
+            if database.is_system() { DiskState::Available } else { context.budget.get_disk_state() };
         let mut batch = SequencedBatch { time, ..SequencedBatch::default() };
         batch.bundles.reserve_exact(self.queue.len().min(config.max_batch_bundle_count));
         let mut cost_bytes = 0;
@@ -232,7 +234,7 @@ impl Sequencer {
                     {
                         batch.outputs.push(GatedOutput::Expired(index));
                     } else {
-                        match self.admit_request(request, refuses_growth, &usage, time_ms, context) {
+                        match self.admit_request(request, disk_state, &usage, time_ms, context) {
                             Ok(true) => {}
                             Ok(false) => {
                                 self.queue.push_front((round, Input::Request(index)));
@@ -348,7 +350,7 @@ impl Sequencer {
     fn admit_request(
         &mut self,
         request: &Request,
-        refuses_growth: bool,
+        disk_state: DiskState,
         usage: &RecordUsage<'_>,
         time_ms: u64,
         context: &Context,
@@ -364,11 +366,10 @@ impl Sequencer {
         if !usage.has_capacity(&request.id, bundle, &self.header.settings, time_ms)? {
             return Ok(false);
         }
-        let Some(bundle) = bundle else { return Ok(true) };
-        if refuses_growth && !has_only_removals(bundle) {
-            return Err(Refusal::DiskFull);
+        if disk_state as u64 > count_margins(bundle) {
+            return Err(Refusal::DiskFull(disk_state));
         }
-        if let Some(max_commits_per_s) = self.header.settings.max_commits_per_s {
+        if let Some(max_commits_per_s) = self.header.settings.max_commits_per_s.filter(|_| bundle.is_some()) {
             let now_ns = context.now.monotonic_us.saturating_mul(1000);
             let interval_ns = BURST_NS.checked_div(max_commits_per_s.into()).unwrap_or(u64::MAX);
             let rate_time_ns = self.rate_time_ns.max(now_ns).saturating_add(interval_ns);

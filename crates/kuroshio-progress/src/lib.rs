@@ -7,6 +7,24 @@ use indicatif::{ProgressFinish, ProgressStyle};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Like `eprintln!`, but a failed output loses the line and does not end the command between two of its steps.
+#[macro_export]
+macro_rules! print_notice {
+    ($($arguments:tt)*) => {{
+        use ::std::io::Write as _;
+        let _ = writeln!(::std::io::stderr(), $($arguments)*);
+    }};
+}
+
+/// Like [`print_notice`], on the standard output.
+#[macro_export]
+macro_rules! print_message {
+    ($($arguments:tt)*) => {{
+        use ::std::io::Write as _;
+        let _ = writeln!(::std::io::stdout(), $($arguments)*);
+    }};
+}
+
 /// Shows the bytes that `stage` has processed.
 pub fn start_byte_progress(stage: &'static str, total_bytes: Option<u64>) -> ProgressBar {
     let template = match total_bytes {
@@ -15,7 +33,10 @@ pub fn start_byte_progress(stage: &'static str, total_bytes: Option<u64>) -> Pro
     };
     let progress = start_progress(stage, total_bytes, template);
     if progress.is_hidden() {
-        eprintln!("{stage}{}", total_bytes.map_or(String::new(), |bytes| format!(" about {bytes} bytes")));
+        print_notice!(
+            "{stage}{}",
+            total_bytes.map_or(String::new(), |bytes| format!(" about {bytes} bytes"))
+        );
     }
     progress
 }
@@ -25,7 +46,7 @@ pub fn start_step_progress(stage: &'static str, step_count: u64) -> ProgressBar 
     let progress =
         start_progress(stage, Some(step_count), "{prefix:>20} [{wide_bar}] {percent:>3}% {elapsed:>3} {msg}");
     if progress.is_hidden() && step_count > 0 {
-        eprintln!("{stage}");
+        print_notice!("{stage}");
     }
     progress
 }

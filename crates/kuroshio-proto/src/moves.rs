@@ -59,6 +59,8 @@ pub struct MoveChunk {
     pub end: MoveCursor,
     /// Whether the chunk ends with the source's latest committed batch.
     pub is_current: bool,
+    /// Whether the source has committed its seal.
+    pub is_sealed: bool,
     /// Whether the deletion of the database precedes the writes.
     pub is_deletion: bool,
     /// The writes, in the pipeline's encoding.

@@ -15,7 +15,7 @@ mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kuroshio_pipeline::{Pipeline, PipelineJobResult};
+use kuroshio_pipeline::{DiskState, Pipeline, PipelineJobResult};
 use kuroshio_proto::ReplyAddress;
 use kuroshio_storage::{LogReader, StorageError};
 
@@ -228,9 +228,10 @@ impl Leader {
         self.report_applied_entries(context.store.applied.index, context.raft.store());
         let Some(pipeline) = &mut self.pipeline else { return Ok(()) };
         let (term, now, time_us) = (self.term, context.clock.now, context.clock.time_us);
-        let mut full_peers = self.peers.values().filter(|peer| peer.is_disk_full);
-        pipeline.set_follower_disk_full(
-            full_peers.any(|peer| peer.is_reachable(time_us, context.detector.timeout_us)),
+        let reachable_peers =
+            self.peers.values().filter(|peer| peer.is_reachable(time_us, context.detector.timeout_us));
+        pipeline.set_follower_disk_state(
+            reachable_peers.map(|peer| peer.disk_state).fold(DiskState::Available, Ord::max),
         );
         pipeline.advance_stages(now)?;
         while let Some(barrier) = pipeline.poll_read_barrier() {

@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use kuroshio_pipeline::DiskState;
 use kuroshio_proto::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
@@ -119,8 +120,8 @@ pub(crate) struct HeartbeatReply {
     /// The longest duration of a running or recent fsync or apply.
     pub storage_delay_us: u64,
     pub install: InstallState,
-    /// Whether the sender's disk is at its free-space reserve.
-    pub is_disk_full: bool,
+    /// What the sender's free disk space permits.
+    pub disk_state: DiskState,
     /// Whether the sender has suspended its election timeout.
     pub is_quiescent: bool,
     /// Whether the sender is a voter whose host is shutting down.

@@ -167,6 +167,8 @@ impl RocksOptions {
             }
             Table::Requests | Table::History => {
                 options.set_compaction_style(DBCompactionStyle::Universal);
+                // Until `RocksStore::open` has found no pending migration, or the migration has ended.
+                options.set_disable_auto_compactions(true);
                 // Every read of the history's index seeks in each sorted run, and the index is small.
                 options.set_level_zero_file_num_compaction_trigger(if table == Table::History {
                     6

@@ -83,6 +83,7 @@ impl RocksStore {
             pacers,
         };
         store.check_format_version()?;
+        store.enable_compactions()?;
         Ok(store)
     }
 }

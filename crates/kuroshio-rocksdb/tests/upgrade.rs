@@ -55,3 +55,24 @@ fn migrated_records_leave_the_tables_despite_a_restart() {
         }
     }
 }
+
+#[test]
+fn tables_are_not_compacted_before_their_migration_has_ended() {
+    let directory = tempfile::tempdir().unwrap();
+    create_unsegmented_store(directory.path());
+    let store = RocksStore::open(directory.path(), OPTIONS).unwrap();
+    let list_table_files = || -> Vec<_> {
+        let paths = directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst")).collect()
+    };
+    let mut written_files = Vec::new();
+    for number in 0..40 {
+        let mut batch = WriteBatch::default();
+        SECTIONS
+            .into_iter()
+            .for_each(|(table, section)| batch.put_key(table, &build_key(section, number), &VALUE));
+        store.write_batch(&batch).and_then(|()| store.flush_writes()).unwrap();
+        written_files.extend(list_table_files());
+    }
+    assert!(written_files.iter().all(|path| path.exists()), "a compaction has rewritten a table file");
+}

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use kuroshio_client::ClusterFile;
 use kuroshio_node::ReplicaReport;
+use kuroshio_progress::print_message;
 
 use crate::admin_client::{AdminClient, block_on};
 
@@ -68,7 +69,7 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
             .map(|replica| replica.shard.as_str())
             .collect();
         if !shards.is_empty() {
-            println!("Node {} waits in shards {}.", node.name, shards.join(", "));
+            print_message!("Node {} waits in shards {}.", node.name, shards.join(", "));
             waiting_nodes.push(node);
         }
     }
@@ -90,7 +91,7 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     );
     for node in waiting_nodes {
         client.force_recovery(node, &arguments.absent, arguments.accept_data_loss).await?;
-        println!("Node {} no longer waits for {absent_names}.", node.name);
+        print_message!("Node {} no longer waits for {absent_names}.", node.name);
     }
     Ok(())
 }

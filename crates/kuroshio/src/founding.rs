@@ -23,6 +23,7 @@ use kuroshio_node::files::{
     create_directory, read_text_file, read_versioned_file, write_private_file, write_versioned_file,
 };
 use kuroshio_node::{CredentialsDigest, DataDirectory, DiskOwner, NodeConfig};
+use kuroshio_progress::print_notice;
 use kuroshio_transport::ClusterAuthority;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
@@ -170,7 +171,7 @@ pub fn lock_directory(directory: &Path) -> Result<File> {
         create_directory(directory)?;
         let file = File::options().append(true).create(true).mode(0o600).open(directory.join(LOCK_FILE))?;
         if file.try_lock().is_err() {
-            eprintln!("Waiting for another command in {}.", directory.display());
+            print_notice!("Waiting for another command in {}.", directory.display());
             file.lock()?;
         }
         anyhow::Ok(file)

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use kuroshio_catalog::{NodeSpec, describe_region_limit};
 use kuroshio_node::files::{read_text_file, read_toml_file, write_json_file, write_private_file};
+use kuroshio_progress::print_message;
 use kuroshio_proto::{DiskId, NodeId, RegionId};
 use serde::Deserialize;
 
@@ -158,7 +159,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     let allow_fewer_zones = plan.config.get("allow_fewer_zones") == Some(&true.into());
     let notices = founding.spec.validate_failure_domains(allow_fewer_zones)?;
     for notice in notices.into_iter().chain(describe_region_limit(&plan.regions)) {
-        println!("Notice: {notice}");
+        print_message!("Notice: {notice}");
     }
     let _lock = lock_directory(directory)?;
     match Founding::load_founding(directory)? {
@@ -173,7 +174,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
         }
     }
     write_json_file(&directory.join(CLUSTER_FILE), &founding.build_cluster_file()?)?;
-    println!(
+    print_message!(
         "Founded {} nodes and {} shards in {}.\nCopy nodes/NAME to each machine, and run there: kuroshio node --config {CONFIG_FILE}",
         plan.nodes.len(),
         founding.spec.shards.len(),
@@ -182,12 +183,12 @@ pub fn run_init(arguments: &InitArguments) -> Result<()> {
     let mut hosts = plan.nodes.iter().map(|node| &node.host).chain(&plan.shared_hosts);
     let is_generated = matches!(founding.client_certificates, ClientCertificates::Generated { .. });
     if is_generated && hosts.any(|host| host.parse::<IpAddr>().is_ok()) {
-        println!(
+        print_message!(
             "Give {BORINGSSL_AUTHORITY_FILE} to clients that use BoringSSL, such as gRPC for C++ or Python."
         );
     }
     if !["no_http_proxy", "allow_proxied_kv_writes"].iter().any(|&field| plan.config.contains_key(field)) {
-        println!(
+        print_message!(
             "Deno KV writes will need a request id. If no HTTP proxy is in front, add `no_http_proxy = true` as the \
              first line of each {CONFIG_FILE}."
         );

@@ -27,7 +27,10 @@ impl LoggingArguments {
             .with_default_directive(LevelFilter::INFO.into())
             .with_env_var("KUROSHIO_LOG");
         let filter = filter.from_env().context("KUROSHIO_LOG is invalid")?;
-        let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        let builder = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .log_internal_errors(false)
+            .with_writer(kuroshio_node::start_log_output());
         match self.log_format {
             LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
             LogFormat::Json => builder.json().flatten_event(true).init(),

@@ -18,6 +18,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use kuroshio_progress::print_notice;
 use rustix::fs::Mode;
 
 /// Atomic, ordered key-value transactions across regions in one round trip.
@@ -82,7 +83,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
 
 fn main() -> ExitCode {
     run_command(Arguments::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        print_notice!("error: {error:#}");
         ExitCode::FAILURE
     })
 }

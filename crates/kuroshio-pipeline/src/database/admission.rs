@@ -13,6 +13,7 @@ use kuroshio_storage::StorageError;
 use smallvec::smallvec;
 
 use super::Database;
+use crate::DiskState;
 use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
 use crate::evaluator::Work;
@@ -197,10 +198,16 @@ impl Database {
                 return self.hold_refusal(index, &reply, context);
             }
             Refusal::LoadMismatch { is_loading } => encode_load_mismatch(is_loading),
-            Refusal::DiskFull => encode_unknown(
-                UnknownReason::DiskFull,
-                "a replica's disk is at its free-space reserve; only removals are accepted".to_owned(),
-            ),
+            Refusal::DiskFull(state) => {
+                let accepted = match state {
+                    DiskState::Available | DiskState::AtReserve => "removals",
+                    DiskState::Low => "deletes without checks",
+                    DiskState::Exhausted => "deletions of databases and changes of settings",
+                };
+                let message =
+                    format!("a replica's disk is at its free-space reserve; only {accepted} are accepted");
+                encode_unknown(UnknownReason::DiskFull, message)
+            }
             Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes } => encode_unknown(
                 UnknownReason::RequestIdQuotaExceeded,
                 format!(

@@ -20,6 +20,7 @@ use kuroshio_proto::{
 use kuroshio_storage::StorageError;
 
 use super::Database;
+use crate::DiskState;
 use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
 use crate::export::{ChunkRead, validate_chunk};
@@ -129,7 +130,11 @@ impl Database {
         let refusal = match &step {
             MoveStep::WriteChunk(chunk) => match validate_chunk(chunk) {
                 Err(error) => Some(encode_invalid_request(format!("chunk is malformed: {error}"))),
-                Ok(()) if matches!(chunk.start, MoveCursor::Snapshot(_)) && context.budget.is_disk_full() => {
+                // A sealed move cannot be aborted, and has only the writes of about one round trip left.
+                Ok(())
+                    if context.budget.get_disk_state()
+                        >= if chunk.is_sealed { DiskState::Exhausted } else { DiskState::AtReserve } =>
+                {
                     let message = "the disk of a replica of the target is at its free-space reserve";
                     Some(encode_unknown(UnknownReason::DiskFull, message.to_owned()))
                 }

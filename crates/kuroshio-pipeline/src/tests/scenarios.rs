@@ -215,11 +215,11 @@ fn rate_quota_refuses_new_bundles_but_answers_duplicates() {
 fn full_disk_refuses_growth_and_accepts_removals() {
     let mut host = start_default_host();
     host.fill_queue(2, 10, None);
-    host.budget.set_disk_full(true);
+    host.budget.set_disk_state(crate::DiskState::AtReserve);
     let commit = build_commit(host.generate_id(), vec![build_add()]);
     assert_eq!(get_unknown_reason(&host.execute_operation(commit.clone())), Some(UnknownReason::DiskFull));
     host.execute_mutations(vec![build_pop(1, None), Mutation::Delete { key: key!["queue", 1] }]).unwrap();
-    host.budget.set_disk_full(false);
+    host.budget.set_disk_state(crate::DiskState::Available);
     assert!(
         matches!(host.execute_operation(commit), Ok(Response::Outcome(outcome)) if outcome.get_sequence() == 4)
     );

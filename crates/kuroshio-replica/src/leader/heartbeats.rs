@@ -62,7 +62,7 @@ impl Leader {
             && (peer.answered_round + 1..=self.round).contains(&reply.round)
         {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
-            (peer.is_disk_full, peer.storage_delay_us) = (reply.is_disk_full, reply.storage_delay_us);
+            (peer.disk_state, peer.storage_delay_us) = (reply.disk_state, reply.storage_delay_us);
             peer.is_quiescent = reply.is_quiescent;
             peer.stop_round = reply.is_stopping.then(|| peer.stop_round.unwrap_or(self.round));
             if reply.round > peer.installed_round {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use kuroshio_pipeline::DiskState;
 use kuroshio_proto::NodeId;
 use kuroshio_storage::LogReader;
 use raft::ProgressState;
@@ -37,7 +38,7 @@ pub(super) struct Peer {
     pub answered_wall_ms: u64,
     pub can_lead: bool,
     pub storage_delay_us: u64,
-    pub is_disk_full: bool,
+    pub disk_state: DiskState,
     /// Whether the peer became quiescent in `answered_round`.
     pub is_quiescent: bool,
     /// The last round that had begun when the peer reported that it is stopping.
@@ -71,7 +72,7 @@ impl Peer {
             answered_wall_ms: 0,
             can_lead: false,
             storage_delay_us: 0,
-            is_disk_full: false,
+            disk_state: DiskState::Available,
             is_quiescent: false,
             stop_round: None,
             is_unavailable: false,

@@ -2,6 +2,7 @@
 //!
 //! Heartbeats are answered without an fsync: the reply asserts only that this replica has not entered a later term.
 
+use kuroshio_pipeline::DiskState;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
@@ -105,7 +106,11 @@ impl Replica {
                 && !self.context.is_storage_stalled(),
             storage_delay_us: self.context.get_recent_storage_delay_us(),
             install: self.get_install_state(),
-            is_disk_full: self.context.budget.is_disk_full() && !self.is_install_paused(),
+            disk_state: if self.is_install_paused() {
+                DiskState::Available
+            } else {
+                self.context.budget.get_disk_state()
+            },
             is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
             is_stopping: self.handover.is_some() && self.context.is_voter(),
         };

@@ -11,6 +11,7 @@
 //! term, and change neither the term nor the leader.
 
 use bytes::Bytes;
+use kuroshio_pipeline::DiskState;
 use kuroshio_proto::NodeId;
 use kuroshio_storage::WriteBatch;
 
@@ -146,13 +147,13 @@ impl Replica {
     }
 
     /// Returns whether the install waits for disk space. Its first write never waits, because it deletes the replica's
-    /// old data. Neither does a voter, because the commits that free space may need it.
+    /// old data. A voter may use most of the reserve, because the commits that free space may need it.
     pub(super) fn is_install_paused(&self) -> bool {
-        self.context.budget.is_disk_full()
-            && self.incoming_snapshot.as_ref().is_some_and(|incoming| {
-                incoming.submitted_bytes.is_some()
-                    && !incoming.applied.membership.has_voter(self.context.raft.id)
-            })
+        self.incoming_snapshot.as_ref().is_some_and(|incoming| {
+            let is_voter = incoming.applied.membership.has_voter(self.context.raft.id);
+            let pausing_state = if is_voter { DiskState::Exhausted } else { DiskState::AtReserve };
+            incoming.submitted_bytes.is_some() && self.context.budget.get_disk_state() >= pausing_state
+        })
     }
 
     fn request_chunks(&mut self) {

@@ -1,5 +1,6 @@
 //! Followers that lag converge across leader changes, on slow links and under load. Durations are in virtual time.
 
+use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{Operation, ShardOperation};
 use kuroshio_replica::{JobKind, ReplicaConfig};
 
@@ -110,7 +111,7 @@ fn failed_source_does_not_restart_a_snapshot() {
 #[test]
 fn full_disk_pauses_the_snapshot_of_a_learner_and_no_commit() {
     let mut cluster = start_with_partial_snapshot();
-    cluster.nodes[3].budget.set_disk_full(true);
+    cluster.nodes[3].budget.set_disk_state(DiskState::AtReserve);
     cluster.run_for(3 * SECOND);
     let received_bytes = cluster.get_metrics(3).received_snapshot_bytes;
     cluster.run_for(30 * SECOND);
@@ -118,7 +119,7 @@ fn full_disk_pauses_the_snapshot_of_a_learner_and_no_commit() {
     assert_eq!(cluster.get_metrics(3).received_snapshot_bytes, received_bytes);
     cluster.commit_once();
 
-    cluster.nodes[3].budget.set_disk_full(false);
+    cluster.nodes[3].budget.set_disk_state(DiskState::Available);
     cluster.assert_convergence(&[0, 1, 2, 3]);
     assert_eq!(count_sent_snapshots(&cluster), 1);
 }

@@ -12,6 +12,10 @@ const FORMAT_VERSION: &str = "2";
 const UNSEGMENTED_VERSION: &str = "1";
 /// This key of the default column family exists from an upgrade until the migrated records have left the table files.
 const PENDING_COMPACTION_KEY: &str = "pending_upgrade_compaction";
+/// The tables that a migration reads. Compacting them meanwhile would need the space of a third copy.
+const MIGRATED_TABLES: [Table; 2] = [Table::History, Table::Requests];
+/// The free space that a migration needs beyond one copy of those tables.
+const MIGRATION_MARGIN_BYTES: u64 = 16 << 20;
 
 impl RocksStore {
     /// Verifies the format version, or durably records it in a new or an upgraded store.
@@ -21,6 +25,7 @@ impl RocksStore {
             None => {}
             Some(version) if version == FORMAT_VERSION.as_bytes() => return Ok(()),
             Some(version) if version == UNSEGMENTED_VERSION.as_bytes() => {
+                self.require_migration_space()?;
                 batch.put(PENDING_COMPACTION_KEY, [])
             }
             Some(version) => {
@@ -34,21 +39,56 @@ impl RocksStore {
         self.write_default_family(batch)
     }
 
+    /// Fails while the earlier program can still open the store.
+    fn require_migration_space(&self) -> Result<(), StorageError> {
+        let table_bytes: u64 =
+            MIGRATED_TABLES.into_iter().map(|table| self.get_file_bytes(table)).sum::<Result<_, _>>()?;
+        let space = rustix::fs::statvfs(self.database.path())
+            .map_err(|error| StorageError::Io(format!("cannot measure the free space: {error}")))?;
+        let (free_bytes, required_bytes) =
+            (space.f_bavail * space.f_frsize, table_bytes + MIGRATION_MARGIN_BYTES);
+        if free_bytes < required_bytes {
+            return Err(StorageError::Io(format!(
+                "the disk has {free_bytes} free bytes, expected at least {required_bytes} to upgrade the state store \
+                 from format version {UNSEGMENTED_VERSION}; the store is unchanged"
+            )));
+        }
+        Ok(())
+    }
+
+    fn has_pending_upgrade(&self) -> Result<bool, StorageError> {
+        Ok(self.database.get(PENDING_COMPACTION_KEY).map_err(convert_error)?.is_some())
+    }
+
+    /// Starts the automatic compactions of `MIGRATED_TABLES`, unless an upgrade is unfinished.
+    pub(super) fn enable_compactions(&self) -> Result<(), StorageError> {
+        if self.has_pending_upgrade()? {
+            return Ok(());
+        }
+        MIGRATED_TABLES.into_iter().try_for_each(|table| {
+            let family = get_family(&self.database, table);
+            self.database
+                .set_options_cf(family, &[("disable_auto_compactions", "false")])
+                .map_err(convert_error)
+        })
+    }
+
     /// Frees the space of the migrated history, once per upgrade. Call it after the migration. It blocks.
     ///
     /// [`Self::reclaim_garbage`] knows no range that was deleted before a restart, and the later writes to these tables
     /// are too small to cause a compaction of the old files.
     pub fn finish_upgrade(&self) -> Result<(), StorageError> {
-        if self.database.get(PENDING_COMPACTION_KEY).map_err(convert_error)?.is_none() {
+        if !self.has_pending_upgrade()? {
             return Ok(());
         }
-        for table in [Table::History, Table::Requests] {
+        for table in MIGRATED_TABLES {
             self.database.compact_range_cf::<&[u8], &[u8]>(get_family(&self.database, table), None, None);
             self.reclamation.compaction_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         }
         let mut batch = rocksdb::WriteBatch::default();
         batch.delete(PENDING_COMPACTION_KEY);
-        self.write_default_family(batch)
+        self.write_default_family(batch)?;
+        self.enable_compactions()
     }
 
     fn write_default_family(&self, batch: rocksdb::WriteBatch) -> Result<(), StorageError> {

@@ -13,6 +13,8 @@ use crate::{Direction, ReadError, ReadMode, StateStore, StorageError, Table, Wri
 /// The section of the records of UUIDv7s, which shared [`Table::Requests`] with others.
 const TIMED_REQUESTS_SECTION: u8 = 3;
 const MAX_STEP_BYTES: usize = 8 << 20;
+/// The steps between two flushes, which a crash can undo.
+const FLUSH_STEP_COUNT: usize = 16;
 
 impl SegmentedStore {
     pub(super) fn migrate_records(&self) -> Result<(), StorageError> {
@@ -20,9 +22,13 @@ impl SegmentedStore {
             return Ok(());
         }
         for table in [Table::History, Table::Requests] {
-            let mut next_key = Some(Vec::new());
+            let (mut next_key, mut step_count) = (Some(Vec::new()), 0);
             while let Some(start) = next_key {
                 next_key = self.migrate_step(table, &start)?;
+                step_count += 1;
+                if step_count % FLUSH_STEP_COUNT == 0 {
+                    self.flush_writes()?;
+                }
             }
         }
         self.update_index(|update| {

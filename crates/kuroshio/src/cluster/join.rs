@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kuroshio_catalog::{MembershipChange, NodeDefinition};
 use kuroshio_node::DataDirectory;
 use kuroshio_node::files::{read_toml_file, write_private_file};
+use kuroshio_progress::print_message;
 
 use super::session::Session;
 use crate::founding::{
@@ -110,7 +111,7 @@ pub async fn add_node(session: &mut Session, arguments: &JoinArguments) -> Resul
     let node = topology.find_node(name).with_context(|| format!("node {name:?} was removed"))?;
     session.founding.write_node_files(&session.directory, &node.spec)?;
     write_private_file(&config_path, config.as_bytes())?;
-    println!(
+    print_message!(
         "Added node {name}.\nCopy {} to its machine, and run there: kuroshio node --config {CONFIG_FILE}",
         node_directory.display()
     );

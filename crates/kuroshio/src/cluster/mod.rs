@@ -7,11 +7,13 @@ mod retirement;
 mod rotation;
 mod session;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_catalog::{MembershipChange, RegionSpec, ShardPurpose, Topology};
+use kuroshio_progress::print_message;
 use kuroshio_proto::NodeId;
 
 use crate::admin_client::block_on;
@@ -69,8 +71,9 @@ enum ClusterCommand {
     Confirm,
 }
 
-fn print_topology(topology: &Topology) {
-    println!("{:<20} {:<14} {:<8} {:<14} {:>8}", "NODE", "REGION", "ZONE", "STATE", "REPLICAS");
+fn print_topology(topology: &Topology) -> Result<()> {
+    let mut output = std::io::stdout().lock();
+    writeln!(output, "{:<20} {:<14} {:<8} {:<14} {:>8}", "NODE", "REGION", "ZONE", "STATE", "REPLICAS")?;
     for (&id, node) in &topology.nodes {
         let state = match (node.is_dead, node.is_draining) {
             (false, false) => "active",
@@ -80,12 +83,17 @@ fn print_topology(topology: &Topology) {
         };
         let (region, replica_count) =
             (topology.get_region_name(id.get_region()), topology.iter_node_shards(id).count());
-        println!("{:<20} {region:<14} {:<8} {state:<14} {replica_count:>8}", node.spec.name, node.spec.zone);
+        writeln!(
+            output,
+            "{:<20} {region:<14} {:<8} {state:<14} {replica_count:>8}",
+            node.spec.name, node.spec.zone
+        )?;
     }
-    println!(
+    writeln!(
+        output,
         "\n{:<8} {:<8} {:<10} {:<20} MEMBERS (preferred leader first)",
         "SHARD", "SURVIVE", "STATE", "PURPOSE"
-    );
+    )?;
     for shard in topology.shards.values() {
         let purpose = match &shard.purpose {
             ShardPurpose::Catalog => "catalog".into(),
@@ -96,8 +104,9 @@ fn print_topology(topology: &Topology) {
         let state = format!("{:?}", shard.state).to_lowercase();
         let members: Vec<_> = shard.members.iter().map(|&node| topology.get_node_name(node)).collect();
         let (id, survive) = (shard.id.to_string(), shard.survive.to_string());
-        println!("{id:<8} {survive:<8} {state:<10} {purpose:<20} {}", members.join(" "));
+        writeln!(output, "{id:<8} {survive:<8} {state:<10} {purpose:<20} {}", members.join(" "))?;
     }
+    Ok(())
 }
 
 async fn wait_until_drained(session: &Session, node: NodeId) -> Result<()> {
@@ -106,12 +115,12 @@ async fn wait_until_drained(session: &Session, node: NodeId) -> Result<()> {
         let topology = session.fetch_topology().await?;
         let (name, replica_count) = (topology.get_node_name(node), topology.iter_node_shards(node).count());
         if replica_count == 0 {
-            println!("Node {name} has no replicas. Remove it with: kuroshio cluster remove {name}");
+            print_message!("Node {name} has no replicas. Remove it with: kuroshio cluster remove {name}");
             return Ok(());
         }
         ensure!(topology.nodes[&node].is_draining, "node {name:?} was resumed");
         if printed_count.replace(replica_count) != Some(replica_count) {
-            println!("Node {name} has {replica_count} replicas left.");
+            print_message!("Node {name} has {replica_count} replicas left.");
         }
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
     }
@@ -124,12 +133,12 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
         session.require_current_secrets().await?;
     }
     match arguments.command {
-        ClusterCommand::Show => print_topology(&session.fetch_topology().await?),
+        ClusterCommand::Show => print_topology(&session.fetch_topology().await?)?,
         ClusterCommand::AddRegion { name, rtt_ms } => {
             session
                 .change_membership(&MembershipChange::AddRegion(RegionSpec { name: name.clone(), rtt_ms }))
                 .await?;
-            println!(
+            print_message!(
                 "Added region {name}. It accepts databases once its first node runs, and the cluster is \
                  unhealthy from then until the region has nodes in 3 zones."
             );
@@ -158,7 +167,7 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
                 || session.fetch_topology().await?.find_node(&name).is_some();
             ensure!(is_known, "name is {name:?}, expected the name of a node");
             let topology = session.change_membership(&MembershipChange::RemoveNode(name.clone())).await?;
-            println!("Removed node {name}. Stop its process, and delete its directory.");
+            print_message!("Removed node {name}. Stop its process, and delete its directory.");
             // Otherwise removing several dead nodes would fail for all but the last.
             session.confirm_catalog(|name| topology.find_node(name).is_some_and(|node| node.is_dead)).await?;
         }
@@ -167,7 +176,7 @@ async fn run_command(arguments: ClusterArguments) -> Result<()> {
             session.save_files()?;
             rotation::verify_nodes(&session, &session.cluster, &[]).await?;
             session.confirm_catalog(|_| false).await?;
-            println!("All {} nodes have confirmed.", session.cluster.nodes.len());
+            print_message!("All {} nodes have confirmed.", session.cluster.nodes.len());
         }
     }
     Ok(())

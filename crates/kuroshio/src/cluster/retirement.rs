@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use kuroshio_catalog::{MembershipChange, RegionDatabases, describe_running_region};
 use kuroshio_client::{Client, ClusterFile};
+use kuroshio_progress::print_message;
 
 use super::session::Session;
 use crate::admin_client::AdminClient;
@@ -95,11 +96,11 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
     }
     session.change_membership(&MembershipChange::RetireRegion(name.clone())).await?;
     session.release_lock();
-    println!("Retired region {name}. Never start its nodes again.");
+    print_message!("Retired region {name}. Never start its nodes again.");
 
     let RegionDatabases { lost, surviving, .. } = wait_for_interrupted_moves(session, name).await?;
     for database in &lost {
-        println!("Lost: {database}");
+        print_message!("Lost: {database}");
     }
     let moves = stream::iter(&surviving).map(async |database| {
         let result = move_database(&client, database, name, new_home).await;
@@ -107,6 +108,6 @@ pub async fn retire_region(session: &mut Session, arguments: &RetirementArgument
     });
     let moves = moves.buffer_unordered(CONCURRENT_MOVE_COUNT);
     let moved_count = moves.try_fold(0, async |count, is_moved| Ok(count + usize::from(is_moved))).await?;
-    println!("Moved {moved_count} databases to {new_home}.");
+    print_message!("Moved {moved_count} databases to {new_home}.");
     Ok(())
 }

@@ -6,6 +6,7 @@
 use anyhow::{Result, ensure};
 use kuroshio_catalog::Topology;
 use kuroshio_client::ClusterFile;
+use kuroshio_progress::{print_message, print_notice};
 
 use super::session::Session;
 use crate::admin_client::AdminClient;
@@ -122,7 +123,7 @@ pub async fn rotate_secrets(session: &mut Session, arguments: &RotationArguments
         verify_nodes(session, &founding.build_cluster_file()?, &arguments.absent).await?;
     } else if let Err(error) = refresh_result {
         // Expired certificates are replaced without the cluster. The next step and `confirm` name any node that was missed.
-        eprintln!("warning: writing files only for the nodes that this directory lists: {error:#}");
+        print_notice!("warning: writing files only for the nodes that this directory lists: {error:#}");
     }
     founding.earlier_secret_hashes.insert(session.founding.hash_secrets()?);
     founding.has_unwritten_files = true;
@@ -134,7 +135,7 @@ pub async fn rotate_secrets(session: &mut Session, arguments: &RotationArguments
     }
     session.founding.has_unwritten_files = false;
     session.save_files()?;
-    println!(
+    print_message!(
         "Copy *.crt, *.key and spec.json from {}/nodes/NAME to each machine, and send its node SIGHUP.\n{}",
         session.directory.display(),
         arguments.subject.describe_next_step()

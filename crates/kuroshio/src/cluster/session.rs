@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use kuroshio_catalog::{MembershipChange, RegionDatabases, Topology};
 use kuroshio_client::ClusterFile;
 use kuroshio_node::files::write_json_file;
+use kuroshio_progress::print_notice;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -120,7 +121,7 @@ impl Session {
                 unconfirmed_nodes.join(", ")
             );
             ensure!(unconfirmed_nodes.iter().all(is_exempt), message);
-            eprintln!("warning: {message}");
+            print_notice!("warning: {message}");
         }
         Ok(())
     }

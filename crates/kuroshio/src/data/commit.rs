@@ -9,6 +9,7 @@ use kuroshio_client::{
     generate_request_id,
 };
 use kuroshio_json::{CommitRequest, ErrorReply, parse_json};
+use kuroshio_progress::print_notice;
 use serde_json::value::RawValue;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -90,7 +91,7 @@ fn report_outcome(outcome: CommitOutcome, request_id: Option<&RequestId>, is_jso
     };
     // The exit code reports the outcome even if the output is closed.
     if let Err(error) = print_outcome(&outcome_json, request_id, is_json) {
-        eprintln!("error: {error:#}");
+        print_notice!("error: {error:#}");
     }
     exit_code.into()
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use kuroshio_client::{ClusterFile, ClusterNode};
 use kuroshio_node::files::write_json_file;
+use kuroshio_progress::{print_message, print_notice};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
@@ -53,7 +54,7 @@ async fn wait_until_ready(cluster: &ClusterFile) -> Result<()> {
             };
             if tokio::time::Instant::now() >= next_progress {
                 next_progress += PROGRESS_INTERVAL;
-                eprintln!("Waiting for node {}: {cause}", node.name);
+                print_notice!("Waiting for node {}: {cause}", node.name);
             }
             tokio::time::sleep(READINESS_POLL_INTERVAL).await;
         }
@@ -78,15 +79,15 @@ async fn watch_nodes(cluster: &ClusterFile, directory: &Path, children: &mut [Ch
     let cluster_path = directory.join(CLUSTER_FILE);
     write_json_file(&cluster_path, cluster)?;
     for region in &cluster.regions {
-        println!("{region:<12} {}", cluster.get_gateway_urls(region).join(" "));
+        print_message!("{region:<12} {}", cluster.get_gateway_urls(region).join(" "));
     }
-    println!(
+    print_message!(
         "{} nodes are ready. The admin token is in {}. Ctrl-C stops them.",
         cluster.nodes.len(),
         cluster_path.display()
     );
     while let Some((node, status)) = exits.next().await {
-        eprintln!("Node {} ended with {}.", node.name, status?);
+        print_notice!("Node {} ended with {}.", node.name, status?);
     }
     std::future::pending().await
 }

@@ -73,18 +73,10 @@ async fn connect_with_short_timeout(deployment: &Deployment) -> Client {
     Client::connect(ClientConfig { total_timeout: Duration::from_secs(2), ..config }).await.unwrap()
 }
 
-#[tokio::test]
-async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
-    let file_system = SmallFileSystem::mount_tmpfs();
-    let mut deployment = Deployment::found_cluster(&["east"], "");
-    file_system.adopt_data_directory(&deployment);
-    deployment.start_cluster().await;
-    let (game, archive) =
-        (deployment.create_database("game").await, deployment.create_database("archive").await);
-    assert_committed(increment_counter(&game).await);
-
+/// Writes to the database `archive` until the node refuses growth.
+async fn fill_to_reserve(deployment: &Deployment) {
     // The flush at the reserve releases log space, so growth may resume after the first refusal.
-    let filled_database = connect_with_short_timeout(&deployment).await.get_database("archive");
+    let filled_database = connect_with_short_timeout(deployment).await.get_database("archive");
     let mut refused_index = None;
     for bundle_index in 1.. {
         assert!(bundle_index < FILE_SYSTEM_MIB * 2, "the node accepted more than its disk holds");
@@ -100,6 +92,49 @@ async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
             outcome => assert_committed(outcome),
         }
     }
+}
+
+#[tokio::test]
+async fn records_of_rejected_deletes_leave_space_to_delete_the_database() {
+    let file_system = SmallFileSystem::mount_tmpfs();
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    file_system.adopt_data_directory(&deployment);
+    deployment.start_cluster().await;
+    deployment.create_database("archive").await;
+    fill_to_reserve(&deployment).await;
+
+    // The record of each rejection holds the values of all its checks.
+    let archive = connect_with_short_timeout(&deployment).await.get_database("archive");
+    let add_check =
+        |bundle: BundleBuilder, index: u32| bundle.check_versionstamp(key!["blob", 1, index], None);
+    for bundle_index in 0.. {
+        let free_block_count = rustix::fs::statvfs(&file_system.path).unwrap().f_bavail;
+        assert!(free_block_count > 256 && bundle_index < FILE_SYSTEM_MIB, "the records have filled the disk");
+        let bundle =
+            (0..VALUES_PER_BUNDLE).fold(BundleBuilder::new(), add_check).delete_key(key!["blob", 1, 0]);
+        match archive.commit(bundle).await {
+            CommitOutcome::Unknown { cause, .. } if cause.reason == UnknownReason::DiskFull => break,
+            CommitOutcome::Unknown { cause, .. } => {
+                assert_eq!(cause.reason, UnknownReason::Timeout, "{cause}")
+            }
+            _ => {}
+        }
+    }
+    deployment.connect_client("east").await.delete_database("archive").await.unwrap();
+    deployment.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn growth_stops_at_the_reserve_and_resumes_after_a_deletion() {
+    let file_system = SmallFileSystem::mount_tmpfs();
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    file_system.adopt_data_directory(&deployment);
+    deployment.start_cluster().await;
+    let (game, archive) =
+        (deployment.create_database("game").await, deployment.create_database("archive").await);
+    assert_committed(increment_counter(&game).await);
+
+    fill_to_reserve(&deployment).await;
     deployment.wait_for_problem("its shards refuse writes that grow a database").await;
     assert_committed(archive.commit(BundleBuilder::new().delete_key(key!["blob", 1, 0])).await);
     assert_eq!(read_counter(&game).await, Value::Int(1));

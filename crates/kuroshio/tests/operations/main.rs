@@ -10,6 +10,7 @@ mod failure_domains;
 mod formats;
 mod full_disk;
 mod load;
+mod log_output;
 mod memory;
 mod outcome_records;
 mod power_loss;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::JobKind;
 use kuroshio_storage::{FileOperation, StorageError, StoreOperation};
@@ -167,10 +168,10 @@ impl Simulation {
         self.call_replica(shard, node, move |replica, _| replica.set_writer_paused(is_paused));
     }
 
-    /// Tells `node` whether its disk is at the free-space reserve.
-    pub fn set_disk_full(&mut self, node: NodeId, is_full: bool) {
-        self.update_process(node, |process| process.budget.set_disk_full(is_full));
-        tracing::info!(is_full, "setting the free-space state");
+    /// Tells `node` how much of its free-space reserve is left.
+    pub fn set_disk_state(&mut self, node: NodeId, state: DiskState) {
+        self.update_process(node, |process| process.budget.set_disk_state(state));
+        tracing::info!(?state, "setting the free-space state");
     }
 
     /// Makes the disk of `node` fail.
@@ -271,7 +272,7 @@ impl Simulation {
             self.clear_io_faults(node);
             self.set_clock_rate(node, NOMINAL_RATE);
             self.set_cpu_slowdown(node, self.environment.config.cpu_slowdown);
-            self.set_disk_full(node, false);
+            self.set_disk_state(node, DiskState::Available);
             self.set_link_rate(node, None);
             self.update_process(node, |process| process.job_faults.clear());
             if self.nodes[&node].needs_restart || self.nodes[&node].has_corruption_fault {

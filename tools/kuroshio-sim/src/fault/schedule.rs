@@ -6,6 +6,7 @@ mod staggered_restart;
 
 use std::time::Duration;
 
+use kuroshio_pipeline::DiskState;
 use kuroshio_proto::{NodeId, ShardId};
 use kuroshio_replica::JobKind;
 use kuroshio_storage::FileOperation;
@@ -339,8 +340,11 @@ impl Simulation {
                 self.inject_io_fault(node, fault);
             }
             FaultKind::DiskAtReserve => {
-                self.set_disk_full(node, true);
-                self.schedule_action(duration, move |simulation| simulation.set_disk_full(node, false));
+                let state = self.environment.random.choose_value(&DiskState::ALL[1..]);
+                self.set_disk_state(node, state);
+                self.schedule_action(duration, move |simulation| {
+                    simulation.set_disk_state(node, DiskState::Available)
+                });
             }
             _ => {
                 self.inject_io_fault(node, IoFault::NoSpace);

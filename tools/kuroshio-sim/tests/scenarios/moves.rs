@@ -1,6 +1,7 @@
 //! Moves under load, with a fault at every step, and with delayed copies of their messages.
 
 use kuroshio_catalog::DatabaseDefinition;
+use kuroshio_pipeline::DiskState;
 use kuroshio_proto::*;
 use kuroshio_sim::{LinkFault, RarePath, Simulation, SimulationConfig};
 
@@ -200,6 +201,7 @@ fn steps_of_earlier_moves_and_malformed_chunks_have_no_effect() {
             start,
             end,
             is_current: false,
+            is_sealed: false,
             is_deletion: true,
             writes,
             descriptor,
@@ -331,4 +333,33 @@ fn move_completes_without_the_catalog_which_records_it_later() {
         catalog.get_cached_database("game").is_some_and(|record| record.route.shard == remote)
     });
     simulation.wait_until_settled();
+}
+
+#[test]
+fn target_at_its_disk_reserve_takes_only_the_chunks_of_a_sealed_source() {
+    for step_count in 1.. {
+        let (mut scenario, target) = start_two_regions(0);
+        scenario.start_load();
+        let task = scenario.simulation.spawn_task(None, scenario.client.clone().move_database(1, target));
+        let simulation = &mut scenario.simulation;
+        simulation.wait_until("the step is committed", |simulation| {
+            simulation.list_move_steps().len() >= step_count
+        });
+        REMOTE_NODES.into_iter().for_each(|node| simulation.set_disk_state(node, DiskState::AtReserve));
+        simulation.run_for(50 * MILLISECOND);
+        let earlier_step_count = simulation.list_move_steps().len();
+        let is_activated = simulation.wait_for_task(task);
+        let steps = simulation.list_move_steps();
+        let seal_index = steps.iter().position(|&step| step == RarePath::SourceSealed);
+        let mut unsealed_steps = steps[..seal_index.unwrap_or(steps.len())].iter().skip(earlier_step_count);
+        assert!(
+            !unsealed_steps.any(|&step| step == RarePath::MoveChunkWritten),
+            "after step {step_count}: {steps:?}"
+        );
+        assert_eq!(is_activated, seal_index.is_some());
+        scenario.finish();
+        if seal_index.is_some_and(|index| index < step_count) {
+            break;
+        }
+    }
 }
