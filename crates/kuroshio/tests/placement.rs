@@ -408,6 +408,7 @@ async fn empty_disk_gets_the_catalog_from_a_peer_and_then_refuses_a_removed_node
         cluster.kill_node(&node.name).await;
     }
     cluster.destroy_node(erased_name).await;
+    std::fs::remove_dir_all(cluster.get_data_directory(erased_name).with_file_name("watermarks")).unwrap();
     cluster.file.nodes.push(removed_node);
     cluster.restart_node(removed_name);
     cluster.restart_node(erased_name);
