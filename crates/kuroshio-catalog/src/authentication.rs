@@ -54,12 +54,27 @@ impl Catalog {
         Err(Unknown::new(UnknownReason::Unavailable, message))
     }
 
-    /// Refuses if this node was removed from the cluster.
+    /// Refuses if this node was removed from the cluster, or this process was replaced.
     pub fn require_membership(&self) -> Result<(), Unknown> {
-        if self.is_removed.load(Ordering::Acquire) {
-            return Err(Unknown::new(UnknownReason::Unavailable, "the node was removed from the cluster"));
+        let message = if self.is_removed.load(Ordering::Acquire) {
+            "the node was removed from the cluster"
+        } else if self.is_replaced.load(Ordering::Acquire) {
+            "another process answers at this node's peer address"
+        } else {
+            return Ok(());
+        };
+        Err(Unknown::new(UnknownReason::Unavailable, message))
+    }
+
+    /// While `is_replaced` holds, this process refuses what a removed node does.
+    pub fn set_replaced(&self, is_replaced: bool) {
+        if is_replaced {
+            tracing::warn!(
+                "another process answers at this node's peer address, so this one serves no database"
+            );
         }
-        Ok(())
+        self.is_replaced.store(is_replaced, Ordering::Release);
+        self.cache.advance_token_revision();
     }
 
     /// Makes this node refuse all scoped tokens and databases, because it receives no further revocation or deletion.

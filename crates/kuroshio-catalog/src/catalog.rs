@@ -72,6 +72,8 @@ pub struct Catalog {
     pub(crate) has_verified_tokens: AtomicBool,
     /// Whether this node was removed from the cluster.
     pub(crate) is_removed: AtomicBool,
+    /// Whether another process runs as this node, and confirms revocations in its name.
+    pub(crate) is_replaced: AtomicBool,
 }
 
 /// Returns the `DatabaseNotFound` of the database `name`.
@@ -124,6 +126,7 @@ impl Catalog {
             change_permits: PermitTable::default(),
             has_verified_tokens: AtomicBool::new(false),
             is_removed: AtomicBool::new(false),
+            is_replaced: AtomicBool::new(false),
         })
     }
 

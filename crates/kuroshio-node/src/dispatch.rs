@@ -168,6 +168,10 @@ impl MessageHandler for Node {
         self.get_catalog().record_own_removal();
     }
 
+    fn handle_own_replacement(&self, is_replaced: bool) {
+        self.get_catalog().set_replaced(is_replaced);
+    }
+
     fn handle_disconnect(&self, peer: NodeId) {
         self.get_catalog().handle_peer_disconnected(peer);
         self.update_core(|core, now, outputs| core.handle_disconnect(now, peer, outputs));

@@ -27,6 +27,10 @@ const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Context {
     pub node: NodeId,
+    /// A random number that distinguishes two processes of one node.
+    pub process_id: u64,
+    /// Whether the latest TCP handshake was refused because another process answers at this node's address.
+    pub is_replaced: RwLock<bool>,
     pub local_address: SocketAddr,
     pub handler: Arc<dyn MessageHandler>,
     pub tls: RwLock<TlsConfigs>,
@@ -77,6 +81,14 @@ impl Context {
             self.handler.handle_own_removal(peer);
             ConnectionError::RemovedLocalNode
         })
+    }
+
+    pub fn set_replaced(&self, is_replaced: bool) {
+        // The lock keeps concurrent handshakes from reporting to the handler in another order.
+        let mut current = self.is_replaced.write();
+        if std::mem::replace(&mut *current, is_replaced) != is_replaced {
+            self.handler.handle_own_replacement(is_replaced);
+        }
     }
 
     pub fn get_or_create_peer(&self, node: NodeId) -> Arc<Peer> {

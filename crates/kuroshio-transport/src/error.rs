@@ -67,6 +67,8 @@ pub(crate) enum ConnectionError {
     RemovedPeer(NodeId),
     #[error("the peer reports that this node was removed from the cluster")]
     RemovedLocalNode,
+    #[error("another process has replaced this one of node {0}")]
+    ReplacedProcess(NodeId),
     #[error("message length is {0} bytes, expected at most {MAX_MESSAGE_BYTES}")]
     MessageTooLarge(usize),
     #[error("protocol violation: {field} is {value}, expected {expected}")]

@@ -138,6 +138,8 @@ pub(crate) struct ChannelState {
 
 pub(crate) struct PeerState {
     pub address: Option<String>,
+    /// The process of the latest TCP connection.
+    pub process_id: Option<u64>,
     pub is_warm: bool,
     pub is_removed: bool,
     /// Whether the handler has been told of the current outage.
@@ -201,6 +203,7 @@ impl PeerState {
     pub fn new(address: Option<String>, queue_usage: &Arc<QueueUsage>) -> Self {
         Self {
             address,
+            process_id: None,
             is_warm: false,
             is_removed: false,
             is_disconnect_reported: false,
@@ -247,6 +250,17 @@ impl PeerState {
     /// Makes every connection close itself.
     pub fn mark_removed(&mut self) {
         self.is_removed = true;
+        self.signal_connections();
+    }
+
+    /// Makes the connections to every other process close themselves.
+    pub fn set_process_id(&mut self, process_id: u64) {
+        if self.process_id.replace(process_id) != Some(process_id) {
+            self.signal_connections();
+        }
+    }
+
+    fn signal_connections(&self) {
         self.channels
             .iter()
             .flat_map(|channel| &channel.connections)

@@ -1,8 +1,11 @@
 //! Connections within a region: multiplexed queues over TCP with mutual TLS.
 //!
-//! After the handshake, the initiator sends its `NodeId` and the channel, and the acceptor confirms
-//! or refuses with one byte. Both directions then carry messages. The writer coalesces everything that was queued
-//! since its last write, in the handler's write phase.
+//! After the handshake, the initiator sends its `NodeId`, the channel and its process id, and the acceptor confirms or
+//! refuses with one byte and its own process id. Both directions then carry messages. The writer coalesces everything
+//! that was queued since its last write, in the handler's write phase.
+//!
+//! A replaced machine that returns has the certificate of its successor. So when the process id of a peer changes, the
+//! acceptor dials the peer's address, and refuses the initiator if another process answers there.
 //!
 //! After a simultaneous open, the node with the higher id sends on the connection on which it receives. TCP
 //! acknowledgments then travel with data, and the other connection closes when it is idle.
@@ -24,7 +27,7 @@ use kuroshio_proto::NodeId;
 use rustls::AlertDescription;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -54,6 +57,11 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const CONFIRMATION_BYTE: u8 = 1;
 /// Replaces the confirmation if the initiator was removed from the cluster.
 const REMOVAL_BYTE: u8 = 2;
+/// Replaces the confirmation if another process answers at the initiator's address.
+const REPLACEMENT_BYTE: u8 = 3;
+/// The channel of a connection that only asks for the process id.
+const PROBE_CHANNEL_BYTE: u8 = u8::MAX;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// rustls reads 4 KiB at a time; the buffer below it reduces the number of system calls.
 type Stream = TlsStream<BufReader<TcpStream>>;
@@ -99,25 +107,53 @@ pub(crate) async fn connect_to_peer(
     channel: Channel,
     address: SocketAddr,
 ) -> Result<(), ConnectionError> {
+    let (stream, process_id) = open_stream(context, peer.node, channel as u8, address).await?;
+    context.check_revocation(peer.node)?;
+    Connection::start_task(context, peer.clone(), process_id, channel, stream, true);
+    Ok(())
+}
+
+/// Performs the initiator's handshake, and returns the stream with the acceptor's process id.
+async fn open_stream(
+    context: &Context,
+    node: NodeId,
+    channel_byte: u8,
+    address: impl ToSocketAddrs,
+) -> Result<(Stream, u64), ConnectionError> {
     let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
     let connector = TlsConnector::from(context.tls.read().client.clone());
     let handshake = async {
         let mut stream =
-            connector.connect(build_server_name(peer.node), socket).await.map_err(convert_handshake_error)?;
+            connector.connect(build_server_name(node), socket).await.map_err(convert_handshake_error)?;
         stream.get_ref().1.alpn_protocol().ok_or(ConnectionError::UnsupportedVersion)?;
-        stream.write_all(&[&context.node.0.to_be_bytes()[..], &[channel as u8]].concat()).await?;
+        let header =
+            [&context.node.0.to_be_bytes()[..], &[channel_byte], &context.process_id.to_be_bytes()].concat();
+        stream.write_all(&header).await?;
         stream.flush().await?;
-        let confirmation = stream.read_u8().await?;
-        if confirmation == REMOVAL_BYTE {
-            return Err(context.report_own_removal(peer.node));
+        match stream.read_u8().await? {
+            REMOVAL_BYTE => return Err(context.report_own_removal(node)),
+            REPLACEMENT_BYTE => {
+                context.check_revocation(node)?;
+                context.set_replaced(true);
+                return Err(ConnectionError::ReplacedProcess(context.node));
+            }
+            byte => validate_field(byte == CONFIRMATION_BYTE, "confirmation", byte.into(), "1..=3")?,
         }
-        validate_field(confirmation == CONFIRMATION_BYTE, "confirmation", confirmation.into(), "1")?;
-        Ok::<_, ConnectionError>(stream)
+        let process_id = stream.read_u64().await?;
+        Ok((stream.into(), process_id))
     };
-    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    context.check_revocation(peer.node)?;
-    Connection::start_task(context, peer.clone(), channel, stream.into(), true);
-    Ok(())
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Returns whether `process_id` is not the latest known one of `peer`, and another process answers at its address.
+async fn is_process_replaced(context: &Context, peer: &Peer, process_id: u64) -> bool {
+    let address = {
+        let state = peer.state.lock();
+        state.address.clone().filter(|_| state.process_id.is_some_and(|known_id| known_id != process_id))
+    };
+    let Some(address) = address else { return false };
+    let probe = timeout(PROBE_TIMEOUT, open_stream(context, peer.node, PROBE_CHANNEL_BYTE, address)).await;
+    matches!(probe, Ok(Ok((_, answering_id))) if answering_id != process_id)
 }
 
 /// An accepted connection that has not authenticated yet.
@@ -179,26 +215,39 @@ async fn accept_peer(context: &Arc<Context>, socket: TcpStream) -> Result<(), Co
     let mut stream = acceptor.accept(configure_socket(socket)?).await.map_err(convert_handshake_error)?;
     stream.get_ref().1.alpn_protocol().ok_or(ConnectionError::UnsupportedVersion)?;
     let node = NodeId(stream.read_u32().await?);
-    let channel_index = usize::from(stream.read_u8().await?);
-    validate_field(channel_index < Channel::ALL.len(), "channel", channel_index, "0..=2")?;
+    let (channel_byte, process_id) = (stream.read_u8().await?, stream.read_u64().await?);
+    let channel = Channel::ALL.get(usize::from(channel_byte)).copied();
+    let is_probe = channel_byte == PROBE_CHANNEL_BYTE;
+    validate_field(channel.is_some() || is_probe, "channel", channel_byte.into(), "0..=2 or 255")?;
     verify_node(stream.get_ref().1.peer_certificates(), node)?;
+    let mut stream = Stream::from(stream);
     if let Err(error) = context.check_revocation(node) {
-        stream.write_u8(REMOVAL_BYTE).await?;
-        stream.shutdown().await?;
+        answer_handshake(context, &mut stream, REMOVAL_BYTE).await?;
         return Err(error);
     }
     let region = node.get_region();
     validate_field(region == context.node.get_region(), "region", region.0.into(), "the local region")?;
-    stream.write_u8(CONFIRMATION_BYTE).await?;
-    stream.flush().await?;
-    let channel = Channel::ALL[channel_index];
-    Connection::start_task(context, context.get_or_create_peer(node), channel, stream.into(), false);
+    let peer = context.get_or_create_peer(node);
+    if !is_probe && is_process_replaced(context, &peer, process_id).await {
+        answer_handshake(context, &mut stream, REPLACEMENT_BYTE).await?;
+        return Err(ConnectionError::ReplacedProcess(node));
+    }
+    answer_handshake(context, &mut stream, CONFIRMATION_BYTE).await?;
+    if let Some(channel) = channel {
+        Connection::start_task(context, peer, process_id, channel, stream, false);
+    }
     Ok(())
+}
+
+async fn answer_handshake(context: &Context, stream: &mut Stream, verdict_byte: u8) -> io::Result<()> {
+    stream.write_all(&[&[verdict_byte][..], &context.process_id.to_be_bytes()].concat()).await?;
+    stream.flush().await
 }
 
 struct Connection {
     context: Arc<Context>,
     peer: Arc<Peer>,
+    process_id: u64,
     channel: Channel,
     signal: Arc<ConnectionSignal>,
     is_initiator: bool,
@@ -212,15 +261,19 @@ impl Connection {
     fn start_task(
         context: &Arc<Context>,
         peer: Arc<Peer>,
+        process_id: u64,
         channel: Channel,
         stream: Stream,
         is_initiator: bool,
     ) {
         let signal = Arc::<ConnectionSignal>::default();
+        context.set_replaced(false);
+        peer.state.lock().set_process_id(process_id);
         peer.add_connection(channel, signal.clone());
         let connection = Self {
             context: context.clone(),
             peer,
+            process_id,
             channel,
             signal,
             is_initiator,
@@ -303,6 +356,9 @@ impl Connection {
             self.signal.waker.notified().now_or_never();
             {
                 let mut state = self.peer.state.lock();
+                if state.process_id != Some(self.process_id) {
+                    return Err(ConnectionError::ReplacedProcess(self.peer.node));
+                }
                 let is_closing = state.is_removed || self.is_peer_closed.load(Ordering::Relaxed);
                 if is_closing && multiplexer.is_empty() {
                     return Ok(());

@@ -55,6 +55,9 @@ pub trait MessageHandler: Send + Sync {
     /// Reports that the authenticated `peer` has refused a connection because this node was removed from the cluster.
     fn handle_own_removal(&self, _peer: NodeId) {}
 
+    /// Reports that a peer has found another process at this node's address, or that one accepts this process again.
+    fn handle_own_replacement(&self, _is_replaced: bool) {}
+
     /// Called before a task writes to its socket. If this returns `true`, the write waits until the handler wakes
     /// `waker`, and includes the messages that were queued in the meantime.
     fn defer_write(&self, _waker: &Waker) -> bool {
@@ -104,6 +107,8 @@ impl Transport {
             addresses: RwLock::default(),
             peers: RwLock::default(),
             queue_usage: QueueUsage::new(config.max_queued_bytes),
+            process_id: rand::random(),
+            is_replaced: RwLock::default(),
             blocked_peers: RwLock::default(),
             revoked_peers: RwLock::new(config.revoked_peers.clone()),
             wan_connect_requests,

@@ -56,6 +56,10 @@ pub(crate) async fn connect_to_peer(
     peer: &Arc<Peer>,
     address: SocketAddr,
 ) -> Result<(), ConnectionError> {
+    // A link would take the messages for the process that has replaced this one.
+    if *context.is_replaced.read() {
+        return Err(ConnectionError::ReplacedProcess(context.node));
+    }
     let (result, receiver) = oneshot::channel();
     let request = ConnectRequest { peer: peer.clone(), address, result };
     context.wan_connect_requests.send(request).await.map_err(|_| ConnectionError::Closed)?;

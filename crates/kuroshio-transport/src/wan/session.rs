@@ -236,7 +236,7 @@ impl Session {
 
     /// Publishes the link status, and returns whether the connection stays open.
     pub fn update_status(&mut self, now: Instant, connection: &Connection, context: &Context) -> bool {
-        let peer = self.peer.clone();
+        let (peer, is_replaced) = (self.peer.clone(), *context.is_replaced.read());
         let mut state = peer.state.lock();
         let is_selected = state.is_selected(Channel::Primary, &self.signal);
         let is_unresponsive = self.failure_detector.poll_failure(now) && is_selected;
@@ -251,6 +251,7 @@ impl Session {
         }
         let is_idle_for = |timeout| connection.side().is_client() && now >= self.last_message_at + timeout;
         let must_close = state.is_removed
+            || is_replaced
             || (!is_selected && is_idle_for(DUPLICATE_CLOSE_TIMEOUT))
             || (!state.is_warm && is_idle_for(IDLE_CLOSE_TIMEOUT));
         drop(state);

@@ -79,6 +79,37 @@ async fn removed_node_learns_of_its_removal_only_from_a_current_member() {
 }
 
 #[tokio::test]
+async fn of_two_processes_of_a_node_only_the_one_at_its_address_is_accepted() {
+    let authority = ClusterAuthority::generate().unwrap();
+    let [local, current, replaced, remote] = [LOCAL, SAME_REGION, SAME_REGION, OTHER_REGION]
+        .map(|node| TestNode::start(build_config(&authority, node)));
+    let wait_for_replacement = async |node: &TestNode| {
+        node.add_peer(&local);
+        node.transport.keep_link_warm(LOCAL);
+        wait_until("the process learns of its replacement", async || *node.recorder.is_replaced.lock()).await;
+    };
+    local.add_peer(&current);
+    local.deliver_text(&current, "first").await;
+    current.add_peer(&local);
+    current.transport.keep_link_warm(LOCAL);
+    replaced.add_peer(&remote);
+    replaced.deliver_text(&remote, "first").await;
+
+    wait_for_replacement(&replaced).await;
+    local.deliver_text(&current, "second").await;
+    wait_until("the link to the other region is closed", async || {
+        replaced.send_text(OTHER_REGION, "second");
+        !remote.get_status(SAME_REGION).is_connected
+    })
+    .await;
+
+    local.add_peer(&replaced);
+    wait_for_replacement(&current).await;
+    replaced.deliver_text(&local, "third").await;
+    assert!(!*replaced.recorder.is_replaced.lock());
+}
+
+#[tokio::test]
 async fn uses_rotated_credentials_for_new_connections() {
     for peer in PEERS {
         let (local, remote) = start_pair(peer, |_| {});

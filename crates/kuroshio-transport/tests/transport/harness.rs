@@ -23,6 +23,7 @@ pub struct Recorder {
     pub disconnects: Mutex<Vec<NodeId>>,
     /// The peers that have reported the removal of this node.
     pub removal_reporters: Mutex<Vec<NodeId>>,
+    pub is_replaced: Mutex<bool>,
 }
 
 impl MessageHandler for Recorder {
@@ -32,6 +33,10 @@ impl MessageHandler for Recorder {
 
     fn handle_disconnect(&self, peer: NodeId) {
         self.disconnects.lock().push(peer);
+    }
+
+    fn handle_own_replacement(&self, is_replaced: bool) {
+        *self.is_replaced.lock() = is_replaced;
     }
 
     fn handle_own_removal(&self, peer: NodeId) {

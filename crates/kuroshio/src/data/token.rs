@@ -66,13 +66,18 @@ fn convert_issued_token(IssuedToken { token, record, .. }: IssuedToken) -> Recor
     [convert_record(record), vec![("token", json!(token))]].concat()
 }
 
+/// Prints the only copy of a secret, or the result of a confirmation. Unlike for other output, a broken pipe is a failure.
+fn print_required_record(record: &Record, is_json: bool) -> Result<()> {
+    print_record(record, is_json).map_err(|error| anyhow::anyhow!("{error:#}"))
+}
+
 pub async fn run_token(TokenArguments { command, common }: TokenArguments) -> Result<()> {
     let client = common.connect_client().await?;
     let describe_absence = |id: &str| format!("no token has the id {id:?}");
     let (mut record, unconfirmed_nodes) = match command {
         TokenCommand::Create { databases, access, description } => {
             let issued = client.create_token(TokenDefinition { databases, access, description }).await?;
-            return print_record(&convert_issued_token(issued), common.json);
+            return print_required_record(&convert_issued_token(issued), common.json);
         }
         TokenCommand::List => {
             let records: Vec<_> = client.list_tokens().await?.into_iter().map(convert_record).collect();
@@ -90,7 +95,7 @@ pub async fn run_token(TokenArguments { command, common }: TokenArguments) -> Re
         TokenCommand::Confirm => (Vec::new(), client.confirm_tokens().await?),
     };
     record.push(("unconfirmed_nodes", json!(unconfirmed_nodes)));
-    print_record(&record, common.json)?;
+    print_required_record(&record, common.json)?;
     ensure!(
         unconfirmed_nodes.is_empty(),
         "these nodes have not confirmed, and may still accept a revoked or replaced token: {}; run `kuroshio token \

@@ -97,3 +97,14 @@ async fn node_that_was_cut_off_during_its_removal_learns_of_it_from_its_peers() 
     block_peers(&[]).await;
     wait_until("the node reports its removal", reports_removal).await;
 }
+
+#[tokio::test]
+async fn token_commands_fail_if_their_output_is_a_broken_pipe() {
+    let cluster = TestCluster::start(&["--regions", "1", "--nodes-per-region", "1"]).await;
+    for command_line in ["token create --database game --access read", "token confirm"] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let output =
+            wait_for_output(build_command(&cluster, command_line).stdout(writer).spawn().unwrap()).await;
+        assert_failure(&output, "Broken pipe");
+    }
+}
