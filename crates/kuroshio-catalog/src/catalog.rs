@@ -2,7 +2,7 @@
 //!
 //! A stale copy cannot produce a wrong answer. A name keeps its id forever, and the shard, not the copy, decides
 //! whether that id is deleted, so a stale hit reaches the right shard and gets its current answer. A miss is
-//! never trusted: it causes a strong read.
+//! never trusted: it causes a strong read, as does every answer that the shard does not confirm.
 
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
@@ -179,6 +179,15 @@ impl Catalog {
         self.cache.get_topology()
     }
 
+    /// Returns the topology of this node's copy, or that of the catalog itself if the copy lacks one of `region_names`.
+    pub(crate) async fn resolve_topology(&self, region_names: &[&str]) -> Result<Arc<Topology>, Unknown> {
+        let topology = self.get_topology();
+        if region_names.iter().all(|name| topology.find_region(name).is_some()) {
+            return Ok(topology);
+        }
+        self.fetch_topology().await
+    }
+
     /// Yields the current topology, and then the latest one after each change. A slow reader skips versions.
     pub fn subscribe_topology(&self) -> BoxStream<'static, Arc<Topology>> {
         let cache = self.cache.clone();
@@ -251,7 +260,8 @@ impl Catalog {
         received_us: u64,
         definitions: Vec<DatabaseDefinition>,
     ) -> Result<Vec<bool>, RequestError> {
-        let home_regions = validate_definitions(&definitions, &self.get_topology())?;
+        let region_names: Vec<_> = definitions.iter().map(|definition| &*definition.home_region).collect();
+        let home_regions = validate_definitions(&definitions, &*self.resolve_topology(&region_names).await?)?;
         let (mut grant, mut recreated_indexes) = (grant.clone(), Vec::new());
         for (index, definition) in definitions.iter().enumerate() {
             if self.begin_own_recreation(&mut grant, received_us, definition, home_regions[index]).await? {
@@ -261,7 +271,7 @@ impl Catalog {
         let mut created_flags =
             self.apply_definitions(&grant, received_us, &definitions, &home_regions).await?;
         if !recreated_indexes.is_empty() {
-            // An unconfirmed node refuses the token until its copy has the new binding, which is safe.
+            // An unconfirmed node answers `Unavailable` until its copy has the new binding.
             self.confirm_replication().await?;
         }
         recreated_indexes.into_iter().for_each(|index| created_flags[index] = true);
@@ -363,7 +373,7 @@ impl Catalog {
     }
 
     /// Describes a database. It asks the catalog only during a move, or if the shard reports a later change or
-    /// does not answer.
+    /// does not answer. It then fails without the catalog, because the copy may be stale.
     pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
         self.describe_database_as(&Grant::ClusterAdmin, name).await
     }
@@ -386,7 +396,7 @@ impl Catalog {
             ),
         )
         .await;
-        let database = match database_result {
+        let mut database = match database_result {
             Ok(Response::Database(status)) => Some(status),
             Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
                 return Err(build_not_found_error(name));
@@ -394,15 +404,16 @@ impl Catalog {
             Err(_) => None,
             result => self.resolve_fenced_result(result).map(|_| None)?,
         };
-        if (record.move_target.is_some()
+        if record.move_target.is_some()
             || database.as_ref().is_none_or(|status| {
                 (status.revision, status.move_count) != (record.revision, record.move_count)
-            }))
-            && let Ok(latest) = self.fetch_database(name).await
+            })
         {
             let described_route = record.route;
-            record = latest.ok_or_else(|| build_not_found_error(name))?;
+            record = self.fetch_database(name).await?.ok_or_else(|| build_not_found_error(name))?;
             grant.authorize_incarnation(name, record.get_incarnation())?;
+            // The name may have been deleted and created since the shard answered.
+            database.take_if(|status| status.revision < record.get_incarnation().get_first_revision());
             if record.route != described_route {
                 let operation = Operation::Shard(ShardOperation::Describe);
                 shard_result = cluster.call_operation(record.route, &operation, DESCRIBE_TIMEOUT).await;
@@ -438,6 +449,14 @@ impl Catalog {
             min_next_time_ms: database.as_ref().map_or(0, |status| status.min_next_time_ms),
             effective_feed_retention_ms: database.map(|status| status.effective_feed_retention_ms),
         })
+    }
+
+    /// Returns, from the catalog itself, the databases that have one of `names`.
+    pub async fn list_named_databases(&self, names: &[&str]) -> Result<Vec<Arc<DatabaseRecord>>, Unknown> {
+        let keys: Vec<_> = names.iter().map(|name| Table::Database.build_key(name)).collect();
+        let stored_records = self.client.read_records(&keys).await?.into_iter();
+        let records = stored_records.filter_map(|stored| stored?.record.into_database());
+        Ok(records.filter(|record| record.state.is_visible()).collect())
     }
 
     /// Returns, from the catalog itself and in name order, up to `limit` databases whose names follow `after`,

@@ -91,7 +91,8 @@ impl Catalog {
         survive: Option<Survive>,
         revision: Option<u64>,
     ) -> Result<(), RequestError> {
-        let region = self.get_topology().parse_current_region("home_region", home_region)?;
+        let region =
+            self.resolve_topology(&[home_region]).await?.parse_current_region("home_region", home_region)?;
         let check_record = |record: &DatabaseRecord| {
             if !record.state.is_visible() {
                 return Err(build_not_found_error(name));

@@ -7,7 +7,7 @@ use kuroshio_catalog::{
     Access, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseScope, Grant, Survive,
     build_not_found_error, validate_list_limit,
 };
-use kuroshio_proto::{InvalidRequest, RequestError, UnknownReason};
+use kuroshio_proto::{InvalidRequest, RequestError};
 
 use super::{Service, Session};
 
@@ -27,7 +27,7 @@ impl Service {
             .iter()
             .try_for_each(|definition| session.authorize_access(&definition.name, Access::Admin))?;
         let creation = self.catalog.create_databases_as(&session.grant, session.received_us, definitions);
-        self.perform_change(session, creation).await
+        self.catalog.confirm_refusal(&session.grant, self.perform_change(session, creation).await).await
     }
 
     /// Returns the definition, placement and size of the database `name`.
@@ -37,7 +37,8 @@ impl Service {
         name: &str,
     ) -> Result<DatabaseDescription, RequestError> {
         session.authorize_access(name, Access::Read)?;
-        self.authorize_result(session, self.catalog.describe_database_as(&session.grant, name).await)
+        let result = self.catalog.describe_database_as(&session.grant, name).await;
+        self.authorize_result(session, self.catalog.confirm_refusal(&session.grant, result).await)
     }
 
     /// Deletes the database `name`, unless it has another `revision`, which is required.
@@ -54,7 +55,8 @@ impl Service {
                  request cannot delete a later database of this name",
             )
         })?;
-        self.perform_change(session, self.catalog.delete_database_as(&session.grant, name, revision)).await
+        let deletion = self.catalog.delete_database_as(&session.grant, name, revision);
+        self.catalog.confirm_refusal(&session.grant, self.perform_change(session, deletion).await).await
     }
 
     /// Starts a move of the database `name`, unless it is another database than the one that had `revision`.
@@ -72,12 +74,12 @@ impl Service {
             None => {
                 let record =
                     self.catalog.fetch_database(name).await?.ok_or_else(|| build_not_found_error(name))?;
-                self.authorize_database(session, &record, Access::Admin)?.min_revision
+                self.authorize_or_confirm_refusal(session, &record, Access::Admin).await?.min_revision
             }
         };
         let change =
             self.catalog.move_database_as(&session.grant, name, home_region, survive, Some(revision));
-        self.perform_change(session, change).await
+        self.catalog.confirm_refusal(&session.grant, self.perform_change(session, change).await).await
     }
 
     /// Lists the databases that the token may read. Neither the page nor its continuation names any other.
@@ -92,13 +94,22 @@ impl Service {
             return self.authorize_result(session, self.catalog.list_databases(after, limit).await);
         };
         validate_list_limit(limit)?;
-        let (mut records, mut has_more) = (BTreeMap::new(), false);
-        for scope in token.definition.scopes.iter().filter(|_| token.definition.access >= Access::Read) {
-            let (mut scope_records, next_after) =
-                self.list_scope(scope, after.unwrap_or_default(), limit).await?;
-            scope_records.retain(|record| self.authorize_database(session, record, Access::Read).is_ok());
-            records.extend(scope_records.into_iter().map(|record| (record.name.clone(), record)));
-            has_more |= next_after.is_some() || records.len() > limit;
+        let after = after.unwrap_or_default();
+        let scopes = token.definition.scopes.iter().filter(|_| token.definition.access >= Access::Read);
+        // A scan of a prefix begins after the name that equals it.
+        let names: Vec<_> =
+            scopes.clone().map(DatabaseScope::get_first_name).filter(|name| after < *name).collect();
+        let mut records = self.list_named_databases(&session.grant, &names).await?;
+        let mut has_more = false;
+        for scope in scopes {
+            if let DatabaseScope::Prefix(prefix) = scope {
+                let (mut page, next_after) =
+                    self.catalog.list_databases(Some(after.max(prefix)), limit).await?;
+                page.retain(|record| scope.contains_name(&record.name));
+                records.extend(page.into_iter().map(|record| (record.name.clone(), record)));
+                has_more |= next_after.is_some_and(|name| scope.contains_name(&name));
+            }
+            has_more |= records.len() > limit;
             while records.len() > limit {
                 records.pop_last();
             }
@@ -107,26 +118,18 @@ impl Service {
         self.authorize_result(session, Ok((records.into_values().collect(), next_after)))
     }
 
-    /// Returns the first `limit` or `limit + 1` databases of `scope` that follow `after`.
-    async fn list_scope(
+    /// Returns, by name, the databases of `names` whose incarnation `grant` reaches.
+    async fn list_named_databases(
         &self,
-        scope: &DatabaseScope,
-        after: &str,
-        limit: usize,
-    ) -> Result<DatabasePage, RequestError> {
-        let first_name = scope.get_first_name();
-        let (mut records, mut next_after) = (Vec::new(), None);
-        if matches!(scope, DatabaseScope::Prefix(_)) {
-            (records, next_after) = self.catalog.list_databases(Some(after.max(first_name)), limit).await?;
-            records.retain(|record| scope.contains_name(&record.name));
+        grant: &Grant,
+        names: &[&str],
+    ) -> Result<BTreeMap<String, Arc<DatabaseRecord>>, RequestError> {
+        let mut records = self.catalog.list_named_databases(names).await?;
+        let existing_count = records.len();
+        records.retain(|record| grant.authorize_incarnation(&record.name, record.get_incarnation()).is_ok());
+        if records.len() < existing_count {
+            self.catalog.require_current_bindings(grant).await?;
         }
-        if after < first_name {
-            match self.catalog.resolve_database(first_name).await {
-                Ok(record) => records.insert(0, record),
-                Err(RequestError::Unknown(unknown)) if unknown.reason == UnknownReason::DatabaseNotFound => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok((records, next_after.filter(|name| scope.contains_name(name))))
+        Ok(records.into_iter().map(|record| (record.name.clone(), record)).collect())
     }
 }

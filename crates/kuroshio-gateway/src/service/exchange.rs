@@ -251,8 +251,11 @@ impl<C: EncodedCall> Exchange<C> {
         if previous_database.is_none()
             && let Some(record) = catalog.get_cached_database(&database)
         {
-            let authorized = self.service.authorize_database(&self.session, &record, access)?;
-            *previous_database = Some((record, access, authorized));
+            match self.service.authorize_database(&self.session, &record, access) {
+                // The call is dispatched as unresolved, so that `resolve_database` confirms the refusal.
+                Err(refusal) if refusal.reason == UnknownReason::PermissionDenied => {}
+                result => *previous_database = Some((record, access, result?)),
+            }
         }
         let record = previous_database.as_ref().map(|(.., authorized)| *authorized);
         Ok(match (operation, record) {

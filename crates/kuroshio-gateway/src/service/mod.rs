@@ -100,7 +100,8 @@ impl Service {
         }
     }
 
-    /// Authorizes `access` to the database `name` and locates it. It waits only if the name is not cached.
+    /// Authorizes `access` to the database `name` and locates it. It waits only if the name is not cached, or to
+    /// confirm a refusal.
     pub async fn resolve_database(
         &self,
         session: &Session,
@@ -109,7 +110,18 @@ impl Service {
     ) -> Result<AuthorizedDatabase, RequestError> {
         session.authorize_access(name, access)?;
         let record = self.catalog.resolve_database(name).await?;
-        Ok(self.authorize_database(session, &record, access)?)
+        self.authorize_or_confirm_refusal(session, &record, access).await
+    }
+
+    /// Like [`Self::authorize_database`], whose `PermissionDenied` may come from a stale copy of the token.
+    async fn authorize_or_confirm_refusal(
+        &self,
+        session: &Session,
+        record: &DatabaseRecord,
+        access: Access,
+    ) -> Result<AuthorizedDatabase, RequestError> {
+        let result = self.authorize_database(session, record, access);
+        self.catalog.confirm_refusal(&session.grant, result.map_err(RequestError::from)).await
     }
 
     /// Binds a request to one incarnation of the name of `record`. It follows [`Session::authorize_access`].

@@ -30,6 +30,10 @@ pub struct ClusterState {
     pub commit_failures: Vec<UnknownReason>,
     /// Whether new feed requests that may wait are lost, as on a link that has failed.
     pub drops_long_polls: bool,
+    /// Whether every reply of a system database is replaced by `Unavailable`.
+    pub is_catalog_unavailable: bool,
+    /// The same for tenant databases.
+    pub are_tenants_unavailable: bool,
     pipelines: BTreeMap<ShardId, (Pipeline, Applier, Arc<MemoryStore>)>,
     waiters: HashMap<u64, Waiter>,
     next_token: u64,
@@ -152,6 +156,12 @@ impl ClusterClient for LocalCluster {
                 state.timeouts.push(timeout);
                 failure = state.commit_failures.pop_if(|_| matches!(operation, Operation::Commit { .. }));
             }
+            let is_unavailable = if database.is_system() {
+                state.is_catalog_unavailable
+            } else {
+                state.are_tenants_unavailable
+            };
+            let failure = failure.or(is_unavailable.then_some(UnknownReason::Unavailable));
             state.next_token += 1;
             state.waiters.insert(
                 state.next_token,

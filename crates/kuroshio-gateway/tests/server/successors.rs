@@ -14,7 +14,7 @@ use crate::harness::*;
 use crate::incarnations::{GAME, describe_game, fetch_status, read_game, send_request};
 use crate::local_cluster::NODE;
 
-fn create_other_node(gateway: &TestGateway) -> Arc<Catalog> {
+pub fn create_other_node(gateway: &TestGateway) -> Arc<Catalog> {
     let storage = Arc::new(MemoryControlStorage::default());
     Catalog::new(NODE, gateway.spec.clone(), gateway.cluster.clone(), storage)
 }
