@@ -14,6 +14,8 @@ use kuroshio_proto::{Unknown, UnknownReason};
 
 /// The number of counters to which holders are hashed.
 pub const SHARE_COUNT: usize = 1 << 12;
+/// A holder of less than one part in this many of a limit may add a buffer that exceeds its share.
+const SMALL_HOLDER_DIVISOR: usize = 16;
 
 /// Returns the index of the counter of `holder`, by Fibonacci hashing.
 pub fn compute_share_index(holder: u64) -> usize {
@@ -24,6 +26,12 @@ pub fn compute_share_index(holder: u64) -> usize {
 /// This is the rule of every memory share of a node.
 pub fn compute_free_bytes(max_bytes: usize, total_bytes: usize, holder_bytes: usize) -> usize {
     max_bytes.saturating_sub(total_bytes + holder_bytes / 2)
+}
+
+/// Like [`compute_free_bytes`], for an addition that is itself large enough to count toward the holder's share.
+fn compute_max_addition(limit_bytes: usize, total_bytes: usize, holder_bytes: usize) -> usize {
+    let free_bytes = compute_free_bytes(limit_bytes, total_bytes, holder_bytes);
+    if holder_bytes < limit_bytes / SMALL_HOLDER_DIVISOR { free_bytes } else { free_bytes - free_bytes / 3 }
 }
 
 /// The bytes that are reserved, and their limit.
@@ -65,6 +73,10 @@ impl ByteBudget {
         self.max_bytes
     }
 
+    fn measure_buffer(&self, buffer_bytes: usize) -> usize {
+        buffer_bytes.min(self.max_bytes / 2)
+    }
+
     fn get_max_bulk_bytes(&self) -> usize {
         self.max_bytes / 4 * 3
     }
@@ -102,7 +114,7 @@ impl Reservation {
     /// Returns the largest `size_bytes` that [`Self::add_bulk_bytes`] accepts now.
     pub fn get_free_bulk_bytes(&self) -> usize {
         let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
-        compute_free_bytes(self.budget.get_max_bulk_bytes(), self.budget.get_reserved_bytes(), holder_bytes)
+        compute_max_addition(self.budget.get_max_bulk_bytes(), self.budget.get_reserved_bytes(), holder_bytes)
     }
 
     /// Grows by `size_bytes`, or refuses with `Overloaded` and stays unchanged.
@@ -157,6 +169,11 @@ impl Reservation {
         Self { budget: self.budget.clone(), share_index: self.share_index, size_bytes }
     }
 
+    /// Moves all bytes to a new reservation.
+    pub fn take_all(&mut self) -> Self {
+        self.split_off(self.size_bytes)
+    }
+
     /// Takes over the bytes of `other`, which has the same budget and holder.
     pub fn merge_from(&mut self, mut other: Self) {
         assert!(
@@ -175,18 +192,20 @@ impl Reservation {
         Bytes::from_owner(ReservedBuffer { buffer, _reservation: self })
     }
 
-    /// Like [`Self::attach_to`], and first takes the size of `buffer`, even beyond the limit.
+    /// Like [`Self::attach_to`], and first takes the size of `buffer` as [`Self::resize_to`] counts it, even beyond the limit.
+    /// The reservation must cover about that size already, or else its holder can exclude all others.
     pub fn hold_buffer(mut self, mut buffer: Vec<u8>) -> Bytes {
         buffer.shrink_to_fit();
-        match buffer.len().checked_sub(self.size_bytes) {
+        let target_bytes = self.budget.measure_buffer(buffer.len());
+        match target_bytes.checked_sub(self.size_bytes) {
             Some(missing_bytes) => self.force_bytes(missing_bytes),
-            None => self.release_bytes(self.size_bytes - buffer.len()),
+            None => self.release_bytes(self.size_bytes - target_bytes),
         }
         self.attach_to(buffer)
     }
 
     fn resize_within(&mut self, buffer_bytes: usize, limit_bytes: usize) -> Result<(), Unknown> {
-        let target_bytes = buffer_bytes.min(self.budget.max_bytes / 2);
+        let target_bytes = self.budget.measure_buffer(buffer_bytes);
         if target_bytes > self.size_bytes {
             return self.add_bytes_within(target_bytes - self.size_bytes, limit_bytes);
         }
@@ -198,7 +217,7 @@ impl Reservation {
         let ByteBudget { name, max_bytes, reserved_bytes, .. } = &*self.budget;
         let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
         let add_within_limit = |total: usize| {
-            (size_bytes <= compute_free_bytes(limit_bytes, total, holder_bytes)).then(|| total + size_bytes)
+            (size_bytes <= compute_max_addition(limit_bytes, total, holder_bytes)).then(|| total + size_bytes)
         };
         reserved_bytes.fetch_update(Relaxed, Relaxed, add_within_limit).map_err(|total| {
             let message = format!(
@@ -262,10 +281,26 @@ mod tests {
         let reservations = [Some(1), Some(2), None].map(|holder| reserve_all_bulk(&budget, holder));
         assert_eq!(reservations.each_ref().map(Vec::len), [60, 20, 10]);
         let mut small_reservation = budget.create_reservation(Some(2));
-        assert_eq!(small_reservation.add_bytes(201).unwrap_err().reason, UnknownReason::Overloaded);
-        assert_eq!(small_reservation.add_bytes(200), Ok(()));
+        assert_eq!(small_reservation.add_bytes(135).unwrap_err().reason, UnknownReason::Overloaded);
+        assert_eq!(small_reservation.add_bytes(134), Ok(()));
         drop((reservations, small_reservation));
         assert_eq!(budget.get_reserved_bytes(), 0);
+    }
+
+    #[test]
+    fn second_buffer_of_a_holder_stays_within_its_share() {
+        let budget = ByteBudget::new("tests", 1200);
+        let mut reservation = budget.create_reservation(Some(1));
+        assert_eq!(reservation.add_bulk_bytes(350), Ok(()));
+        assert!(reservation.add_bulk_bytes(251).is_err());
+        assert_eq!(reservation.add_bulk_bytes(250), Ok(()));
+    }
+
+    #[test]
+    fn buffer_beyond_the_limit_excludes_no_other_holder() {
+        let budget = ByteBudget::new("tests", 1000);
+        let _buffer = budget.create_reservation(Some(1)).hold_buffer(vec![7; 5000]);
+        assert_eq!(budget.create_reservation(Some(2)).add_bytes(100), Ok(()));
     }
 
     #[test]

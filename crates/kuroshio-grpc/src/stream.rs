@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use kuroshio_proto::{InvalidRequest, Operation, OperationResult, Response, Unknown, UnknownReason};
 
-use crate::decode::decode_bounded;
+use crate::decode::{decode_bounded, decode_request};
 use crate::require_field;
 use crate::schema::HasSchema;
 use crate::v1::{self, stream_reply};
@@ -21,6 +21,13 @@ pub struct RequestBatch {
     /// The time after which the client waits for none of them.
     #[prost(uint32, optional, tag = "2")]
     pub timeout_ms: Option<u32>,
+}
+
+impl RequestBatch {
+    /// Decodes a client's batch in bounded memory, and refuses unknown fields.
+    pub fn decode_message(encoded_message: Bytes) -> Result<Self, InvalidRequest> {
+        decode_request(encoded_message)
+    }
 }
 
 /// A validated request from a client.

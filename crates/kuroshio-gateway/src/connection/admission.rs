@@ -12,12 +12,13 @@ use axum::{BoxError, Router};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use kuroshio_budget::Reservation;
-use kuroshio_proto::{Unknown, UnknownReason};
+use kuroshio_proto::Unknown;
 use tower::Service as _;
 
 use crate::HttpError;
 use crate::kv_connect::KvError;
 use crate::service::Service;
+use crate::service::exchange::describe_discarded_result;
 
 /// The task of a request, the future of its handler and a reply of up to `MAX_UNRESERVED_REPLY_BYTES`.
 const REQUEST_BYTES: usize = 4096;
@@ -26,7 +27,7 @@ const HEADER_OVERHEAD_BYTES: usize = 112;
 /// The share of a connection covers one request of this size. So no other connection can exclude a health probe or the
 /// first request of a new token.
 const MAX_UNRESERVED_REQUEST_BYTES: usize = 2 * REQUEST_BYTES;
-const MAX_UNRESERVED_REPLY_BYTES: u64 = 2048;
+pub const MAX_UNRESERVED_REPLY_BYTES: usize = 2048;
 
 /// The extension of a response whose body holds a reservation already.
 #[derive(Clone)]
@@ -99,21 +100,18 @@ impl RequestHandler {
         mut reservation: Reservation,
     ) -> impl Future<Output = Response> + use<B> {
         let protocol = Protocol::from_head(&head);
-        // `Overloaded` would claim that the request had no effect.
-        let reason =
-            if head.method == Method::GET { UnknownReason::Overloaded } else { UnknownReason::Unavailable };
+        let can_have_effect = head.method != Method::GET;
         let routed_request = self.router.clone().call(Request::from_parts(head, body));
         async move {
             let Ok(response) = routed_request.await;
-            let size_bytes = response.body().size_hint().exact().unwrap_or(0);
+            let size_bytes = response.body().size_hint().exact().unwrap_or(0) as usize;
             if size_bytes <= MAX_UNRESERVED_REPLY_BYTES
                 || response.extensions().get::<ReservedReply>().is_some()
             {
                 return response;
             }
-            if let Err(refusal) = reservation.resize_by_size_class(size_bytes as usize) {
-                return protocol
-                    .build_refusal(Unknown::new(reason, format!("the reply was discarded: {refusal}")));
+            if let Err(refusal) = reservation.resize_by_size_class(size_bytes) {
+                return protocol.build_refusal(describe_discarded_result(refusal, can_have_effect));
             }
             let (head, body) = response.into_parts();
             let content = body.collect().await.expect("a body of known size is in memory").to_bytes();

@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-pub use self::admission::{RequestHandler, ReservedReply};
+pub use self::admission::{MAX_UNRESERVED_REPLY_BYTES, RequestHandler, ReservedReply};
 pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
 pub use self::slots::ConnectionSlot;

@@ -85,8 +85,7 @@ impl UnreadInput {
 
 impl BodyState {
     fn take_buffer(&mut self) -> Bytes {
-        let reservation = self.reservation.split_off(self.reservation.get_size_bytes());
-        reservation.attach_to(std::mem::take(&mut self.buffer))
+        self.reservation.take_all().attach_to(std::mem::take(&mut self.buffer))
     }
 
     fn release_window(&mut self, size_bytes: usize) {

@@ -7,10 +7,14 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use kuroshio_grpc::{RequestBatch, convert_to_status, decode_stream_request, v1};
 use kuroshio_proto::Unknown;
-use tonic::{Status, Streaming};
+use prost::Message;
+use tonic::Status;
 
 use super::reply_body::encode_message;
-use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
+use super::request_batches::RequestBody;
+use crate::service::exchange::{
+    Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
+};
 use crate::service::{Service, Session, convert_result};
 
 /// An encoded [`v1::StreamRequest`].
@@ -32,8 +36,9 @@ impl EncodedCall for Bytes {
 pub fn open_exchange(
     service: Arc<Service>,
     session: Session,
-    batches: Streaming<RequestBatch>,
+    body: RequestBody,
 ) -> impl Stream<Item = Result<Bytes, Status>> {
+    let batches = body.read_batches(service.create_request_reservation(&session));
     Exchange::new(service, session, batches.map_ok(convert_requests).boxed())
         .and_then(|batch| convert_result(batch.get_conversion_bytes(), || encode_replies(batch)).map(Ok))
 }
@@ -45,11 +50,27 @@ fn convert_requests(RequestBatch { requests, timeout_ms }: RequestBatch) -> Call
     }
 }
 
-fn encode_replies(batch: ReplyBatch) -> Bytes {
-    let convert_reply = |reply: Reply| v1::StreamReply {
-        preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
-        credit_count: reply.credit_count.map(u32::from),
-        ..v1::StreamReply::new(reply.client_tag, reply.result)
+fn encode_replies(mut batch: ReplyBatch) -> Bytes {
+    let mut batch_bytes = 0;
+    let convert_reply = |reply: Reply| {
+        let can_have_effect = reply.can_have_effect();
+        let mut message = v1::StreamReply::new(reply.client_tag, reply.result);
+        let reply_bytes = message.encoded_len();
+        if reply_bytes > MIN_REPLY_BYTES
+            && batch_bytes + reply_bytes > batch.reservation.get_size_bytes()
+            && let Err(refusal) = batch.reservation.resize_to(batch_bytes + reply_bytes)
+        {
+            let error = describe_discarded_result(refusal, can_have_effect);
+            message = v1::StreamReply::new(reply.client_tag, Err(error.into()));
+            batch_bytes += MIN_REPLY_BYTES;
+        } else {
+            batch_bytes += reply_bytes;
+        }
+        v1::StreamReply {
+            preferred_gateway_id: reply.preferred_gateway.map(|node| node.0),
+            credit_count: reply.credit_count.map(u32::from),
+            ..message
+        }
     };
     let replies = batch.replies.into_iter().map(convert_reply).collect();
     encode_message(

@@ -4,6 +4,7 @@
 mod admin;
 mod exchange;
 mod reply_body;
+mod request_batches;
 
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ use self::exchange::open_exchange;
 use self::reply_body::{
     EmptyStream, encode_message, install_reply_body, reply_with_message, reply_with_stream,
 };
+use self::request_batches::RequestBody;
 use crate::service::{FeedPage, Service, Session, convert_result, get_required_access};
 
 /// The only call with a stream of requests, which it admits in batches.
@@ -51,10 +53,13 @@ async fn admit_call(
         if head.uri.path() != EXCHANGE_PATH {
             let (content, reservation) = service.read_body(&session, body).await?;
             (body, _reservation) = (content.into(), Some(reservation));
+        } else {
+            head.extensions.insert(RequestBody::new(std::mem::take(&mut body)));
         }
+        let reply_reservation = service.create_request_reservation(&session);
         head.extensions.insert(session);
         let mut response = next.run(axum::extract::Request::from_parts(head, body)).await;
-        install_reply_body(&mut response);
+        install_reply_body(&mut response, reply_reservation).await?;
         Ok::<_, RequestError>(response)
     };
     run_call.await.unwrap_or_else(|error| convert_to_status(error).into_http())
@@ -124,10 +129,13 @@ impl Kuroshio for GrpcApi {
             let database = self.0.resolve_database(&session, &name, Access::Read).await?;
             let mut reservation = self.0.create_reservation(&session);
             let response = self.0.read_entries(&session, &database, read, &mut reservation).await?;
-            let message = convert_result(reservation.get_size_bytes(), || {
-                encode_message(&v1::ReadResponse::from(response), reservation)
+            let message = convert_result(reservation.get_size_bytes(), move || {
+                let message = v1::ReadResponse::from(response);
+                reservation
+                    .resize_to(prost::Message::encoded_len(&message))
+                    .map(|()| encode_message(&message, reservation))
             });
-            Ok(reply_with_message(message.await))
+            Ok(reply_with_message(message.await?))
         });
         response.await.map(Response::into_inner)
     }
@@ -159,8 +167,9 @@ impl Kuroshio for GrpcApi {
     }
 
     async fn exchange(&self, request: Request<Streaming<RequestBatch>>) -> CallResult<Self::ExchangeStream> {
-        let (session, batches) = split_request(request);
-        Ok(reply_with_stream(open_exchange(self.0.clone(), session, batches)))
+        let body = request.extensions().get::<RequestBody>().expect("admit_call precedes every call").clone();
+        let (session, _) = split_request(request);
+        Ok(reply_with_stream(open_exchange(self.0.clone(), session, body)))
     }
 
     async fn create_database(

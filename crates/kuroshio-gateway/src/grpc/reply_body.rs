@@ -12,14 +12,18 @@ use axum::http::HeaderMap;
 use bytes::{BufMut, Bytes};
 use futures::{Stream, StreamExt, stream};
 use http_body::Frame;
-use http_body_util::StreamBody;
+use http_body_util::{BodyExt, BodyStream, StreamBody};
 use kuroshio_budget::Reservation;
+use kuroshio_proto::Unknown;
 use parking_lot::Mutex;
 use prost::Message;
 use tonic::{Response, Status};
 
+use crate::connection::MAX_UNRESERVED_REPLY_BYTES;
+use crate::service::exchange::describe_discarded_result;
+
 /// The compression flag and the length.
-const MESSAGE_PREFIX_BYTES: usize = 5;
+pub const MESSAGE_PREFIX_BYTES: usize = 5;
 
 /// The placeholder of a stream of messages.
 pub type EmptyStream<M> = stream::Empty<Result<M, Status>>;
@@ -39,11 +43,25 @@ pub fn reply_with_stream<M>(
     build_response(stream::empty(), messages)
 }
 
-/// Replaces the placeholder in the `response` of the generated server, if it has one.
-pub fn install_reply_body(response: &mut axum::response::Response) {
+/// Replaces the placeholder in the `response` of the generated server. The message of any other call counts toward
+/// the empty `reservation`.
+pub async fn install_reply_body(
+    response: &mut axum::response::Response,
+    mut reservation: Reservation,
+) -> Result<(), Unknown> {
     if let Some(ReplyBody(body)) = response.extensions_mut().remove() {
         *response.body_mut() = std::mem::take(&mut body.lock());
+    } else if let Some(Ok(mut frame)) = response.body_mut().frame().await {
+        if let Some(message) = frame.data_mut().filter(|message| message.len() > MAX_UNRESERVED_REPLY_BYTES) {
+            reservation
+                .resize_by_size_class(message.len())
+                .map_err(|refusal| describe_discarded_result(refusal, true))?;
+            *message = reservation.attach_to(std::mem::take(message));
+        }
+        let later_frames = BodyStream::new(std::mem::take(response.body_mut()));
+        *response.body_mut() = Body::new(StreamBody::new(stream::iter([Ok(frame)]).chain(later_frames)));
     }
+    Ok(())
 }
 
 fn build_response<T>(

@@ -23,21 +23,23 @@ use super::data::{OutcomeRequest, require_request_id};
 use super::extract::parse_body;
 use super::reply::{GATEWAY_HEADER, HttpError, HttpResult, add_node_header};
 use crate::UNBUFFERED_HEADER;
-use crate::service::exchange::{Call, CallBatch, EncodedCall, Exchange, Reply, ReplyBatch};
-use crate::service::{Reservation, Service, Session, convert_result};
+use crate::service::exchange::{
+    Call, CallBatch, EncodedCall, Exchange, MIN_REPLY_BYTES, Reply, ReplyBatch, describe_discarded_result,
+};
+use crate::service::{Reservation, Service, Session, check_escape_bytes, convert_result};
 
 const MAX_CALL_COUNT: usize = 1024;
 /// All calls of a batch are parsed before any starts, and a parsed call can have many times the size of its text.
 const MAX_BATCH_BYTES: usize = 1 << 20;
-/// A longer reply is replaced by a refusal if the budget has no room for its text. A refusal is shorter than this.
-const MAX_UNCHECKED_LINE_BYTES: usize = 1024;
 const EXPECTED_LINE_BYTES: usize = 256;
 const LINE_FIELDS: &[&str] = &["database", "commit", "cancel", "lookup", "read"];
 
 pub async fn run_batch(State(service): State<Arc<Service>>, session: Session, body: Body) -> HttpResult {
     // An invalid batch says nothing about its bundles, which may have committed through another request.
     let ((calls, writer), mut reservation) =
-        parse_body(&service, &session, body, parse_batch).await.map_err(HttpError::into_unknown)?;
+        parse_body(&service, &session, body, MAX_BATCH_BYTES, parse_batch)
+            .await
+            .map_err(HttpError::into_unknown)?;
     // The exchange reserves each call until it is answered, so a slow call holds no memory of the others.
     reservation.resize_to(writer.get_size_bytes())?;
     let mut exchange = Exchange::<Call>::new(
@@ -122,10 +124,6 @@ fn parse_read(body: Element) -> Result<Operation, InvalidRequest> {
 
 /// Returns at least one call. The tag of each is its index.
 fn parse_batch(content: &[u8]) -> Result<(Vec<Call>, ReplyWriter), InvalidRequest> {
-    if content.len() > MAX_BATCH_BYTES {
-        let message = format!("the batch has {} bytes, expected at most {MAX_BATCH_BYTES}", content.len());
-        return Err(InvalidRequest::new_too_large(message));
-    }
     let text = str::from_utf8(content)
         .map_err(|error| InvalidRequest::new(format!("the batch is not UTF-8: {error}")))?;
     let (mut calls, mut unanswered_ranges) = (Vec::new(), Vec::new());
@@ -178,17 +176,23 @@ impl ReplyWriter {
     /// Returns one line per reply, in a buffer that holds `reservation`.
     fn format_replies(&mut self, replies: Vec<Reply>, mut reservation: Reservation) -> Bytes {
         let mut output = Vec::with_capacity(replies.len() * EXPECTED_LINE_BYTES);
-        for reply in replies {
+        for mut reply in replies {
+            if let Ok(Response::Read(response)) = &reply.result
+                && let Err(error) = check_escape_bytes(response)
+            {
+                reply.result = Err(error.into());
+            }
             let ranges =
                 self.unanswered_ranges[reply.client_tag as usize].take().expect("a call has one reply");
             let line_start = output.len();
             write_reply(&reply, &ranges, &mut output);
-            if output.len() - line_start > MAX_UNCHECKED_LINE_BYTES
+            if output.len() - line_start > MIN_REPLY_BYTES
                 && output.len() > reservation.get_size_bytes()
                 && let Err(refusal) = reservation.resize_to(output.len())
             {
                 output.truncate(line_start);
-                write_reply(&Reply::new_refusal(reply.client_tag, refusal), &[], &mut output);
+                let error = describe_discarded_result(refusal, reply.can_have_effect());
+                write_reply(&Reply::new_refusal(reply.client_tag, error), &[], &mut output);
             }
         }
         reservation.hold_buffer(output)

@@ -14,7 +14,7 @@ use super::reply::{
     GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_json,
     reply_within_budget,
 };
-use crate::service::{Service, Session, convert_result};
+use crate::service::{Service, Session, check_escape_bytes, convert_result};
 
 /// Names this gateway and the preferred one for `route` in the headers of `response`.
 fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Response) -> Response {
@@ -37,8 +37,22 @@ pub async fn commit_bundle(
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Write).await?.route;
     let (CommitRequest { request_id, bundle }, _reservation) = read_json(&service, &session, body).await?;
-    let outcome = service.commit_bundle(&session, route, require_request_id(request_id)?, bundle).await?;
-    Ok(add_gateway_hint(&service, route, reply_with_json(&outcome)))
+    let request_id = require_request_id(request_id)?;
+    bundle.validate_limits()?;
+    let response =
+        reply_with_outcome(&service, &session, route, Operation::new_commit(request_id, bundle)).await?;
+    Ok(add_gateway_hint(&service, route, response))
+}
+
+async fn reply_with_outcome(
+    service: &Service,
+    session: &Session,
+    route: FencedRoute,
+    operation: Operation,
+) -> HttpResult {
+    Ok(service
+        .fetch_converted_outcome(session, route, &operation, |outcome| reply_with_json(&outcome))
+        .await?)
 }
 
 /// Names the request that a cancellation or a lookup is about.
@@ -61,9 +75,7 @@ pub async fn cancel_request(
     let route = service.resolve_database(&session, &name, Access::Write).await?.route;
     let (OutcomeRequest { request_id }, _reservation) =
         read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
-    Ok(reply_with_json(
-        &service.fetch_outcome(&session, route, &Operation::Cancel(request_id.parse()?)).await?,
-    ))
+    reply_with_outcome(&service, &session, route, Operation::Cancel(request_id.parse()?)).await
 }
 
 pub async fn look_up_request(
@@ -72,9 +84,7 @@ pub async fn look_up_request(
     PathParameters((name, request_id)): PathParameters<(String, String)>,
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Read).await?.route;
-    Ok(reply_with_json(
-        &service.fetch_outcome(&session, route, &Operation::Lookup(request_id.parse()?)).await?,
-    ))
+    reply_with_outcome(&service, &session, route, Operation::Lookup(request_id.parse()?)).await
 }
 
 pub async fn read_entries(
@@ -88,6 +98,7 @@ pub async fn read_entries(
     let ranges = request.ranges.clone();
     let response = service.read_entries(&session, &database, request, &mut reservation).await?;
     let reply = convert_result(reservation.get_size_bytes(), move || {
+        check_escape_bytes(&response)?;
         reply_within_budget(format_json(&ReadReply { ranges: &ranges, response: &response }), reservation)
     });
     Ok(add_gateway_hint(&service, database.route, reply.await?))

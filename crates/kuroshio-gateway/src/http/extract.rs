@@ -11,7 +11,7 @@ use kuroshio_proto::{InvalidRequest, Unknown, UnknownReason};
 use serde::de::DeserializeOwned;
 
 use super::reply::HttpError;
-use crate::service::{Reservation, Service, Session};
+use crate::service::{MAX_BODY_BYTES, Reservation, Service, Session};
 
 /// A larger body can take milliseconds to parse, which would delay the other tasks of the thread.
 const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
@@ -64,17 +64,18 @@ pub async fn read_json<T: FromJson + Send + 'static>(
     session: &Session,
     body: Body,
 ) -> Result<(T, Reservation), HttpError> {
-    parse_body(service, session, body, parse_json).await
+    parse_body(service, session, body, MAX_BODY_BYTES, parse_json).await
 }
 
-/// Like [`read_json`], for a body in the format that `parse_format` accepts.
+/// Like [`read_json`], for a body of at most `max_bytes` in the format that `parse_format` accepts.
 pub async fn parse_body<T: Send + 'static>(
     service: &Service,
     session: &Session,
     body: Body,
+    max_bytes: usize,
     parse_format: fn(&[u8]) -> Result<T, InvalidRequest>,
 ) -> Result<(T, Reservation), HttpError> {
-    let (content, reservation) = service.read_body(session, body).await?;
+    let (content, reservation) = service.read_limited_body(session, body, max_bytes).await?;
     if content.len() <= MAX_INLINE_BODY_BYTES {
         return Ok((parse_format(&content)?, reservation));
     }

@@ -137,6 +137,14 @@ fn encode_value(value: Value) -> (ValueEncoding, Vec<u8>) {
     }
 }
 
+/// Returns the `size_bytes` with which [`convert_result`](crate::service::convert_result) judges the encoding of `entries`.
+fn measure_conversion<'a>(entries: impl Iterator<Item = &'a Entry>) -> usize {
+    /// A document is parsed, whereas any other value is copied.
+    const JSON_COST_FACTOR: usize = 64;
+    let get_factor = |entry: &Entry| if matches!(entry.value, Value::Json(_)) { JSON_COST_FACTOR } else { 1 };
+    entries.map(|entry| entry.key.len() + get_factor(entry) * entry.value.get_size_bytes()).sum()
+}
+
 fn encode_entry(entry: Entry) -> KvEntry {
     let (encoding, value) = encode_value(entry.value);
     let versionstamp = entry.versionstamp.to_bytes().into();

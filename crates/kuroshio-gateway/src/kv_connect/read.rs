@@ -12,7 +12,7 @@ use kuroshio_catalog::Access;
 use kuroshio_proto::{Consistency, InvalidRequest, Key, KeyRange, RangeRead, ReadRequest, ReadResponse};
 use prost::Message;
 
-use super::{AdmittedRequest, KvError, admit_request, encode_entry, reply_with_protobuf};
+use super::{AdmittedRequest, KvError, admit_request, encode_entry, measure_conversion, reply_with_protobuf};
 use crate::connection::ReservedReply;
 use crate::service::{Service, convert_result};
 
@@ -40,10 +40,13 @@ pub(super) async fn read_snapshot(
     }
 
     let response = service.read_entries(&session, &database, request, &mut reservation).await?;
-    let body = convert_result(reservation.get_size_bytes(), move || {
-        reservation.hold_buffer(encode_response(response, is_point_read, consistency))
+    let range_entries = response.ranges.iter().flat_map(|range| &range.entries);
+    let conversion_bytes = measure_conversion(response.entries.iter().flatten().chain(range_entries));
+    let body = convert_result(conversion_bytes, move || {
+        let message = encode_response(response, is_point_read, consistency);
+        reservation.resize_to(message.len()).map(|()| reservation.attach_to(message))
     });
-    Ok((Extension(ReservedReply), reply_with_protobuf(body.await)).into_response())
+    Ok((Extension(ReservedReply), reply_with_protobuf(body.await?)).into_response())
 }
 
 fn encode_response(response: ReadResponse, is_point_read: Vec<bool>, consistency: Consistency) -> Vec<u8> {

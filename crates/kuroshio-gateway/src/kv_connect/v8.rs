@@ -1,8 +1,6 @@
 //! The part of V8's value serialization format that the gateway needs: it writes JSON values, and reads and
 //! writes numbers and bigints. The format is defined by V8's `src/objects/value-serializer.cc`.
 
-use std::collections::BTreeMap;
-
 use kuroshio_json::MAX_SAFE_INTEGER;
 use num_bigint::{BigInt, Sign};
 use prost::encoding::{decode_varint, encode_varint};
@@ -41,11 +39,11 @@ pub fn encode_string(text: &str) -> Vec<u8> {
     output
 }
 
-/// Serializes the value that `JSON.parse` gives for `json_text`, whose depth is at most `MAX_JSON_DEPTH`, except that
+/// Serializes the value that `JSON.parse` gives for the canonical `json_text`, whose depth is at most `MAX_JSON_DEPTH`, except that
 /// an integer beyond 2^53 - 1 without an exponent is a bigint.
 pub fn encode_json(json_text: &[u8]) -> serde_json::Result<Vec<u8>> {
     let mut output = HEADER.to_vec();
-    write_json(serde_json::from_slice(json_text)?, &mut output)?;
+    write_json(&mut serde_json::from_slice::<&RawValue>(json_text)?.get(), &mut output)?;
     Ok(output)
 }
 
@@ -82,30 +80,55 @@ fn write_bigint(integer: &BigInt, output: &mut Vec<u8>) {
     output.extend(digits.into_iter().flat_map(u64::to_le_bytes));
 }
 
-fn write_json(value: &RawValue, output: &mut Vec<u8>) -> serde_json::Result<()> {
-    let text = value.get();
-    match text.as_bytes()[0] {
-        b'n' => output.push(NULL_TAG),
-        b't' => output.push(TRUE_TAG),
-        b'f' => output.push(FALSE_TAG),
-        b'"' => write_string(&serde_json::from_str::<String>(text)?, output),
-        b'[' => {
-            let elements: Vec<&RawValue> = serde_json::from_str(text)?;
-            write_tagged_integer(BEGIN_ARRAY_TAG, elements.len(), output);
-            elements.iter().try_for_each(|element| write_json(element, output))?;
+/// Converts the value at the start of the valid JSON `text` in one pass, and advances `text` beyond it. A `serde` visitor
+/// would lose the digits of large integers.
+fn write_json(text: &mut &str, output: &mut Vec<u8>) -> serde_json::Result<()> {
+    let first_byte = text.as_bytes()[0];
+    if matches!(first_byte, b'[' | b'{') {
+        let (start_offset, mut value_count) = (output.len(), 0);
+        *text = &text[1..];
+        loop {
+            *text = text.trim_start_matches(is_separator);
+            if let Some(remainder) = text.strip_prefix([']', '}']) {
+                *text = remainder;
+                break;
+            }
+            write_json(text, output)?;
+            value_count += 1;
+        }
+        let mut prefix = Vec::new();
+        if first_byte == b'[' {
+            write_tagged_integer(BEGIN_ARRAY_TAG, value_count, &mut prefix);
             // The number of named properties, and the length again.
             write_tagged_integer(END_ARRAY_TAG, 0, output);
-            encode_varint(elements.len() as u64, output);
+            encode_varint(value_count as u64, output);
+        } else {
+            prefix.push(BEGIN_OBJECT_TAG);
+            write_tagged_integer(END_OBJECT_TAG, value_count / 2, output);
         }
-        b'{' => {
-            let fields: BTreeMap<String, &RawValue> = serde_json::from_str(text)?;
-            output.push(BEGIN_OBJECT_TAG);
-            for (name, field) in &fields {
-                write_string(name, output);
-                write_json(field, output)?;
-            }
-            write_tagged_integer(END_OBJECT_TAG, fields.len(), output);
-        }
+        output.splice(start_offset..start_offset, prefix);
+    } else if first_byte == b'"' {
+        let mut strings = serde_json::Deserializer::from_str(text).into_iter::<String>();
+        write_string(&strings.next().expect("text starts with a string")?, output);
+        *text = &text[strings.byte_offset()..];
+    } else {
+        let length = text.find(|character| is_separator(character) || matches!(character, ']' | '}'));
+        let literal;
+        (literal, *text) = text.split_at(length.unwrap_or(text.len()));
+        write_literal(literal, output)?;
+    }
+    Ok(())
+}
+
+fn is_separator(character: char) -> bool {
+    matches!(character, ',' | ':') || character.is_ascii_whitespace()
+}
+
+fn write_literal(text: &str, output: &mut Vec<u8>) -> serde_json::Result<()> {
+    match text {
+        "null" => output.push(NULL_TAG),
+        "true" => output.push(TRUE_TAG),
+        "false" => output.push(FALSE_TAG),
         _ => {
             // Unlike `serde_json`, this rounds a number beyond the range of f64 to infinity, as JavaScript does.
             let number: f64 = text.parse().map_err(serde::de::Error::custom)?;
@@ -180,6 +203,27 @@ mod tests {
         ] {
             assert_eq!(hex::encode(numeric.encode_value()), expected);
         }
+    }
+
+    #[test]
+    fn nesting_does_not_multiply_the_conversion_time() {
+        let measure_time = |depth: usize| {
+            let text = "[".repeat(depth) + &["0"; 32_000].join(",") + &"]".repeat(depth);
+            let started_at = std::time::Instant::now();
+            encode_json(text.as_bytes()).unwrap();
+            started_at.elapsed()
+        };
+        // The minimum excludes the runs that were preempted.
+        let runs: Vec<_> = (0..30).map(|_| [1, 64].map(measure_time)).collect();
+        let [flat_time, nested_time] =
+            [0, 1].map(|index| runs.iter().map(|times| times[index]).min().unwrap());
+        assert!(nested_time < 4 * flat_time, "depth 64 took {nested_time:?}, and depth 1 {flat_time:?}");
+    }
+
+    #[test]
+    fn delimiters_in_strings_and_empty_containers_are_converted() {
+        let serialized = encode_json(br#"{"":[[],{}],"]":",\"}"}"#).unwrap();
+        assert_eq!(serialized, b"\xff\x0fo\"\0A\x02A\0$\0\0o{\0$\0\x02\"\x01]\"\x03,\"}{\x02");
     }
 
     proptest! {

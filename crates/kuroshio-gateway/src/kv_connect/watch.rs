@@ -19,12 +19,12 @@ use bytes::Bytes;
 use denokv_proto::datapath::{KvEntry, SnapshotReadStatus, Watch, WatchKeyOutput, WatchOutput};
 use futures::{StreamExt, stream};
 use kuroshio_catalog::{Access, AuthorizedDatabase};
-use kuroshio_proto::{Entry, FeedEvent, InvalidRequest, Key, ReadRequest, RequestError};
+use kuroshio_proto::{Entry, FeedEvent, InvalidRequest, Key, ReadRequest, RequestError, Unknown};
 use prost::Message;
 use tokio::time::Instant;
 
-use super::{AdmittedRequest, KvError, admit_request, encode_entry};
-use crate::service::{FeedPage, PageStream, Reservation, Service, Session};
+use super::{AdmittedRequest, KvError, admit_request, encode_entry, measure_conversion};
+use crate::service::{FeedPage, PageStream, Reservation, Service, Session, convert_result};
 
 const MAX_WATCHED_KEY_COUNT: usize = 10;
 /// The size of the largest value that a watch keeps between frames.
@@ -43,6 +43,8 @@ pub(super) async fn watch_keys(
         let message = format!("keys has {} elements, expected at most {MAX_WATCHED_KEY_COUNT}", keys.len());
         return Err(InvalidRequest::new(message).into());
     }
+    let mut key_reservation = service.create_request_reservation(&session);
+    key_reservation.add_bytes(keys.iter().map(|watched| watched.key.len() + size_of::<KeyState>()).sum())?;
     let keys = keys.into_iter().map(|watched| Key(watched.key.into())).collect();
     let mut watcher = Watcher {
         service: service.clone(),
@@ -50,11 +52,13 @@ pub(super) async fn watch_keys(
         database,
         keys,
         states: Vec::new(),
+        cache_reservation: key_reservation.create_sibling(),
+        _key_reservation: key_reservation,
         read_sequence: 0,
     };
     let mut reservation = service.create_stream_reservation(&session);
     watcher.read_states(&mut reservation).await?;
-    let first_frame = reservation.hold_buffer(watcher.encode_frame());
+    let first_frame = watcher.encode_frame(reservation).await?;
     let subscription = PageStream::new(&service, session, &name, watcher.read_sequence, None);
     let later_frames = stream::unfold((watcher, subscription), |(mut watcher, mut subscription)| async {
         Some((watcher.receive_frame(&mut subscription).await?, (watcher, subscription)))
@@ -65,8 +69,10 @@ pub(super) async fn watch_keys(
 
 enum KeyState {
     Absent,
-    Present {
-        /// `None` once a frame has delivered a value above `MAX_CACHED_VALUE_BYTES`.
+    /// No frame has delivered the entry yet.
+    Written(Entry),
+    Delivered {
+        /// `None` for a value above `MAX_CACHED_VALUE_BYTES`, and if the budget had no room.
         entry: Option<KvEntry>,
         expires_at_ms: Option<u64>,
     },
@@ -74,13 +80,31 @@ enum KeyState {
 
 impl From<Option<Entry>> for KeyState {
     fn from(entry: Option<Entry>) -> Self {
-        let Some(entry) = entry else { return Self::Absent };
-        let expires_at_ms = entry.expires_at_ms;
-        let mut entry = encode_entry(entry);
-        // Either may have taken over the buffer of a whole read result.
-        entry.key.shrink_to_fit();
-        entry.value.shrink_to_fit();
-        Self::Present { entry: Some(entry), expires_at_ms }
+        entry.map_or(Self::Absent, Self::Written)
+    }
+}
+
+impl KeyState {
+    fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Written(entry) => entry.key.len() + entry.value.get_size_bytes(),
+            Self::Delivered { entry: Some(entry), .. } => entry.key.len() + entry.value.len(),
+            Self::Absent | Self::Delivered { entry: None, .. } => 0,
+        }
+    }
+
+    /// Returns the entry for a frame, and keeps a copy of a small one. It must not have been evicted.
+    fn deliver_entry(&mut self) -> Option<KvEntry> {
+        let (expires_at_ms, entry) = match std::mem::replace(self, Self::Absent) {
+            Self::Absent => return None,
+            Self::Written(entry) => (entry.expires_at_ms, encode_entry(entry)),
+            Self::Delivered { entry, expires_at_ms } => {
+                (expires_at_ms, entry.expect("an evicted entry was read again"))
+            }
+        };
+        let cached_entry = (entry.value.len() <= MAX_CACHED_VALUE_BYTES).then(|| entry.clone());
+        *self = Self::Delivered { entry: cached_entry, expires_at_ms };
+        Some(entry)
     }
 }
 
@@ -91,6 +115,9 @@ struct Watcher {
     keys: Vec<Key>,
     /// The state of each of `keys`.
     states: Vec<KeyState>,
+    /// Covers the entries that `states` keeps between frames.
+    cache_reservation: Reservation,
+    _key_reservation: Reservation,
     /// The sequence number of the last read. `states` already includes the events up to it.
     read_sequence: u64,
 }
@@ -116,11 +143,11 @@ impl Watcher {
             let is_changed = self.apply_events(events.iter().map(|shared| &shared.event));
             drop(events);
             if is_changed {
-                if self.states.iter().any(|state| matches!(state, KeyState::Present { entry: None, .. })) {
+                if self.states.iter().any(|state| matches!(state, KeyState::Delivered { entry: None, .. })) {
                     // Boxed, so that the future of an idle watch stays small.
                     Box::pin(self.read_states(&mut reservation)).await.ok()?;
                 }
-                return Some(reservation.hold_buffer(self.encode_frame()));
+                return Box::pin(self.encode_frame(reservation)).await.ok();
             }
             if started_at.elapsed() >= KEEP_ALIVE_DELAY {
                 return Some(Bytes::from_static(&[0; 4]));
@@ -138,7 +165,9 @@ impl Watcher {
                 (*state, is_changed) = (new_state, true);
             }
             // A commit treats an overdue key as absent before the feed shows its removal.
-            if matches!(state, KeyState::Present { expires_at_ms: Some(deadline_ms), .. } if *deadline_ms <= time_ms)
+            if let KeyState::Written(Entry { expires_at_ms, .. }) | KeyState::Delivered { expires_at_ms, .. } =
+                state
+                && expires_at_ms.is_some_and(|deadline_ms| deadline_ms <= time_ms)
             {
                 (*state, is_changed) = (KeyState::Absent, true);
             }
@@ -146,21 +175,41 @@ impl Watcher {
         is_changed
     }
 
-    /// Encodes `states`, which must have every entry, and evicts the large values.
-    fn encode_frame(&mut self) -> Vec<u8> {
-        let describe_state = |state: &mut KeyState| {
-            let entry_if_changed = match state {
-                KeyState::Absent => None,
-                KeyState::Present { entry, .. } => {
-                    let evicted_entry = entry.take_if(|entry| entry.value.len() > MAX_CACHED_VALUE_BYTES);
-                    Some(evicted_entry.or_else(|| entry.clone()).expect("an evicted entry was read again"))
-                }
+    /// Encodes `states`, which must have every entry, in a buffer that holds the stream's `reservation`.
+    async fn encode_frame(&mut self, mut reservation: Reservation) -> Result<Bytes, Unknown> {
+        let mut states = std::mem::take(&mut self.states);
+        // A watch can repeat a key, so a frame can be larger than its page.
+        let entry_bytes: usize = states.iter().map(KeyState::get_size_bytes).sum();
+        reservation.resize_to(entry_bytes.max(reservation.get_size_bytes()))?;
+        let written_entries = states
+            .iter()
+            .filter_map(|state| if let KeyState::Written(entry) = state { Some(entry) } else { None });
+        let conversion_bytes = measure_conversion(written_entries);
+        let frame;
+        (self.states, frame) = convert_result(conversion_bytes, move || {
+            let describe_state = |state: &mut KeyState| WatchKeyOutput {
+                changed: true,
+                entry_if_changed: state.deliver_entry(),
             };
-            WatchKeyOutput { changed: true, entry_if_changed }
-        };
-        let keys = self.states.iter_mut().map(describe_state).collect();
-        let output = WatchOutput { status: SnapshotReadStatus::SrSuccess.into(), keys }.encode_to_vec();
-        [&(output.len() as u32).to_le_bytes()[..], &output].concat()
+            let keys = states.iter_mut().map(describe_state).collect();
+            let output = WatchOutput { status: SnapshotReadStatus::SrSuccess.into(), keys }.encode_to_vec();
+            let frame = [&(output.len() as u32).to_le_bytes()[..], &output].concat();
+            (states, reservation.resize_to(frame.len()).map(|()| reservation.attach_to(frame)))
+        })
+        .await;
+        if self
+            .cache_reservation
+            .resize_to_bulk(self.states.iter().map(KeyState::get_size_bytes).sum())
+            .is_err()
+        {
+            self.cache_reservation.take_all();
+            for state in &mut self.states {
+                if let KeyState::Delivered { entry, .. } = state {
+                    *entry = None;
+                }
+            }
+        }
+        frame
     }
 }
 

@@ -12,6 +12,8 @@ use kuroshio_proto::{InvalidRequest, RequestError};
 use super::{Service, Session};
 
 const DEFAULT_LIST_LIMIT: usize = 1000;
+/// The memory of one record while a page is read and decoded.
+const LISTED_DATABASE_BYTES: usize = 384;
 
 /// Databases in name order, and the `after` of the next page if there is one.
 type DatabasePage = (Vec<Arc<DatabaseRecord>>, Option<String>);
@@ -90,10 +92,12 @@ impl Service {
         limit: Option<usize>,
     ) -> Result<DatabasePage, RequestError> {
         let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+        validate_list_limit(limit)?;
+        let mut reservation = self.create_reservation(session);
+        self.reserve_result(&mut reservation, limit * LISTED_DATABASE_BYTES).await?;
         let Grant::Scoped(token) = &session.grant else {
             return self.authorize_result(session, self.catalog.list_databases(after, limit).await);
         };
-        validate_list_limit(limit)?;
         let after = after.unwrap_or_default();
         let scopes = token.definition.scopes.iter().filter(|_| token.definition.access >= Access::Read);
         // A scan of a prefix begins after the name that equals it.

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Reservation, Service, Session};
 
@@ -14,47 +16,63 @@ pub const MAX_BODY_BYTES: usize = 8 << 20;
 const SMALL_BODY_BYTES: usize = 128 << 10;
 /// The time in which a request body must arrive.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time for which the part of a body that has not arrived is reserved.
+const ADVANCE_RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The memory that a request holds besides its body.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 
 impl Service {
-    /// Returns all of `body`, and the reservation to hold until the request is answered. Bytes are reserved as
-    /// they arrive. A large body of known length is reserved at once, so that concurrent uploads cannot fill the budget
-    /// with parts and then all fail. An incomplete body is `Unknown`, because a complete copy of the request may be valid.
+    /// Returns all of `body`, and the reservation to hold until the request is answered.
     pub async fn read_body(
         &self,
         session: &Session,
+        body: Body,
+    ) -> Result<(Vec<u8>, Reservation), RequestError> {
+        self.read_limited_body(session, body, MAX_BODY_BYTES).await
+    }
+
+    /// Like [`Self::read_body`], for a body of at most `max_bytes`. Bytes are reserved as they arrive. A large body of
+    /// known length is at first reserved whole, so that concurrent uploads cannot fill the budget with parts and then all fail.
+    pub async fn read_limited_body(
+        &self,
+        session: &Session,
         mut body: Body,
+        max_bytes: usize,
     ) -> Result<(Vec<u8>, Reservation), RequestError> {
         let mut reservation = self.reserve_bytes(session, REQUEST_OVERHEAD_BYTES)?;
         let mut content = Vec::new();
         let read_frames = async {
-            check_body_size(body.size_hint().lower())?;
+            check_body_size(body.size_hint().lower(), max_bytes)?;
+            let mut advance_deadline = None;
             if let declared_bytes @ SMALL_BODY_BYTES.. = body.size_hint().lower() as usize {
                 reservation.add_bulk_bytes(declared_bytes)?;
                 content.reserve_exact(declared_bytes);
+                advance_deadline = Some(Instant::now() + ADVANCE_RESERVATION_TIMEOUT);
             }
-            while let Some(frame) = body.frame().await {
-                let frame = frame.map_err(|error| {
-                    Unknown::new(
-                        UnknownReason::Unavailable,
-                        format!("the request body is incomplete: {error}"),
-                    )
-                })?;
-                if let Some(data) = frame.data_ref() {
-                    check_body_size((content.len() + data.len()) as u64)?;
-                    let required_bytes = REQUEST_OVERHEAD_BYTES + content.len() + data.len();
-                    match required_bytes.checked_sub(reservation.get_size_bytes()) {
-                        None | Some(0) => {}
-                        Some(size_bytes) if content.len() < SMALL_BODY_BYTES => {
-                            reservation.add_bytes(size_bytes)?
-                        }
-                        Some(size_bytes) => reservation.add_bulk_bytes(size_bytes)?,
+            loop {
+                let chunk = match advance_deadline {
+                    Some(deadline) => Box::pin(timeout_at(deadline, read_chunk(&mut body))).await,
+                    None => Ok(read_chunk(&mut body).await),
+                };
+                let Ok(chunk) = chunk else {
+                    advance_deadline = None;
+                    content.shrink_to_fit();
+                    reservation
+                        .release_bytes(reservation.get_size_bytes() - REQUEST_OVERHEAD_BYTES - content.len());
+                    continue;
+                };
+                let Some(data) = chunk? else { return Ok::<(), RequestError>(()) };
+                check_body_size((content.len() + data.len()) as u64, max_bytes)?;
+                let required_bytes = REQUEST_OVERHEAD_BYTES + content.len() + data.len();
+                match required_bytes.checked_sub(reservation.get_size_bytes()) {
+                    None | Some(0) => {}
+                    Some(size_bytes) if content.len() < SMALL_BODY_BYTES => {
+                        reservation.add_bytes(size_bytes)?
                     }
-                    content.extend_from_slice(data);
+                    Some(size_bytes) => reservation.add_bulk_bytes(size_bytes)?,
                 }
+                content.extend_from_slice(&data);
             }
-            Ok::<(), RequestError>(())
         };
         tokio::time::timeout(BODY_TIMEOUT, read_frames).await.map_err(|_| {
             Unknown::new(
@@ -67,10 +85,23 @@ impl Service {
     }
 }
 
-fn check_body_size(size_bytes: u64) -> Result<(), InvalidRequest> {
-    if size_bytes > MAX_BODY_BYTES as u64 {
+/// Returns the next data of `body`. An incomplete body is `Unknown`, because a complete copy of the request may be valid.
+pub async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, Unknown> {
+    match body.frame().await.transpose() {
+        Ok(frame) => Ok(frame.map(|frame| frame.into_data().unwrap_or_default())),
+        Err(error) => Err(match error.into_inner().downcast() {
+            Ok(refusal) => *refusal,
+            Err(error) => {
+                Unknown::new(UnknownReason::Unavailable, format!("the request body is incomplete: {error}"))
+            }
+        }),
+    }
+}
+
+fn check_body_size(size_bytes: u64, max_bytes: usize) -> Result<(), InvalidRequest> {
+    if size_bytes > max_bytes as u64 {
         let message =
-            format!("the request body has at least {size_bytes} bytes, expected at most {MAX_BODY_BYTES}");
+            format!("the request body has at least {size_bytes} bytes, expected at most {max_bytes}");
         return Err(InvalidRequest::new_too_large(message));
     }
     Ok(())

@@ -32,8 +32,10 @@ use super::query::{QueryAttempts, bind_read, build_read_operation, can_be_large,
 use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
 use super::{FeedPage, Reservation, Service, Session, get_required_access};
 
+/// The size that is reserved for every reply from the admission of its request. A refusal for a lack of memory fits in it.
+pub const MIN_REPLY_BYTES: usize = 256;
 /// The memory that a routed request holds, here and in the router, besides its encoding.
-const ROUTED_OVERHEAD_BYTES: usize = 256;
+const ROUTED_OVERHEAD_BYTES: usize = MIN_REPLY_BYTES;
 /// The same for a request with a task.
 const TASK_OVERHEAD_BYTES: usize = 4096;
 /// The requests and replies after which the task lets others on its thread run.
@@ -77,6 +79,16 @@ impl Reply {
     pub fn new_refusal(client_tag: u64, error: impl Into<RequestError>) -> Self {
         Self { client_tag, result: Err(error.into()), preferred_gateway: None, credit_count: None }
     }
+
+    /// Returns `false` if the result shows that its request wrote nothing.
+    pub fn can_have_effect(&self) -> bool {
+        !matches!(self.result, Ok(Response::Read(_) | Response::Changes(_)))
+    }
+}
+
+/// Returns the error for a result that got the `refusal` of a budget. `Overloaded` claims that the request had no effect.
+pub fn describe_discarded_result(refusal: Unknown, can_have_effect: bool) -> Unknown {
+    if can_have_effect { Unknown { reason: UnknownReason::Unavailable, ..refusal } } else { refusal }
 }
 
 /// The replies that were ready together. A heartbeat has none.
@@ -132,6 +144,10 @@ pub struct Exchange<C: EncodedCall> {
     queue: Arc<ReplyQueue>,
     /// The replies to the requests of the latest batch that were not admitted.
     refusals: Vec<Reply>,
+    /// Covers `refusals`, in the budget of open requests, because that of requests in flight may be their cause.
+    refusal_reservation: Reservation,
+    /// The error that ended `request_batches`. It ends the stream once all admitted requests are answered.
+    final_error: Option<Box<C::Error>>,
     /// Aborted when the stream is dropped.
     tasks: JoinSet<()>,
     heartbeat_timer: Pin<Box<Sleep>>,
@@ -147,6 +163,8 @@ impl<C: EncodedCall> Exchange<C> {
     pub fn new(service: Arc<Service>, session: Session, batches: CallBatches<C>) -> Self {
         Self {
             queue: Arc::new(ReplyQueue::new(service.create_reservation(&session))),
+            refusal_reservation: service.create_request_reservation(&session),
+            final_error: None,
             session,
             request_batches: Some(batches),
             refusals: Vec::new(),
@@ -161,20 +179,24 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     /// Handles at most one batch of requests, and returns whether there was one.
-    fn read_batch(&mut self, context: &mut Context<'_>) -> Result<bool, C::Error> {
+    fn read_batch(&mut self, context: &mut Context<'_>) -> bool {
         let Some(batches) = self.request_batches.as_mut().filter(|_| self.queue.has_capacity()) else {
-            return Ok(false);
+            return false;
         };
-        match batches.poll_next_unpin(context)? {
+        match batches.poll_next_unpin(context) {
             Poll::Ready(Some(batch)) => {
-                return self.handle_batch(batch).map(|()| true);
+                if let Err(error) = batch.and_then(|batch| self.handle_batch(batch)) {
+                    (self.request_batches, self.final_error) = (None, Some(Box::new(error)));
+                }
+                return true;
             }
             Poll::Ready(None) => self.request_batches = None,
             Poll::Pending => {}
         }
-        Ok(false)
+        false
     }
 
+    /// After an error, no call of the batch has started.
     fn handle_batch(&mut self, CallBatch { calls, timeout }: CallBatch<C>) -> Result<(), C::Error> {
         self.work_count += calls.len() + 1;
         if self.queue.count_unanswered() == 0 {
@@ -184,12 +206,14 @@ impl<C: EncodedCall> Exchange<C> {
         self.local_gateway = affinity.as_ref().and_then(|affinity| affinity.get_local_gateway());
         let mut pending_requests = Vec::with_capacity(calls.len());
         let mut dispatches = Vec::with_capacity(calls.len());
-        let mut previous_database = None;
+        let (mut previous_database, mut refusals) = (None, Vec::new());
         if C::IS_STREAMED {
             self.session.received_us = self.service.cluster.read_clock().monotonic_us;
         }
         for encoded_call in calls {
             let Call { client_tag, encoded_bytes, request } = encoded_call.decode_call()?;
+            let is_write =
+                request.as_ref().is_ok_and(|request| get_required_access(&request.operation) > Access::Read);
             match request
                 .map_err(RequestError::from)
                 .and_then(|request| self.plan_dispatch(request, &mut previous_database))
@@ -213,25 +237,33 @@ impl<C: EncodedCall> Exchange<C> {
                     pending_requests.push(PendingRequest {
                         client_tag,
                         size_bytes,
+                        is_write,
                         preferred_gateway,
                         credit_count: None,
                         small_read,
                     });
                     dispatches.push(dispatch);
                 }
-                Err(error) => self.refusals.push(Reply::new_refusal(client_tag, error)),
+                Err(error) => refusals.push(Reply::new_refusal(client_tag, error)),
             }
         }
         let timeout = timeout.unwrap_or(Duration::MAX).min(self.service.request_timeout);
+        self.reserve_refusals(&refusals)?;
         match self.queue.admit_requests(&mut pending_requests) {
             Ok(tags) => self.dispatch_requests(tags, dispatches, timeout),
-            Err(refusal) => self.refusals.extend(
-                pending_requests
-                    .iter()
-                    .map(|request| Reply::new_refusal(request.client_tag, refusal.clone())),
-            ),
+            Err(refusal) => {
+                let tags = pending_requests.iter().map(|request| request.client_tag);
+                refusals.extend(tags.map(|client_tag| Reply::new_refusal(client_tag, refusal.clone())));
+                self.reserve_refusals(&refusals)?;
+            }
         }
+        self.refusals = refusals;
         Ok(())
+    }
+
+    fn reserve_refusals(&mut self, refusals: &[Reply]) -> Result<(), C::Error> {
+        let sizes = refusals.iter().map(|refusal| MIN_REPLY_BYTES + codec::measure_encoding(&refusal.result));
+        self.refusal_reservation.resize_to(sizes.sum()).map_err(C::convert_refusal)
     }
 
     /// `previous_database` is that of the batch's previous call. Every thread would otherwise contend for a hot database's.
@@ -363,18 +395,17 @@ impl<C: EncodedCall> Exchange<C> {
     }
 
     fn take_replies(&mut self, context: &Context<'_>) -> (Vec<Reply>, Reservation) {
-        let mut replies = std::mem::take(&mut self.refusals);
         let Deliveries { results, reservation, large_reads } = self.queue.take_deliveries(context.waker());
         for (tag, request) in large_reads {
             self.spawn_large_read(tag, &request);
         }
-        replies.extend(results.into_iter().map(|(request, result)| Reply {
+        let replies = results.into_iter().map(|(request, result)| Reply {
             client_tag: request.client_tag,
             result: self.service.catalog.resolve_fenced_result(result.into_result()),
             preferred_gateway: request.preferred_gateway,
             credit_count: request.credit_count,
-        }));
-        (replies, reservation)
+        });
+        (replies.collect(), reservation)
     }
 
     fn restart_heartbeat_timer(&mut self) {
@@ -395,14 +426,20 @@ impl<C: EncodedCall> Stream for Exchange<C> {
                 return Poll::Pending;
             }
             this.service.refresh_session(&mut this.session).map_err(C::convert_refusal)?;
-            let has_read_batch = this.read_batch(context)?;
+            if !this.refusals.is_empty() {
+                break (std::mem::take(&mut this.refusals), this.refusal_reservation.take_all());
+            }
+            let has_read_batch = this.read_batch(context);
             let (replies, reservation) = this.take_replies(context);
             if !replies.is_empty() {
                 break (replies, reservation);
             }
+            if !this.refusals.is_empty() {
+                continue;
+            }
             if this.queue.count_unanswered() == 0 {
                 if this.request_batches.is_none() || this.shutdown_signal.is_none() {
-                    return Poll::Ready(None);
+                    return Poll::Ready(this.final_error.take().map(|error| Err(*error)));
                 }
             } else if this.heartbeat_timer.as_mut().poll(context).is_ready() {
                 break (replies, reservation);

@@ -15,11 +15,12 @@ use std::time::Duration;
 use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_catalog::{Access, AuthorizedDatabase, Grant, Incarnation};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{ChangesRequest, FeedEvent, FencedRoute};
+use kuroshio_proto::{ChangesRequest, FeedEvent, FencedRoute, Value};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use super::escapes::{count_escape_bytes, get_escaped_text};
 use super::{Service, Session};
 
 /// The size above which a window drops events that precede its newest page.
@@ -39,12 +40,22 @@ pub const STREAM_PAGE_EVENT_COUNT: u32 = 10_000;
 pub struct SharedEvent {
     /// The event.
     pub event: FeedEvent,
+    size_bytes: usize,
     json_text: OnceLock<Vec<u8>>,
 }
 
 impl SharedEvent {
     pub(super) fn new(event: FeedEvent) -> Arc<Self> {
-        Arc::new(Self { event, json_text: OnceLock::new() })
+        let change_bytes = event.changes.iter().map(|change| {
+            let measure_value =
+                |value: &Value| value.get_size_bytes() + count_escape_bytes(get_escaped_text(value));
+            size_of_val(change)
+                + change.key.len()
+                + count_escape_bytes(&change.key)
+                + change.value.as_ref().map_or(0, measure_value)
+        });
+        let size_bytes = size_of::<Self>() + change_bytes.sum::<usize>();
+        Arc::new(Self { event, size_bytes, json_text: OnceLock::new() })
     }
 
     /// Returns the JSON form of the event, which is rendered once for all subscribers.
@@ -52,13 +63,9 @@ impl SharedEvent {
         self.json_text.get_or_init(|| kuroshio_json::format_json(&self.event))
     }
 
+    /// Returns about the larger of the sizes of the event and of its JSON form.
     pub(super) fn get_size_bytes(&self) -> usize {
-        let change_bytes = self.event.changes.iter().map(|change| {
-            size_of_val(change)
-                + change.key.len()
-                + change.value.as_ref().map_or(0, |value| value.get_size_bytes())
-        });
-        size_of::<Self>() + change_bytes.sum::<usize>()
+        self.size_bytes
     }
 }
 

@@ -9,6 +9,7 @@ mod admin;
 mod authorization;
 mod body;
 mod conversion;
+mod escapes;
 pub(crate) mod exchange;
 mod feed_tail;
 mod open_requests;
@@ -26,14 +27,17 @@ use std::time::Duration;
 use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Catalog, DatabaseRecord, Grant};
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{
-    Bundle, FencedRoute, Operation, Outcome, RequestError, RequestId, Response, ShardRequest, Unknown,
-    UnknownReason,
+    FencedRoute, Operation, Outcome, RequestError, Response, ShardRequest, Unknown, UnknownReason,
 };
 use kuroshio_routing::{ClusterClient, Submission, create_oneshot_sink, decode_result};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::body::{MAX_BODY_BYTES, read_chunk};
 pub use self::conversion::convert_result;
+pub(crate) use self::escapes::check_escape_bytes;
+use self::exchange::describe_discarded_result;
 use self::feed_tail::FeedTails;
 pub use self::feed_tail::SharedEvent;
 pub use self::page_stream::PageStream;
@@ -138,18 +142,6 @@ impl Service {
         Ok(database)
     }
 
-    /// Validates and commits `bundle`, or returns the recorded outcome of `request_id`.
-    pub async fn commit_bundle(
-        &self,
-        session: &Session,
-        route: FencedRoute,
-        request_id: RequestId,
-        bundle: Bundle,
-    ) -> Result<Outcome, RequestError> {
-        bundle.validate_limits()?;
-        self.fetch_outcome(session, route, &Operation::new_commit(request_id, bundle)).await
-    }
-
     /// Performs an `operation` that an outcome answers: a validated `Commit`, a `Cancel` or a `Lookup`.
     pub async fn fetch_outcome(
         &self,
@@ -157,13 +149,37 @@ impl Service {
         route: FencedRoute,
         operation: &Operation,
     ) -> Result<Outcome, RequestError> {
+        self.fetch_converted_outcome(session, route, operation, |outcome| outcome).await
+    }
+
+    /// Like [`Self::fetch_outcome`], and applies `convert`. A large outcome is reserved, and converted outside the event loops.
+    pub async fn fetch_converted_outcome<T: Send + 'static>(
+        &self,
+        session: &Session,
+        route: FencedRoute,
+        operation: &Operation,
+        convert: fn(Outcome) -> T,
+    ) -> Result<T, RequestError> {
         let (sink, delivery) = create_oneshot_sink();
         let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
         self.submit_requests(session, vec![submission], self.request_timeout, sink);
-        match self.catalog.resolve_fenced_result(decode_result(&delivery.await.result))? {
-            Response::Outcome(outcome) => Ok(outcome),
-            _ => Err(describe_unexpected_response("an outcome")),
+        let result = delivery.await.result;
+        let mut reservation = self.create_request_reservation(session);
+        if result.len() > SMALL_RESULT_BYTES {
+            let is_write = get_required_access(operation) > Access::Read;
+            reservation
+                .resize_to_bulk(result.len())
+                .map_err(|refusal| describe_discarded_result(refusal, is_write))?;
         }
+        let catalog = self.catalog.clone();
+        convert_result(result.len(), move || {
+            let _reservation = reservation;
+            match catalog.resolve_fenced_result(decode_result(&result))? {
+                Response::Outcome(outcome) => Ok(convert(outcome)),
+                _ => Err(describe_unexpected_response("an outcome")),
+            }
+        })
+        .await
     }
 }
 

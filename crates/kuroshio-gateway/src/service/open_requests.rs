@@ -3,9 +3,14 @@
 use axum::http::HeaderMap;
 
 use super::session::parse_bearer_token;
-use super::{Reservation, Service};
+use super::{Reservation, Service, Session};
 
 impl Service {
+    /// Returns an empty reservation in the session's share of the memory of open requests.
+    pub(crate) fn create_request_reservation(&self, session: &Session) -> Reservation {
+        self.open_requests.create_reservation(self.identify_holder(&session.grant))
+    }
+
     /// Returns an empty reservation in the share of the token in `headers`. All requests without a token that this node
     /// knows have one budget of their own.
     pub(crate) fn identify_sender(&self, headers: &HeaderMap) -> Reservation {

@@ -12,15 +12,15 @@ use kuroshio_proto::{NodeId, OperationResult, OrderedSlab, Response, ShardReques
 use kuroshio_routing::{Delivery, ResultSink, decode_result};
 use parking_lot::Mutex;
 
-use crate::service::Reservation;
+use super::Reservation;
+use super::exchange::{MIN_REPLY_BYTES, describe_discarded_result};
 
 /// The stream is not read while this many requests are unanswered.
 const MAX_UNANSWERED_COUNT: usize = 131_072;
 /// The stream is not read while the requests in flight and the unsent results have this size.
 const MAX_UNANSWERED_BYTES: usize = 64 << 20;
-/// A larger result is replaced by a refusal if the budget has no room for it. Backpressure alone is no bound, because a
-/// small request in flight can have a large result.
-const MAX_UNCHECKED_RESULT_BYTES: usize = 1024;
+/// A larger result is copied, because it can hold a reservation of a local replica, which must not wait for the client.
+const MAX_SHARED_RESULT_BYTES: usize = 1024;
 /// The memory of a queued result besides its encoding.
 const RESULT_OVERHEAD_BYTES: usize = size_of::<(PendingRequest, QueuedResult)>();
 /// A batch holds one result of any size, or several within this size.
@@ -32,6 +32,8 @@ pub struct PendingRequest {
     pub client_tag: u64,
     /// Its share of the node's byte budget.
     pub size_bytes: usize,
+    /// Whether it can have an effect.
+    pub is_write: bool,
     /// The hint that its reply carries.
     pub preferred_gateway: Option<NodeId>,
     /// The credits that its result returns.
@@ -152,7 +154,7 @@ impl ReplyQueue {
         if result.is_err() {
             reservation.release_bytes(reservation.get_size_bytes());
         }
-        reservation.force_bytes(RESULT_OVERHEAD_BYTES + size_of_val(&result));
+        reservation.force_bytes(MIN_REPLY_BYTES.max(RESULT_OVERHEAD_BYTES + size_of_val(&result)));
         self.update_state(|state| {
             let (request, size_bytes) =
                 (state.pending_requests.remove(tag as usize), reservation.get_size_bytes());
@@ -202,7 +204,7 @@ impl ResultSink for ReplyQueue {
     fn deliver_results(&self, results: Vec<Delivery>) {
         self.update_state(|state| {
             // Small results take over the memory of their requests, with one update of the shared budget.
-            let (mut released_bytes, mut forced_bytes) = (0, 0);
+            let mut released_bytes = 0;
             for Delivery { tag, mut result, credit_count } in results {
                 if is_result_too_large(&result)
                     && let Some(read) = state.pending_requests[tag as usize].small_read.take()
@@ -210,29 +212,26 @@ impl ResultSink for ReplyQueue {
                     state.large_reads.push((tag, read));
                     continue;
                 }
-                if result.len() <= MAX_UNCHECKED_RESULT_BYTES {
-                    forced_bytes += result.len();
-                } else if let Err(refusal) = state.reserve_result(result.len()) {
+                let request = state.pending_requests.remove(tag as usize);
+                // Backpressure alone is no bound, because a small request in flight can have a large result.
+                let mut size_bytes = MIN_REPLY_BYTES.max(result.len() + RESULT_OVERHEAD_BYTES);
+                if size_bytes <= request.size_bytes {
+                    released_bytes += request.size_bytes - size_bytes;
+                } else if let Err(refusal) = state.reserve_result(size_bytes - request.size_bytes) {
+                    let refusal = describe_discarded_result(refusal, request.is_write);
                     result = codec::encode::<OperationResult>(&Err(refusal.into()));
-                    forced_bytes += result.len();
-                } else {
-                    // The original can hold a reservation of a local replica, which must not wait for the client.
+                    size_bytes = request.size_bytes;
+                }
+                if result.len() > MAX_SHARED_RESULT_BYTES {
                     result = Bytes::copy_from_slice(&result);
                 }
-                let request = state.pending_requests.remove(tag as usize);
-                released_bytes += request.size_bytes;
-                forced_bytes += RESULT_OVERHEAD_BYTES;
-                let size_bytes = result.len() + RESULT_OVERHEAD_BYTES;
                 state.push_result(
                     PendingRequest { credit_count, ..request },
                     QueuedResult::Encoded(result),
                     size_bytes,
                 );
             }
-            match released_bytes.checked_sub(forced_bytes) {
-                Some(size_bytes) => state.reservation.release_bytes(size_bytes),
-                None => state.reservation.force_bytes(forced_bytes - released_bytes),
-            }
+            state.reservation.release_bytes(released_bytes);
         });
     }
 }

@@ -106,7 +106,10 @@ impl Service {
         let mut reservation = self.create_reservation(session);
         let ChangesResponse { events, next_after } =
             self.fetch_changes(database, request, &mut reservation).await?;
-        Ok(FeedPage { events: events.into_iter().map(SharedEvent::new).collect(), next_after, reservation })
+        let mut page =
+            FeedPage { events: events.into_iter().map(SharedEvent::new).collect(), next_after, reservation };
+        page.reservation.resize_to(page.get_size_bytes())?;
+        Ok(page)
     }
 
     /// Starts a stream of the feed of the database `name` at `after`, or at the latest sequence number. It

@@ -11,6 +11,7 @@ mod local_cluster;
 mod memory;
 mod open_requests;
 mod revocation;
+mod shares;
 mod stale_catalog;
 mod stored_tokens;
 mod successors;

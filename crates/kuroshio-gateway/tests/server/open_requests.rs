@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
 use kuroshio_gateway::{GatewayLimits, GatewayMemory};
 use reqwest::Method;
@@ -30,9 +31,27 @@ impl Http2Client {
         Self(sender)
     }
 
-    /// Sends a `GET` with `header_count` additional headers.
+    /// Sends a `POST` that begins with `content`, and returns the stream of its body too.
+    pub async fn send_post(
+        &self,
+        path: &str,
+        token: &str,
+        content: Bytes,
+        is_complete: bool,
+    ) -> (ResponseFuture, SendStream<Bytes>) {
+        let request = axum::http::Request::post(format!("http://gateway{path}"));
+        let request = request.header("authorization", format!("Bearer {token}")).body(()).unwrap();
+        let (response, mut body) =
+            self.0.clone().ready().await.unwrap().send_request(request, false).unwrap();
+        body.send_data(content, is_complete).unwrap();
+        (response, body)
+    }
+
+    /// Sends a `GET` with `header_count` additional headers. A feed that starts at `now` is an event stream.
     pub async fn send_get(&self, path: &str, token: &str, header_count: usize) -> ResponseFuture {
         let request = axum::http::Request::get(format!("http://gateway{path}"));
+        let request =
+            if path.ends_with("after=now") { request.header("accept", "text/event-stream") } else { request };
         let request = (0..header_count).fold(request, |request, _| request.header("via", ""));
         let request = request.header("authorization", format!("Bearer {token}")).body(()).unwrap();
         self.0.clone().ready().await.unwrap().send_request(request, true).unwrap().0

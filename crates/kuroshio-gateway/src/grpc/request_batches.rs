@@ -1,0 +1,93 @@
+//! The request messages of the batching stream.
+//!
+//! `tonic` collects the messages of a call in one buffer, which keeps the capacity of the largest until the call ends,
+//! and which no reservation can follow. The call therefore gives `tonic` an empty body, and carries its actual body in an
+//! extension of the request. Each message of that body has its own buffer, which is reserved as it fills.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use bytes::{Buf, Bytes};
+use futures::{Stream, TryStreamExt, stream};
+use kuroshio_budget::Reservation;
+use kuroshio_grpc::{MAX_REQUEST_MESSAGE_BYTES, RequestBatch, convert_to_status};
+use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
+use parking_lot::Mutex;
+use tonic::Status;
+
+use super::reply_body::MESSAGE_PREFIX_BYTES;
+use crate::service::read_chunk;
+
+#[derive(Clone)]
+pub struct RequestBody(Arc<Mutex<Body>>);
+
+impl RequestBody {
+    pub fn new(body: Body) -> Self {
+        Self(Arc::new(Mutex::new(body)))
+    }
+
+    /// An incomplete message counts toward the empty `reservation`.
+    pub fn read_batches(self, reservation: Reservation) -> impl Stream<Item = Result<RequestBatch, Status>> {
+        let reader =
+            MessageReader { body: std::mem::take(&mut self.0.lock()), input: Bytes::new(), reservation };
+        stream::try_unfold(reader, async |mut reader| {
+            Ok(reader.read_batch().await?.map(|batch| (batch, reader)))
+        })
+        .map_err(|error: RequestError| convert_to_status(error))
+    }
+}
+
+struct MessageReader {
+    body: Body,
+    /// The rest of the latest chunk of `body`.
+    input: Bytes,
+    reservation: Reservation,
+}
+
+impl MessageReader {
+    async fn read_batch(&mut self) -> Result<Option<RequestBatch>, RequestError> {
+        if !self.fill_input().await? {
+            return Ok(None);
+        }
+        let mut prefix = self.read_bytes(MESSAGE_PREFIX_BYTES).await?;
+        let (compression_flag, message_bytes) = (prefix.get_u8(), prefix.get_u32() as usize);
+        if compression_flag != 0 {
+            return Err(InvalidRequest::new(format!(
+                "the compression flag is {compression_flag}, expected 0"
+            ))
+            .into());
+        }
+        if message_bytes > MAX_REQUEST_MESSAGE_BYTES {
+            let message =
+                format!("the batch has {message_bytes} bytes, expected at most {MAX_REQUEST_MESSAGE_BYTES}");
+            return Err(InvalidRequest::new_too_large(message).into());
+        }
+        Ok(Some(RequestBatch::decode_message(self.read_bytes(message_bytes).await?)?))
+    }
+
+    async fn read_bytes(&mut self, size_bytes: usize) -> Result<Bytes, Unknown> {
+        let mut content = Vec::new();
+        loop {
+            content.extend_from_slice(&self.input.split_to(self.input.len().min(size_bytes - content.len())));
+            if content.len() == size_bytes {
+                self.reservation.release_bytes(self.reservation.get_size_bytes());
+                return Ok(content.into());
+            }
+            self.reservation.resize_by_size_class(content.len())?;
+            if !self.fill_input().await? {
+                let message =
+                    format!("the request stream ended after {} of {size_bytes} bytes", content.len());
+                return Err(Unknown::new(UnknownReason::Unavailable, message));
+            }
+        }
+    }
+
+    /// Returns `false` at the end of the body.
+    async fn fill_input(&mut self) -> Result<bool, Unknown> {
+        while self.input.is_empty() {
+            let Some(chunk) = read_chunk(&mut self.body).await? else { return Ok(false) };
+            self.input = chunk;
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,174 @@
+//! One token stays within its share of each budget, whatever its requests and their replies are.
+
+use bytes::Bytes;
+use denokv_proto::datapath::{Watch, WatchKey};
+use kuroshio_grpc::{RequestBatch, v1};
+use kuroshio_proto::key;
+use prost::Message;
+use reqwest::Method;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::harness::*;
+use crate::open_requests::{Http2Client, start_gateway};
+
+const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
+
+fn add_grpc_prefix(message: &[u8]) -> Bytes {
+    [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat().into()
+}
+
+fn build_lookup() -> v1::OutcomeRequest {
+    v1::OutcomeRequest { database: "game".into(), request_id: "a".into() }
+}
+
+#[track_caller]
+fn assert_within_share(budget: &kuroshio_budget::ByteBudget) {
+    assert!(budget.get_reserved_bytes() < budget.get_max_bytes() / 10 * 7, "{budget:?}");
+}
+
+async fn declare_body(gateway: &TestGateway, path: &str, token: &str, size_bytes: usize) -> TcpStream {
+    let mut stream = TcpStream::connect(gateway.address).await.unwrap();
+    let head = format!(
+        "POST {path} HTTP/1.1\r\nauthorization: bearer {token}\r\ncontent-length: {size_bytes}\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn declared_bodies_stay_within_the_share_and_release_it() {
+    let (gateway, memory) = start_gateway().await;
+    let token = gateway.create_token("game", "write").await;
+    let _upload = declare_body(&gateway, "/v1/databases/game/commit", &token, 6 << 20).await;
+    wait_until("the body is reserved", async || memory.in_flight.get_reserved_bytes() > 6 << 20).await;
+    let mut status_line = [0; 12];
+    let mut batch = declare_body(&gateway, "/v1/batch", &token, 2 << 20).await;
+    timeout(WAIT_TIMEOUT, batch.read_exact(&mut status_line)).await.unwrap().unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 413");
+    wait_until("only the head is reserved", async || {
+        (1..8192).contains(&memory.in_flight.get_reserved_bytes())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn unread_refusals_of_exchanges_exclude_no_other_token() {
+    let (gateway, memory) = start_gateway().await;
+    let token = gateway.create_token("other", "read").await;
+    let request =
+        v1::StreamRequest { tag: 1, operation: Some(v1::stream_request::Operation::Lookup(build_lookup())) };
+    let batch = RequestBatch { requests: vec![request.encode_to_vec().into(); 16_384], timeout_ms: None };
+    let message = add_grpc_prefix(&batch.encode_to_vec());
+    let (client, mut streams) = (Http2Client::connect(&gateway, 1000).await, Vec::new());
+    for _ in 0..30 {
+        let (response, _) = client.send_post(EXCHANGE_PATH, &token, message.clone(), true).await;
+        let mut replies = response.await.unwrap().into_body();
+        replies.data().await;
+        streams.push(replies);
+    }
+    assert_within_share(&memory.in_flight);
+    assert_within_share(&memory.open_requests);
+    assert_eq!(streams[29].trailers().await.unwrap().unwrap()["grpc-status"], "8");
+    gateway.set_key(json!(["a"]), "value").await;
+}
+
+#[tokio::test]
+async fn unread_small_results_stay_within_the_share() {
+    const BATCH_COUNT: usize = 30;
+    let (gateway, memory) = start_gateway().await;
+    gateway.set_key(json!(["a"]), &"x".repeat(780)).await;
+    let token = gateway.create_token("game", "read").await;
+    let body =
+        Bytes::from((json!({"database": "game", "read": {"keys": [["a"]]}}).to_string() + "\n").repeat(1024));
+    let (client, mut streams) = (Http2Client::connect(&gateway, 1000).await, Vec::new());
+    gateway.cluster.set_paused(true);
+    for _ in 0..BATCH_COUNT {
+        streams.push(client.send_post("/v1/batch", &token, body.clone(), true).await);
+    }
+    wait_until("all reads are answered", async || gateway.cluster.count_held_results() == BATCH_COUNT * 1024)
+        .await;
+    gateway.cluster.set_paused(false);
+    gateway.set_key(json!(["b"]), "value").await;
+    assert_within_share(&memory.in_flight);
+}
+
+#[tokio::test]
+async fn incomplete_messages_of_exchanges_are_reserved() {
+    let (gateway, memory) = start_gateway().await;
+    let token = gateway.create_token("game", "read").await;
+    let content = add_grpc_prefix(&vec![0; 4 << 20]).slice(..3 << 20);
+    let (client, mut streams) = (Http2Client::connect(&gateway, 1000).await, Vec::new());
+    for stream_count in 1..=5 {
+        streams.push(client.send_post(EXCHANGE_PATH, &token, content.clone(), false).await);
+        let is_reserved =
+            async || memory.open_requests.get_reserved_bytes() >= stream_count * (content.len() - 5);
+        wait_until("the message is reserved", is_reserved).await;
+    }
+    let (response, _body) = client.send_post(EXCHANGE_PATH, &token, content, false).await;
+    assert_eq!(response.await.unwrap().into_body().trailers().await.unwrap().unwrap()["grpc-status"], "8");
+}
+
+#[tokio::test]
+async fn unread_outcomes_of_unary_calls_are_reserved() {
+    let (gateway, memory) = start_gateway().await;
+    gateway.set_key(json!(["save"]), &"x".repeat(65_536)).await;
+    let bundle = json!({"request_id": "a", "checks": [{"key": ["save"], "versionstamp": null}]});
+    assert_eq!(gateway.post_json("/v1/databases/game/commit", bundle).await.0, 200);
+    let client = Http2Client::connect(&gateway, 1000).await;
+    let message = add_grpc_prefix(&build_lookup().encode_to_vec());
+    let (response, _) = client.send_post("/kuroshio.v1.Kuroshio/Lookup", ADMIN_TOKEN, message, true).await;
+    let _response = response.await.unwrap();
+    assert!(memory.open_requests.get_reserved_bytes() > 65_536, "{memory:?}");
+}
+
+#[tokio::test]
+async fn unread_frames_and_escaped_events_stay_within_the_share() {
+    for uses_watches in [true, false] {
+        let (gateway, memory) = start_gateway().await;
+        let token = gateway.create_token("game", "read").await;
+        let watch =
+            Bytes::from(Watch { keys: vec![WatchKey { key: key!["a"].to_vec() }; 10] }.encode_to_vec());
+        let (client, mut streams) = (Http2Client::connect(&gateway, 1000).await, Vec::new());
+        for _ in 0..100 {
+            let response = match uses_watches {
+                true => client.send_post("/kv/game/watch", &token, watch.clone(), true).await.0,
+                false => client.send_get("/v1/databases/game/changes?after=now", &token, 0).await,
+            };
+            let mut stream = response.await.unwrap().into_body();
+            stream.data().await.unwrap().unwrap();
+            streams.push(stream);
+        }
+        gateway.set_key(json!(["a"]), &"\u{1}".repeat(65_536)).await;
+        for stream in &mut streams {
+            stream.data().await;
+        }
+        assert!(memory.stream_pages.get_reserved_bytes() > 8 << 20, "{memory:?}");
+        assert_within_share(&memory.stream_pages);
+    }
+}
+
+#[tokio::test]
+async fn read_with_too_many_escapes_is_refused() {
+    let (gateway, _) = start_gateway().await;
+    gateway.set_key(json!(["a"]), &"\u{1}".repeat(65_536)).await;
+    let read = json!({"keys": vec![["a"]; 210]});
+    assert_eq!(gateway.post_json("/v1/databases/game/read", read.clone()).await.0, 413);
+    assert_eq!(
+        gateway.post_json("/v1/batch", json!({"database": "game", "read": read})).await.1["status_code"],
+        413
+    );
+}
+
+#[tokio::test]
+async fn list_reserves_its_page_before_it_reads() {
+    let (gateway, memory) = start_gateway().await;
+    let mut reservation = memory.in_flight.create_reservation(None);
+    reservation.force_bytes(reservation.get_free_bulk_bytes());
+    for (limit, expected_status) in [(10_000, 429), (10, 200)] {
+        let request = gateway.build_request(Method::GET, &format!("/v1/databases?limit={limit}"));
+        assert_eq!(fetch_json(request).await.0, expected_status);
+    }
+}
