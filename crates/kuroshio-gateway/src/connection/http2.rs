@@ -34,6 +34,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const MAX_FRAME_BYTES: u32 = 64 << 10;
 const MAX_HEADER_LIST_BYTES: u32 = 64 << 10;
 const MAX_STREAM_COUNT: u32 = 16_384;
+/// The refused streams that `h2` remembers. Its default takes 10 MiB per connection.
+const MAX_RESET_STREAM_COUNT: usize = 32;
 /// The frames that `h2` reads before it writes their answers.
 const POLL_FRAME_COUNT: usize = 16;
 /// The input after which the connection lets the tasks of its streams take their part.
@@ -59,7 +61,8 @@ pub async fn serve_http2(
         .max_frame_size(MAX_FRAME_BYTES)
         .max_header_list_size(MAX_HEADER_LIST_BYTES)
         .max_concurrent_streams(MAX_STREAM_COUNT)
-        // The body of each refused stream causes such a reset. `StreamTable` bounds their memory.
+        .max_concurrent_reset_streams(MAX_RESET_STREAM_COUNT)
+        // The body of a forgotten stream causes such a reset. `StreamTable` bounds their memory.
         .max_local_error_reset_streams(None)
         .handshake(FrameLimiter::new(tokio::io::join(reader, tracker.observe_writer(writer)), &counters));
     let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)?;

@@ -2,8 +2,8 @@
 //! shrink, so their peak size stays reserved until the connection closes.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytes::Bytes;
 use h2::SendStream;
@@ -20,10 +20,17 @@ const MAX_BACKLOG_FRAME_COUNT: usize = 2048;
 /// An idle connection keeps its blocks while less than one part in this many of their budget is reserved.
 const RETENTION_DIVISOR: usize = 4;
 
+#[derive(Default)]
+struct AbandonedStreams {
+    /// The streams that ended while they waited for the client's window. `h2` can keep them until the connection closes.
+    total_count: AtomicUsize,
+    /// Whether the window has had no room since the latest of them.
+    is_window_closed: AtomicBool,
+}
+
 pub struct StreamTable {
-    /// The streams that ended while they waited for the client's window. `h2` keeps them until that opens. Each open
-    /// stream holds a clone.
-    abandoned_count: Arc<AtomicUsize>,
+    /// Each open stream holds a clone.
+    abandoned: Arc<AbandonedStreams>,
     blocks: Vec<Reservation>,
     /// An empty reservation of the sender of the latest request, to whom further blocks count.
     latest_share: Reservation,
@@ -32,7 +39,7 @@ pub struct StreamTable {
 
 /// One open stream.
 pub struct TableEntry {
-    abandoned_count: Arc<AtomicUsize>,
+    abandoned: Arc<AbandonedStreams>,
     /// Whether the stream has requested more of the client's window than it got.
     pub is_waiting: bool,
 }
@@ -43,7 +50,7 @@ impl TableEntry {
         stream.reserve_capacity(size_bytes);
         self.is_waiting = stream.capacity() < size_bytes;
         if !self.is_waiting && size_bytes > 0 {
-            self.abandoned_count.store(0, Relaxed);
+            self.abandoned.is_window_closed.store(false, Relaxed);
         }
         !self.is_waiting
     }
@@ -51,14 +58,17 @@ impl TableEntry {
 
 impl Drop for TableEntry {
     fn drop(&mut self) {
-        self.abandoned_count.fetch_add(self.is_waiting.into(), Relaxed);
+        if self.is_waiting {
+            self.abandoned.total_count.fetch_add(1, Relaxed);
+            self.abandoned.is_window_closed.store(true, Relaxed);
+        }
     }
 }
 
 impl StreamTable {
     pub fn new(anonymous_share: Reservation) -> Self {
         Self {
-            abandoned_count: Arc::default(),
+            abandoned: Arc::default(),
             blocks: Vec::new(),
             latest_share: anonymous_share,
             is_released: false,
@@ -66,7 +76,7 @@ impl StreamTable {
     }
 
     pub fn count_open_streams(&self) -> usize {
-        Arc::strong_count(&self.abandoned_count) - 1
+        Arc::strong_count(&self.abandoned) - 1
     }
 
     /// Adds a stream of the holder of `reservation`. It is open until the result is dropped.
@@ -78,11 +88,11 @@ impl StreamTable {
 
     /// Adds a stream for a refusal, unless the client had no room for an earlier stream that has ended.
     pub fn add_refused_stream(&self) -> Option<TableEntry> {
-        (self.abandoned_count.load(Relaxed) == 0).then(|| self.create_entry())
+        (!self.abandoned.is_window_closed.load(Relaxed)).then(|| self.create_entry())
     }
 
     fn create_entry(&self) -> TableEntry {
-        TableEntry { abandoned_count: self.abandoned_count.clone(), is_waiting: false }
+        TableEntry { abandoned: self.abandoned.clone(), is_waiting: false }
     }
 
     /// Returns whether further frames may be read after `frame_count` whose answers could not be written.
@@ -96,12 +106,13 @@ impl StreamTable {
             block.get_budget().get_reserved_bytes() > block.get_budget().get_max_bytes() / RETENTION_DIVISOR
         };
         (self.blocks.iter().skip(1).next_back().is_some_and(is_scarce)
-            || self.abandoned_count.load(Relaxed) >= BLOCK_ENTRY_COUNT)
+            || self.abandoned.total_count.load(Relaxed) >= BLOCK_ENTRY_COUNT)
             && !std::mem::replace(&mut self.is_released, true)
     }
 
     fn reserve_entries(&mut self, additional_count: usize) -> Result<(), Unknown> {
-        let entry_count = self.count_open_streams() + self.abandoned_count.load(Relaxed) + additional_count;
+        let entry_count =
+            self.count_open_streams() + self.abandoned.total_count.load(Relaxed) + additional_count;
         while entry_count > (self.blocks.len() + 1) * BLOCK_ENTRY_COUNT {
             let mut block = self.latest_share.create_sibling();
             block.add_bytes(BLOCK_ENTRY_COUNT * ENTRY_BYTES)?;

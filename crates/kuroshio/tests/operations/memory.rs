@@ -6,6 +6,8 @@ use kuroshio_client::{
     BundleBuilder, Database, KeyRange, RangeRead, ReadRequest, RequestError, UnknownReason, key,
 };
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::common::{TestCluster, expect_commit};
 
@@ -128,4 +130,35 @@ async fn bulk_load_and_cold_reads_stay_inside_memory_mib() {
     };
     stream::iter(0..READ_COUNT).for_each_concurrent(128, read_rows).await;
     assert_peak_memory(cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_http2_streams_hold_no_memory() {
+    const CONNECTION_COUNT: usize = 10;
+    const PING_PAYLOAD: &[u8] = b"last one";
+    let cluster = start_cluster().await;
+    let node = &cluster.file.nodes[0];
+    let mut input = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    for stream_id in (1..32_000u32).step_by(2) {
+        // A HEADERS frame of `GET /healthz`. No frame opens the window for the replies.
+        input.extend([&[0, 0, 12, 1, 5][..], &stream_id.to_be_bytes(), b"\x82\x86\x04\x08/healthz"].concat());
+    }
+    input.extend([&[0, 0, 8, 6, 0, 0, 0, 0, 0], PING_PAYLOAD].concat());
+    let initial_mib = read_peak_memory_mib(node.pid.unwrap());
+    let _connections = join_all((0..CONNECTION_COUNT).map(async |_| {
+        let mut connection = TcpStream::connect(node.url.trim_start_matches("http://")).await.unwrap();
+        let (mut reader, mut writer) = connection.split();
+        let read_acknowledgment = async {
+            let mut output = Vec::with_capacity(1 << 16);
+            while !output.windows(PING_PAYLOAD.len()).any(|bytes| bytes == PING_PAYLOAD) {
+                output.drain(..output.len().saturating_sub(PING_PAYLOAD.len()));
+                assert_ne!(reader.read_buf(&mut output).await.unwrap(), 0, "the node closed the connection");
+            }
+        };
+        tokio::join!(writer.write_all(&input), read_acknowledgment).0.unwrap();
+        connection
+    }))
+    .await;
+    let growth_mib = read_peak_memory_mib(node.pid.unwrap()) - initial_mib;
+    assert!(growth_mib < 40, "the node grew by {growth_mib} MiB");
 }
