@@ -4,12 +4,14 @@
 //! that lost its content gets a new disk id, so its replicas return as learners. Corrupt content is moved to a
 //! `corrupt-TIME` subdirectory and never deleted, because it may hold the only copy of a shard.
 
+mod ownership;
+
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use kuroshio_proto::{DiskId, codec};
+use kuroshio_proto::{DiskId, NodeId, codec};
 use kuroshio_storage::{create_directory, sync_directory};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,12 +48,15 @@ struct Identity {
     disk: DiskId,
     /// Tells a damaged file from one that belongs to another node or format version.
     checksum: u32,
+    /// It is absent from the files of earlier versions, whose log and store have no owner file.
+    #[serde(default)]
+    expects_owner_files: bool,
 }
 
 impl Identity {
     fn new(format_version: u32, owner: DiskOwner, disk: DiskId) -> Self {
         let checksum = xxh3_64(&codec::encode(&(format_version, &owner, disk))) as u32;
-        Self { format_version, owner, disk, checksum }
+        Self { format_version, owner, disk, checksum, expects_owner_files: true }
     }
 
     /// Returns the version that the file states, whatever its other fields are, unless its checksum proves that it
@@ -65,7 +70,7 @@ impl Identity {
     }
 
     fn read_file(path: &Path) -> Result<Self> {
-        let Self { format_version, owner, disk, checksum } = read_json_file(path)?;
+        let Self { format_version, owner, disk, checksum, expects_owner_files } = read_json_file(path)?;
         let identity = Self::new(format_version, owner, disk);
         ensure!(
             checksum == identity.checksum,
@@ -73,7 +78,7 @@ impl Identity {
             path.display(),
             identity.checksum
         );
-        Ok(identity)
+        Ok(Self { expects_owner_files, ..identity })
     }
 }
 
@@ -92,10 +97,11 @@ impl DataDirectory {
 
     /// Returns the disk id of the data directory of a joining node, which it creates unless it exists.
     pub fn ensure_identity(path: &Path, owner: DiskOwner) -> Result<DiskId> {
-        Ok(Self::open(path, owner)?.get_disk())
+        Ok(Self::open(path, owner, None)?.get_disk())
     }
 
-    pub(crate) fn open(path: &Path, owner: DiskOwner) -> Result<Self> {
+    /// `node` is `None` for a node that has no id yet, and so no content.
+    pub(crate) fn open(path: &Path, owner: DiskOwner, node: Option<NodeId>) -> Result<Self> {
         let lock_file = create_directory(path)
             .and_then(|()| File::create(path.join(LOCK_FILE)))
             .with_context(|| format!("cannot open data_directory {}", path.display()))?;
@@ -112,11 +118,17 @@ impl DataDirectory {
                 path.display()
             );
         }
+        let content_disks = node.map_or(Ok(Vec::new()), |node| directory.verify_owner_files(node))?;
+        if let [disk] = content_disks[..]
+            && directory.is_identity_unwritten()
+        {
+            directory.assign_disk(disk)?;
+        }
         match Identity::read_file(&path.join(IDENTITY_FILE)) {
-            Ok(Identity { format_version, owner, disk, .. }) => {
-                let expected_owner = &directory.identity.owner;
+            Ok(identity) => {
+                let (owner, expected_owner) = (&identity.owner, &directory.identity.owner);
                 ensure!(
-                    owner == *expected_owner,
+                    owner == expected_owner,
                     "data_directory {} belongs to node {:?} of cluster {}, expected node {:?} of cluster {}",
                     path.display(),
                     owner.node_name,
@@ -124,12 +136,15 @@ impl DataDirectory {
                     expected_owner.node_name,
                     expected_owner.cluster_id
                 );
-                directory.identity = Identity::new(format_version, owner, disk);
+                directory.identity = identity;
+                match content_disks[..] {
+                    // A repeated installation has brought back the node's first disk id, which may found shards.
+                    [disk] if disk != directory.get_disk() => directory.assign_disk(disk)?,
+                    [_, _] => directory.reset_directory("the log and the store are from different disks")?,
+                    _ => {}
+                }
             }
-            // A file that exists but cannot be read, for lack of permission perhaps, says nothing about the data.
-            Err(error) if error.downcast_ref::<std::io::Error>().is_some_and(is_access_error) => {
-                return Err(error);
-            }
+            Err(error) if is_access_error(&error) => return Err(error),
             Err(error) => directory.reset_directory(&format!("{error:#}"))?,
         }
         if path.join(CORRUPTION_FILE).try_exists()? {
@@ -162,8 +177,12 @@ impl DataDirectory {
                 .with_context(|| format!("cannot create {}", quarantine_path.display()))?;
             tracing::error!(cause, moved_to = %quarantine_path.display(), "the data directory is corrupt");
         }
-        self.identity = Identity::new(FORMAT_VERSION, self.identity.owner.clone(), DiskId(rand::random()));
         tracing::info!("starting with an empty data directory; replicas join as learners");
+        self.assign_disk(DiskId(rand::random()))
+    }
+
+    fn assign_disk(&mut self, disk: DiskId) -> Result<()> {
+        self.identity = Identity::new(FORMAT_VERSION, self.identity.owner.clone(), disk);
         write_json_file(&self.path.join(IDENTITY_FILE), &self.identity)
     }
 
@@ -195,8 +214,10 @@ impl DataDirectory {
     }
 }
 
-fn is_access_error(error: &std::io::Error) -> bool {
-    !matches!(error.kind(), std::io::ErrorKind::NotFound | std::io::ErrorKind::InvalidData)
+/// A file that exists but cannot be read, for lack of permission perhaps, says nothing about the data.
+fn is_access_error(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(std::io::Error::kind);
+    !matches!(kind, None | Some(std::io::ErrorKind::NotFound | std::io::ErrorKind::InvalidData))
 }
 
 #[cfg(test)]

@@ -101,7 +101,8 @@ impl Node {
             .id;
         let credentials = Credentials::load_files(&config, &spec)?;
         let owner = DiskOwner { cluster_id: config.cluster_id.clone(), node_name: config.name.clone() };
-        let mut directory = DataDirectory::open(&config.data_directory, owner)?;
+        let mut directory = DataDirectory::open(&config.data_directory, owner, Some(id))?;
+        let has_catalog_copy = directory.verify_catalog_copy(id, &spec)?;
         // RocksDB's threads and the log writers inherit the class of this thread.
         set_thread_class(ThreadClass::Throughput);
         let (log, recovered_shards, store) = match open_storage(&config, &directory) {
@@ -111,6 +112,7 @@ impl Node {
             }
             result => result?,
         };
+        directory.claim_content(id, &recovered_shards, has_catalog_copy)?;
         set_thread_class(ThreadClass::Log);
         let log_options = LogWriterOptions { fsync_delay: config.testing.get_fsync_delay() };
         let log_writer = Arc::new(LogWriter::start(log, log_options));

@@ -3,11 +3,11 @@
 
 use std::io;
 
-use kuroshio_proto::codec;
+use kuroshio_proto::{ShardId, codec};
 
 use crate::cache::CatalogCache;
 use crate::record::{CatalogUpdate, Record, RecordChange};
-use crate::{Catalog, ControlStorage};
+use crate::{Catalog, ClusterSpec, ControlStorage, Topology};
 
 /// The stored copy is rewritten once the appended frames exceed both this size and that of the snapshot.
 const MIN_COMPACTION_BYTES: usize = 1 << 20;
@@ -21,6 +21,21 @@ pub(crate) fn load_stored_copy(storage: &dyn ControlStorage, cache: &CatalogCach
     match updates {
         Ok(updates) => updates.into_iter().for_each(|update| cache.apply_update(update)),
         Err(error) => tracing::warn!(%error, "discarding the stored copy of the catalog"),
+    }
+}
+
+impl Catalog {
+    /// Returns whether the copy in `storage` is from the cluster of `spec`, or `None` without an intact copy. It may block.
+    ///
+    /// The founders of the catalog's shard identify a cluster: they never change, and their disk ids are random.
+    pub fn is_own_copy(storage: &dyn ControlStorage, spec: &ClusterSpec) -> Option<bool> {
+        let snapshot: CatalogUpdate = codec::decode(storage.load_frames().ok()?.first()?).ok()?;
+        snapshot.changes.iter().find_map(|change| match change {
+            RecordChange::Put(Record::Shard(shard)) if shard.id == ShardId::CATALOG => {
+                Some(shard.founders == Topology::from_spec(spec).get_founders(shard.id))
+            }
+            _ => None,
+        })
     }
 }
 

@@ -3,24 +3,27 @@ use tempfile::TempDir;
 use super::*;
 
 const DISK: DiskId = DiskId(7);
+const NODE: NodeId = NodeId(3);
 
 fn build_owner() -> DiskOwner {
     DiskOwner { cluster_id: "5f0c".into(), node_name: "n0".into() }
 }
 
+fn open_directory(path: &Path) -> DataDirectory {
+    DataDirectory::open(path, build_owner(), Some(NODE)).unwrap()
+}
+
 fn create_used_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
     DataDirectory::initialize_directory(directory.path(), build_owner(), DISK).unwrap();
-    for name in [LOG_DIRECTORY, STORE_DIRECTORY] {
-        fs::create_dir(directory.path().join(name)).unwrap();
-    }
+    open_directory(directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
     directory
 }
 
 /// Asserts that opening `path` assigns a new disk id, and leaves the log and the store in one quarantine.
 #[track_caller]
 fn assert_quarantine(path: &Path) {
-    assert_ne!(DataDirectory::open(path, build_owner()).unwrap().get_disk(), DISK);
+    assert_ne!(open_directory(path).get_disk(), DISK);
     let mut entries: Vec<_> = fs::read_dir(path).unwrap().map(Result::unwrap).collect();
     entries.retain(|entry| entry.path().is_dir());
     let [entry] = &entries[..] else { panic!("the directories are {entries:?}, expected one") };
@@ -46,4 +49,54 @@ fn interrupted_quarantine_continues_in_the_same_directory() {
         }
         assert_quarantine(directory.path());
     }
+}
+
+#[test]
+fn log_or_store_of_another_cluster_name_or_node_id_is_refused() {
+    let other_cluster = DiskOwner { cluster_id: "77aa".into(), ..build_owner() };
+    let other_name = DiskOwner { node_name: "n1".into(), ..build_owner() };
+    for (owner, node) in [(other_cluster, NODE), (other_name, NODE), (build_owner(), NodeId(4))] {
+        for removed_name in [LOG_DIRECTORY, STORE_DIRECTORY] {
+            let directory = create_used_directory();
+            fs::remove_dir_all(directory.path().join(removed_name)).unwrap();
+            DataDirectory::initialize_directory(directory.path(), owner.clone(), DiskId(8)).unwrap();
+            let error = DataDirectory::open(directory.path(), owner.clone(), Some(node)).err().unwrap();
+            assert!(
+                error.to_string().contains("holds the data of node \"n0\" (id 0.3) of cluster 5f0c"),
+                "{error}"
+            );
+        }
+    }
+}
+
+#[test]
+fn repeated_installation_keeps_the_disk_id_even_after_a_power_loss() {
+    let directory = create_used_directory();
+    DataDirectory::initialize_directory(directory.path(), build_owner(), DiskId(8)).unwrap();
+    assert_eq!(open_directory(directory.path()).get_disk(), DISK);
+    for size_bytes in [0, 100] {
+        fs::write(directory.path().join(IDENTITY_FILE), vec![0; size_bytes]).unwrap();
+        assert_eq!(open_directory(directory.path()).get_disk(), DISK);
+    }
+    fs::remove_file(directory.path().join(IDENTITY_FILE)).unwrap();
+    assert_quarantine(directory.path());
+}
+
+#[test]
+fn log_and_store_of_different_disks_are_quarantined() {
+    let (directory, other_directory) = (create_used_directory(), TempDir::new().unwrap());
+    open_directory(other_directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
+    let name = Path::new(LOG_DIRECTORY).join(ownership::OWNER_FILE);
+    fs::copy(other_directory.path().join(&name), directory.path().join(name)).unwrap();
+    assert_quarantine(directory.path());
+}
+
+#[test]
+fn damaged_owner_file_is_written_again() {
+    let directory = create_used_directory();
+    let path = directory.path().join(LOG_DIRECTORY).join(ownership::OWNER_FILE);
+    let content = fs::read_to_string(&path).unwrap();
+    fs::write(&path, content.replace("n0", "n1")).unwrap();
+    open_directory(directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
+    assert_eq!(fs::read_to_string(path).unwrap(), content);
 }

@@ -63,6 +63,16 @@ impl Replica {
         })
     }
 
+    /// Returns the node to which a membership in `recovered` assigns the stored Raft id.
+    pub fn find_owner(recovered: &RecoveredShard) -> Result<Option<NodeId>, StorageError> {
+        let Some(state) = decode_record::<HardState>(recovered.state.clone())? else { return Ok(None) };
+        let logged = recovered.entries.iter().filter_map(|(_, payload)| {
+            Some(Entry(payload.clone())).filter(Entry::is_valid)?.decode_membership()
+        });
+        let mut memberships = std::iter::once(state.membership).chain(logged);
+        Ok(memberships.find_map(|membership| Some(membership.find_member(state.identity.id)?.node)))
+    }
+
     /// Scales the limits on queues to `queue_share_bytes`, and those on cached entries to `entry_share_bytes`. Each is a
     /// measure of the replica's share of the node's memory.
     pub fn set_memory_shares(&mut self, queue_share_bytes: u64, entry_share_bytes: u64) {

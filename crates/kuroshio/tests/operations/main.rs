@@ -7,6 +7,7 @@ mod cluster_directory;
 mod configuration;
 mod deployment;
 mod failure_domains;
+mod foreign_data;
 mod formats;
 mod full_disk;
 mod load;

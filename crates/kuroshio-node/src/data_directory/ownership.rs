@@ -1,0 +1,128 @@
+//! Binds the content of a data directory to its cluster, its node and its disk id.
+//!
+//! An installation replaces the identity file and keeps everything else, so that file does not prove whose the content is.
+//! The log and the store therefore each have an owner file. The content is examined too, because earlier versions wrote none.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Error, Result, anyhow};
+use kuroshio_catalog::{Catalog, ClusterSpec};
+use kuroshio_proto::{DiskId, NodeId, codec};
+use kuroshio_replica::Replica;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    CATALOG_FILE, DataDirectory, DiskOwner, IDENTITY_FILE, LOG_DIRECTORY, STORE_DIRECTORY, is_access_error,
+};
+use crate::catalog_file::FileControlStorage;
+use crate::files::{read_json_file, write_json_file};
+use crate::node::RecoveredShards;
+
+pub(super) const OWNER_FILE: &str = "owner.json";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct OwnerFile {
+    owner: DiskOwner,
+    /// A node that is added under the name of a removed one has another id.
+    node: NodeId,
+    disk: DiskId,
+    checksum: u32,
+}
+
+impl OwnerFile {
+    fn new(owner: &DiskOwner, node: NodeId, disk: DiskId) -> Self {
+        Self {
+            owner: owner.clone(),
+            node,
+            disk,
+            checksum: xxh3_64(&codec::encode(&(owner, node, disk))) as u32,
+        }
+    }
+}
+
+impl DataDirectory {
+    fn list_owner_paths(&self) -> [PathBuf; 2] {
+        [LOG_DIRECTORY, STORE_DIRECTORY].map(|name| self.path.join(name).join(OWNER_FILE))
+    }
+
+    /// Returns the owner files that exist and are intact.
+    fn read_owner_files(&self) -> Result<Vec<OwnerFile>> {
+        let mut files = Vec::new();
+        for path in self.list_owner_paths() {
+            match read_json_file::<OwnerFile>(&path) {
+                Ok(file) if file == OwnerFile::new(&file.owner, file.node, file.disk) => files.push(file),
+                Err(error) if is_access_error(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(files)
+    }
+
+    fn build_refusal(&self, node: NodeId, content: &str) -> Error {
+        let DiskOwner { cluster_id, node_name } = &self.identity.owner;
+        anyhow!(
+            "data_directory {} holds {content}, expected the data of node {node_name:?} (id {node}) of cluster \
+             {cluster_id}; to start empty, move {LOG_DIRECTORY}, {STORE_DIRECTORY} and {CATALOG_FILE} out of it",
+            self.path.display()
+        )
+    }
+
+    /// Fails if an owner file does not name `node`. Returns the distinct disk ids of those files.
+    pub(super) fn verify_owner_files(&self, node: NodeId) -> Result<Vec<DiskId>> {
+        let mut disks = Vec::new();
+        for file in self.read_owner_files()? {
+            if (&file.owner, file.node) != (&self.identity.owner, node) {
+                let DiskOwner { cluster_id, node_name } = file.owner;
+                let content =
+                    format!("the data of node {node_name:?} (id {}) of cluster {cluster_id}", file.node);
+                return Err(self.build_refusal(node, &content));
+            }
+            disks.push(file.disk);
+        }
+        disks.dedup();
+        Ok(disks)
+    }
+
+    /// Returns whether the identity file is as a power loss leaves an unsynced copy: empty, or with zeros at its end.
+    pub(super) fn is_identity_unwritten(&self) -> bool {
+        fs::read(self.path.join(IDENTITY_FILE))
+            .is_ok_and(|content| content.last().is_none_or(|&byte| byte == 0))
+    }
+
+    /// Fails if the copy of the catalog is from another cluster. Returns whether an intact copy exists.
+    pub(crate) fn verify_catalog_copy(&self, node: NodeId, spec: &ClusterSpec) -> Result<bool> {
+        match Catalog::is_own_copy(&FileControlStorage::new(self.get_catalog_path()), spec) {
+            Some(false) => Err(self.build_refusal(node, "the catalog of another cluster")),
+            is_own_copy => Ok(is_own_copy.is_some()),
+        }
+    }
+
+    /// Fails unless the recovered `shards` belong to `node`, and then writes the owner files. Call it before a replica opens.
+    pub(crate) fn claim_content(
+        &self,
+        node: NodeId,
+        shards: &RecoveredShards,
+        has_catalog_copy: bool,
+    ) -> Result<()> {
+        for (shard, recovered) in shards {
+            if let Some(owner) = Replica::find_owner(recovered)?.filter(|&owner| owner != node) {
+                return Err(self.build_refusal(
+                    node,
+                    &format!("the replica of shard {shard} of the node with id {owner}"),
+                ));
+            }
+        }
+        let paths = self.list_owner_paths();
+        let has_cluster_evidence = has_catalog_copy || paths.iter().any(|path| path.exists());
+        if self.identity.expects_owner_files && !shards.is_empty() && !has_cluster_evidence {
+            return Err(self.build_refusal(node, &format!("replicas that are older than {IDENTITY_FILE}")));
+        }
+        if self.read_owner_files()?.len() < paths.len() {
+            let file = OwnerFile::new(&self.identity.owner, node, self.get_disk());
+            paths.iter().try_for_each(|path| write_json_file(path, &file))?;
+        }
+        Ok(())
+    }
+}
