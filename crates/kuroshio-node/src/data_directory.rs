@@ -5,6 +5,7 @@
 //! `corrupt-TIME` subdirectory and never deleted, because it may hold the only copy of a shard.
 
 mod ownership;
+mod read_errors;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -12,10 +13,11 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_proto::{DiskId, NodeId, codec};
-use kuroshio_storage::{create_directory, sync_directory};
+use kuroshio_storage::{StorageError, create_directory, sync_directory};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::read_errors::{READ_ERROR_FILE, is_read_error};
 use crate::file_sync::sync_entries;
 use crate::files::{read_json_file, write_json_file, write_private_file};
 
@@ -154,6 +156,7 @@ impl DataDirectory {
         } else if path.join(PENDING_QUARANTINE_DIRECTORY).try_exists()? {
             directory.reset_directory("an earlier quarantine was interrupted")?;
         }
+        directory.resolve_read_error()?;
         Ok(directory)
     }
 
@@ -186,9 +189,16 @@ impl DataDirectory {
         write_json_file(&self.path.join(IDENTITY_FILE), &self.identity)
     }
 
-    /// Makes the next start discard the content.
-    pub(crate) fn mark_corrupt(&self, cause: &str) -> Result<()> {
-        write_private_file(&self.path.join(CORRUPTION_FILE), cause.as_bytes())
+    /// Makes the next start discard the content after corruption, or examine the file of a failed read.
+    pub(crate) fn record_error(&self, error: &StorageError) {
+        let (name, cause) = match error {
+            StorageError::Corruption(cause) => (CORRUPTION_FILE, cause),
+            StorageError::Io(cause) if is_read_error(cause) => (READ_ERROR_FILE, cause),
+            _ => return,
+        };
+        if let Err(write_error) = write_private_file(&self.path.join(name), cause.as_bytes()) {
+            tracing::error!("{write_error:#}");
+        }
     }
 
     /// Returns the free and the total bytes of the file system.

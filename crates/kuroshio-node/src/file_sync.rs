@@ -64,7 +64,7 @@ pub(crate) fn sync_entries(directory: &Path, names: &[&str]) -> Result<()> {
         }
     }
     let sync_file = |path: &PathBuf| {
-        let result = File::open(path).and_then(|file| file.sync_all());
+        let result = File::open(path).and_then(|file| file.sync_all().or_else(accept_unsupported_sync));
         result.with_context(|| format!("cannot sync {}", path.display()))
     };
     thread::scope(|scope| {

@@ -110,7 +110,7 @@ impl Node {
                 directory.reset_directory(&cause)?;
                 open_storage(&config, &directory)?
             }
-            result => result?,
+            result => result.inspect_err(|error| directory.record_error(error))?,
         };
         directory.claim_content(id, &recovered_shards, has_catalog_copy)?;
         set_thread_class(ThreadClass::Log);
@@ -193,11 +193,7 @@ impl Node {
     /// begins with an empty disk.
     pub fn stop_on_storage_error(&self, error: &StorageError) -> ! {
         tracing::error!(%error, "stopping the node");
-        if let StorageError::Corruption(cause) = error
-            && let Err(marking_error) = self.directory.mark_corrupt(cause)
-        {
-            tracing::error!("{marking_error:#}");
-        }
+        self.directory.record_error(error);
         exit_process(1)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! RocksDB reports a table file of a newer format as corruption, and only when it first reads that file. After a
 //! downgrade every replica has such files, so taking them for corruption would discard all copies of the data.
+//! If this format's program was the last to open the store, no downgrade has happened, and an unknown footer is damaged.
 
 use std::fs::{self, File};
 use std::io;
@@ -11,6 +12,8 @@ use std::path::Path;
 use kuroshio_storage::StorageError;
 use rocksdb::ChecksumType;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::manifest::has_known_writer;
 
 /// RocksDB's `format_version` of block-based tables. Raising it prevents a downgrade.
 pub(crate) const TABLE_FORMAT_VERSION: u32 = 7;
@@ -84,6 +87,7 @@ fn find_newer_table_format(path: &Path) -> io::Result<Option<String>> {
 pub(crate) fn check_directory(directory: &Path) -> Result<bool, StorageError> {
     let describe_error =
         |path: &Path, error| StorageError::Io(format!("cannot read {}: {error}", path.display()));
+    let may_be_newer = !has_known_writer(directory)?;
     let (mut has_table_file, mut has_current_file) = (false, false);
     for entry in fs::read_dir(directory).map_err(|error| describe_error(directory, error))? {
         let path = entry.map_err(|error| describe_error(directory, error))?.path();
@@ -91,8 +95,9 @@ pub(crate) fn check_directory(directory: &Path) -> Result<bool, StorageError> {
             has_current_file = true;
         } else if path.extension() == Some("sst".as_ref()) {
             has_table_file = true;
-            if let Some(field) =
-                find_newer_table_format(&path).map_err(|error| describe_error(&path, error))?
+            if may_be_newer
+                && let Some(field) =
+                    find_newer_table_format(&path).map_err(|error| describe_error(&path, error))?
             {
                 return Err(StorageError::UnsupportedFormat(format!("{} has {field}", path.display())));
             }

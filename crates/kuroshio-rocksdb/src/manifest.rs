@@ -13,7 +13,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use kuroshio_storage::StorageError;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::file_format::{CHECKSUM_TYPE, TABLE_FORMAT_VERSION};
 
 const MANIFEST_PREFIX: &str = "MANIFEST-";
 const LENGTH_FILE_SUFFIX: &str = ".synced";
@@ -22,6 +24,8 @@ const BLOCK_BYTES: usize = 32 << 10;
 /// The checksum (4 bytes) of the type and the payload, the payload's length (2), and the type (1).
 const HEADER_BYTES: usize = 7;
 const SECTOR_BYTES: usize = 512;
+/// Makes a length file valid only for programs that write the same table format.
+const LENGTH_SEED: u64 = (TABLE_FORMAT_VERSION as u64) << 8 | CHECKSUM_TYPE as u64;
 
 fn get_length_path(manifest_path: &Path) -> PathBuf {
     let name = manifest_path.file_name().unwrap_or_default().to_string_lossy();
@@ -29,7 +33,7 @@ fn get_length_path(manifest_path: &Path) -> PathBuf {
 }
 
 fn encode_length(size_bytes: u64) -> Vec<u8> {
-    [size_bytes, xxh3_64(&size_bytes.to_le_bytes())].map(u64::to_le_bytes).concat()
+    [size_bytes, xxh3_64_with_seed(&size_bytes.to_le_bytes(), LENGTH_SEED)].map(u64::to_le_bytes).concat()
 }
 
 fn decode_length(content: Vec<u8>) -> Option<u64> {
@@ -144,19 +148,32 @@ fn parse_manifest_name(current_content: &[u8]) -> Option<&str> {
     name.strip_prefix(MANIFEST_PREFIX)?.parse::<u64>().ok().map(|_| name)
 }
 
+fn read_synced_length(manifest_path: &Path) -> Result<Option<u64>, StorageError> {
+    Ok(read_optional_file(&get_length_path(manifest_path))?.and_then(decode_length))
+}
+
+/// Returns the path of the manifest that `CURRENT` in `directory` names, if it exists and is well-formed.
+fn find_manifest(directory: &Path) -> Result<Option<PathBuf>, StorageError> {
+    let content = read_optional_file(&directory.join("CURRENT"))?.unwrap_or_default();
+    Ok(parse_manifest_name(&content).map(|name| directory.join(name)))
+}
+
+/// Returns whether the last program that opened the store is known to write the same table format as this one.
+pub(crate) fn has_known_writer(directory: &Path) -> Result<bool, StorageError> {
+    Ok(find_manifest(directory)?.map_or(Ok(None), |path| read_synced_length(&path))?.is_some())
+}
+
 /// Verifies the manifest that `CURRENT` in `directory` names, and truncates its torn tail. After corruption it changes nothing.
 pub(crate) fn recover_manifest(directory: &Path) -> Result<(), StorageError> {
     let report_corruption =
         |path: &Path, cause: &str| StorageError::Corruption(format!("{} {cause}", path.display()));
-    let current_path = directory.join("CURRENT");
-    let current_content = read_optional_file(&current_path)?.unwrap_or_default();
-    let name = parse_manifest_name(&current_content);
-    let path = directory.join(name.ok_or_else(|| report_corruption(&current_path, "names no manifest"))?);
+    let path = find_manifest(directory)?
+        .ok_or_else(|| report_corruption(directory, "has a CURRENT file that names no manifest"))?;
     let content = read_optional_file(&path)?
         .ok_or_else(|| report_corruption(&path, "is missing, but CURRENT names it"))?;
 
     let valid_bytes = measure_valid_bytes(&content);
-    let is_intact = match read_optional_file(&get_length_path(&path))?.and_then(decode_length) {
+    let is_intact = match read_synced_length(&path)? {
         Some(synced_bytes) => valid_bytes as u64 >= synced_bytes,
         None => valid_bytes > 0 && is_record_torn(&content, valid_bytes),
     };

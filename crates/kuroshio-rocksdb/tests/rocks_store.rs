@@ -206,9 +206,11 @@ const CHECKSUM_TYPE_DISTANCE: usize = 53;
 const TABLE_VERSION_DISTANCE: usize = 12;
 
 /// Returns the error of opening the store while the file at `path` is changed by `edit_content`, and asserts that the
-/// data is whole once the change is undone.
+/// data is whole once the change is undone. The store has no valid length file, as if another version had written it.
 fn open_with_edited_file(path: &Path, edit_content: impl FnOnce(&mut Vec<u8>)) -> Option<StorageError> {
     let (directory, original) = (path.parent().unwrap(), fs::read(path).unwrap());
+    let manifest_path = find_newest_file(directory, "MANIFEST-");
+    fs::remove_file(manifest_path.to_str().unwrap().replace("MANIFEST-", "") + ".synced").unwrap();
     let mut content = original.clone();
     edit_content(&mut content);
     fs::write(path, content).unwrap();
@@ -259,17 +261,30 @@ fn flipped_bit_in_a_footer_is_reported_as_corruption() {
 }
 
 #[test]
+fn unknown_footer_is_corruption_if_this_version_opened_the_store_last() {
+    for distances in [
+        CHECKSUM_TYPE_DISTANCE..=CHECKSUM_TYPE_DISTANCE,
+        TABLE_VERSION_DISTANCE..=TABLE_VERSION_DISTANCE,
+        9..=512,
+    ] {
+        let directory = create_flushed_store();
+        let path = find_largest_table_file(directory.path());
+        let mut content = fs::read(&path).unwrap();
+        let size_bytes = content.len();
+        distances.for_each(|distance| content[size_bytes - distance] ^= 0x30);
+        fs::write(path, content).unwrap();
+        let error = RocksStore::open(directory.path(), OPTIONS).err();
+        assert!(matches!(error, Some(StorageError::Corruption(_))), "error is {error:?}");
+    }
+}
+
+#[test]
 fn unknown_manifest_record_is_corruption_only_with_a_wrong_checksum() {
     const UNKNOWN_TAG: u8 = 99;
     for (record_type, expected_text) in [(1, "unknown tag"), (99, "unknown record type")] {
         for checksum_error in [0, 1] {
             let directory = create_flushed_store();
-            let path = find_newest_file(directory.path(), "MANIFEST-");
-            if checksum_error != 0 {
-                // The length file would prove that the appended record was never synced.
-                fs::remove_file(path.to_str().unwrap().replace("MANIFEST-", "") + ".synced").unwrap();
-            }
-            let error = open_with_edited_file(&path, |content| {
+            let error = open_with_edited_file(&find_newest_file(directory.path(), "MANIFEST-"), |content| {
                 let record = [record_type, UNKNOWN_TAG];
                 let checksum = crc32c::crc32c(&record).rotate_right(15).wrapping_add(0xa282_ead8);
                 content.extend([&(checksum ^ checksum_error).to_le_bytes()[..], &[1, 0], &record].concat());

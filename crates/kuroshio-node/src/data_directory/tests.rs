@@ -100,3 +100,25 @@ fn damaged_owner_file_is_written_again() {
     open_directory(directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
     assert_eq!(fs::read_to_string(path).unwrap(), content);
 }
+
+#[test]
+fn failed_read_causes_a_quarantine_only_if_its_file_stays_unreadable() {
+    let directory = create_used_directory();
+    let [readable_path, unreadable_path] =
+        ["000014.blob", "000015.blob"].map(|name| directory.path().join(STORE_DIRECTORY).join(name));
+    fs::write(&readable_path, "value").unwrap();
+    // No process maps address 0, so this read fails with EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &unreadable_path).unwrap();
+    for (action, path) in
+        [("reading", &readable_path), ("appending to", &unreadable_path), ("reading", &unreadable_path)]
+    {
+        let opened = open_directory(directory.path());
+        assert_eq!(opened.get_disk(), DISK);
+        assert!(!directory.path().join(READ_ERROR_FILE).exists());
+        opened.record_error(&StorageError::Io(format!(
+            "While {action} {}: Input/output error",
+            path.display()
+        )));
+    }
+    assert_quarantine(directory.path());
+}
