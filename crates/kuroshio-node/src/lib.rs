@@ -46,7 +46,7 @@ pub use config::*;
 pub use credentials::CredentialsDigest;
 pub use data_directory::{DataDirectory, DiskOwner};
 pub use faults::{Faults, Stage};
-pub use log_output::start_log_output;
+pub use log_output::{flush_before_exit, start_log_output};
 pub use server::run_node;
 pub use shutdown::listen_for_stop_signal;
 pub use status::*;

@@ -20,7 +20,7 @@ pub fn start_log_output() -> NonBlocking {
 }
 
 /// Writes the queued lines. The process ends with `exit_code` after `EXIT_TIMEOUT`, unless the caller ends it sooner.
-pub(crate) fn flush_before_exit(exit_code: i32) {
+pub fn flush_before_exit(exit_code: i32) {
     let timer = std::thread::Builder::new().spawn(move || {
         std::thread::sleep(EXIT_TIMEOUT);
         // SAFETY: `_exit` has no preconditions.

@@ -49,6 +49,8 @@ impl FlushListener {
         {
             // A listener cannot cancel the flush.
             tracing::error!(%error, "cannot make the history durable before a flush; aborting the process");
+            // A subscriber may buffer its output, and the abort would lose it.
+            eprintln!("cannot make the history durable before a flush; aborting the process: {error}");
             std::process::abort();
         }
     }

@@ -72,6 +72,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
             logging.install_logger()?;
             let Err(error) = kuroshio_node::run_node(&config, allocator::release_freed_memory);
             tracing::error!("cannot start: {error:#}");
+            kuroshio_node::flush_before_exit(1);
             return Ok(ExitCode::FAILURE);
         }
         Command::Bench(arguments) => return kuroshio_bench::run_bench(arguments),
