@@ -12,7 +12,7 @@ pub use kuroshio_grpc::v1::{DatabaseSettings as SettingsUpdate, Survive};
 
 use crate::Client;
 use crate::connection::GatewayStub;
-use crate::retry::draw_backoff;
+use crate::retry::{UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
 
 const CREATION_CHUNK_LENGTH: usize = 1000;
 const CONCURRENT_DESCRIPTION_COUNT: usize = 64;
@@ -295,23 +295,32 @@ impl Client {
     {
         let (stubs, total_timeout) = (&self.0.stubs, self.0.config.total_timeout);
         let mut last_failure = self.describe_timeout();
+        let mut unsettled_attempt_count = 0u32;
         let attempts = async {
             let (mut index, mut failure_count) = (rand::random_range(0..stubs.len()), 0);
             loop {
                 let connected_index = self.0.shared.dispatcher.lock().choose_gateway(index + 1);
                 index = connected_index.unwrap_or((index + 1) % stubs.len());
+                unsettled_attempt_count += 1;
                 match send(stubs[index].clone(), request.clone())
                     .await
                     .map_err(|status| parse_status(&status))
                 {
-                    Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => last_failure = cause,
+                    Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
+                        unsettled_attempt_count -= u32::from(cause.reason.excludes_effect());
+                        last_failure = cause;
+                    }
                     result => return result.map(Response::into_inner),
                 }
                 sleep(draw_backoff(failure_count)).await;
                 failure_count += 1;
             }
         };
-        timeout(total_timeout, attempts).await.unwrap_or_else(|_| Err(last_failure.into()))
+        match timeout(total_timeout, attempts).await {
+            Ok(result) => result,
+            Err(_) if unsettled_attempt_count == 0 => Err(last_failure.into()),
+            Err(_) => Err(last_failure.mark_possible_effect(UNSETTLED_ATTEMPT_CAUSE).into()),
+        }
     }
 
     /// Calls `send` once, for a request that is not safe to repeat.

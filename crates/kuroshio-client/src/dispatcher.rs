@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 use crate::ClientConfig;
 use crate::affinity::Affinity;
 use crate::feed_affinity::{FeedAffinity, PollGuard};
-use crate::retry::{RetryBudget, draw_backoff};
+use crate::retry::{RetryBudget, UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
 use crate::throttle::{Throttle, ThrottleKey};
 
 /// A batch holds one request of any size, or several within this size.
@@ -85,11 +85,23 @@ struct Call {
     /// The bucket of the call's one valid timer. It is at most `deadline_ms`.
     timer_ms: u64,
     attempt_count: u32,
+    /// The attempts whose refusal excludes an effect.
+    ineffective_attempt_count: u32,
     backoff_count: u32,
     /// Whether an attempt took a token of the retry budget.
     has_taken_token: bool,
     last_refusal: Option<Box<Unknown>>,
     _poll_guard: Option<PollGuard>,
+}
+
+impl Call {
+    /// Ends the call with `cause`, which excludes an effect only if the refusals of all attempts did.
+    fn send_failure(self, mut cause: Unknown) {
+        if self.throttle_key.class.can_have_effect() && self.ineffective_attempt_count < self.attempt_count {
+            cause = cause.mark_possible_effect(UNSETTLED_ATTEMPT_CAUSE);
+        }
+        let _ = self.sender.send(Err(cause));
+    }
 }
 
 #[derive(Default)]
@@ -206,6 +218,7 @@ impl Dispatcher {
             deadline_ms: now_ms + convert_to_ms(self.config.total_timeout) + u64::from(wait_ms),
             timer_ms: 0,
             attempt_count: 0,
+            ineffective_attempt_count: 0,
             backoff_count: 0,
             has_taken_token: false,
             last_refusal: None,
@@ -390,6 +403,7 @@ impl Dispatcher {
         self.metrics.refusal_count += 1;
         // In any other state, a later attempt is already under way.
         let is_latest_attempt = call.state == CallState::Sent(index);
+        call.ineffective_attempt_count += u32::from(refusal.reason.excludes_effect());
         call.last_refusal = Some(Box::new(refusal));
         let must_wait = is_latest_attempt && credit_count == Some(0);
         if must_wait {
@@ -424,9 +438,9 @@ impl Dispatcher {
     /// Refuses the excess of the throttle at `throttle_index`, and sends the calls for which it has credits.
     fn serve_throttle(&mut self, now_ms: u64, throttle_index: usize) {
         while let Some(tag) = self.throttles[throttle_index].pop_excess_call(now_ms) {
-            let call = self.calls.remove(&tag).expect("a call that ends leaves its throttle");
-            let _ =
-                call.sender.send(Err(call.last_refusal.map_or_else(describe_overload, |refusal| *refusal)));
+            let mut call = self.calls.remove(&tag).expect("a call that ends leaves its throttle");
+            let cause = call.last_refusal.take().map_or_else(describe_overload, |refusal| *refusal);
+            call.send_failure(cause);
         }
         while let Some((tag, index)) = self.throttles[throttle_index].pop_credited_call() {
             self.assign_call(now_ms, tag, index);
@@ -506,17 +520,16 @@ impl Dispatcher {
     fn handle_call_timer(&mut self, now_ms: u64, tag: u64, timer_ms: u64) {
         let Some(call) = self.calls.get_mut(&tag).filter(|call| call.timer_ms == timer_ms) else { return };
         if now_ms >= call.deadline_ms || call.sender.is_closed() {
-            let call = self.calls.remove(&tag).expect("found above");
+            let mut call = self.calls.remove(&tag).expect("found above");
             if let Some(throttle) = self.throttles.get_mut(&call.throttle_key) {
                 throttle.remove_call(tag);
             }
-            let cause = match (call.last_refusal, call.state) {
+            let cause = match (call.last_refusal.take(), call.state) {
                 (Some(refusal), _) => *refusal,
                 (None, CallState::Throttled(_)) => describe_overload(),
                 (None, _) => self.describe_timeout(call.attempt_count),
             };
-            let _ = call.sender.send(Err(cause));
-            return;
+            return call.send_failure(cause);
         }
         match call.state {
             CallState::Sent(index) | CallState::Refused(index) if self.retry_budget.take_token(now_ms) => {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+/// The reason that the last refusal of a call does not exclude an effect.
+pub(crate) const UNSETTLED_ATTEMPT_CAUSE: &str = "one attempt may take effect, and another was refused";
 const FIRST_BACKOFF_MS: u64 = 20;
 const MAX_BACKOFF_MS: u64 = 1000;
 /// The burst of retries that a full budget permits.

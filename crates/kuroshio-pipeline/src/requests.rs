@@ -32,6 +32,21 @@ const MIN_PREFETCHED_COUNT: usize = 8;
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct RequestIndex(usize);
 
+/// The operation with which a waiter named the request id.
+#[derive(Clone, Copy)]
+pub(crate) enum WaiterKind {
+    Commit(BundleHash),
+    Cancellation,
+    Lookup,
+}
+
+impl WaiterKind {
+    /// Returns `None` if the waiter matches any bundle.
+    pub fn get_bundle_hash(self) -> Option<BundleHash> {
+        if let Self::Commit(bundle_hash) = self { Some(bundle_hash) } else { None }
+    }
+}
+
 /// The first copy of a request id, with the waiters of all copies.
 pub(crate) struct Request {
     pub id: RequestId,
@@ -40,8 +55,7 @@ pub(crate) struct Request {
     /// `None` once the request is sequenced.
     pub work: Option<Work>,
     pub cost_bytes: usize,
-    /// Each with the hash of its bundle, or `None` for a cancellation or lookup.
-    pub waiters: SmallVec<[(Waiter, Option<BundleHash>); 1]>,
+    pub waiters: SmallVec<[(Waiter, WaiterKind); 1]>,
     /// Set only when the record is durable.
     pub record: Option<RequestRecord>,
 }
@@ -57,18 +71,12 @@ impl Request {
         self.get_bundle()?.get_load_id()
     }
 
-    /// Adds another copy, whose hash is `None` if it matches any bundle.
-    pub fn join_waiter(
-        &mut self,
-        database: DatabaseId,
-        waiter: Waiter,
-        bundle_hash: Option<BundleHash>,
-        gate: &mut Gate,
-    ) {
+    /// Adds another copy.
+    pub fn join_waiter(&mut self, database: DatabaseId, waiter: Waiter, kind: WaiterKind, gate: &mut Gate) {
         if let Some(record) = &self.record {
-            gate.hold_reply(database, waiter, select_reply(&self.id, record, bundle_hash));
+            gate.hold_reply(database, waiter, select_reply(&self.id, record, kind));
         } else if self.waiters.len() < MAX_WAITER_COUNT {
-            self.waiters.push((waiter, bundle_hash));
+            self.waiters.push((waiter, kind));
         } else {
             let message =
                 format!("request_id {} has {MAX_WAITER_COUNT} waiting copies, the maximum", self.id);
@@ -81,23 +89,23 @@ impl Request {
     pub fn publish_commit(&mut self, database: DatabaseId, record: RequestRecord, gate: &mut Gate) {
         assert!(self.record.is_none(), "request_id {} is committed although it has a record", self.id);
         prefetch_later_element(self);
-        let (waiter, bundle_hash) = self.waiters.remove(0);
-        gate.send_reply(waiter, select_reply(&self.id, &record, bundle_hash));
+        let (waiter, kind) = self.waiters.remove(0);
+        gate.send_reply(waiter, select_reply(&self.id, &record, kind));
         self.publish_record(database, record, gate);
     }
 
     /// Answers the present and future waiters from the durable `record`. They wait for a read barrier, because a
     /// newer leader may have deleted the database, and the record with it.
     pub fn publish_record(&mut self, database: DatabaseId, record: RequestRecord, gate: &mut Gate) {
-        for (waiter, bundle_hash) in self.waiters.drain(..) {
-            gate.hold_reply(database, waiter, select_reply(&self.id, &record, bundle_hash));
+        for (waiter, kind) in self.waiters.drain(..) {
+            gate.hold_reply(database, waiter, select_reply(&self.id, &record, kind));
         }
         self.record = Some(record);
     }
 }
 
-fn select_reply(request_id: &RequestId, record: &RequestRecord, bundle_hash: Option<BundleHash>) -> Bytes {
-    match (record.bundle_hash, bundle_hash) {
+fn select_reply(request_id: &RequestId, record: &RequestRecord, kind: WaiterKind) -> Bytes {
+    match (record.bundle_hash, kind.get_bundle_hash()) {
         (Some(recorded), Some(received)) if recorded != received => encode_unknown(
             UnknownReason::RequestIdConflict,
             format!("request_id {request_id} is recorded with a different bundle"),

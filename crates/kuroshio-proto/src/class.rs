@@ -31,6 +31,11 @@ pub struct Flow {
 }
 
 impl RequestClass {
+    /// Returns whether a request of this class can change a database.
+    pub fn can_have_effect(self) -> bool {
+        matches!(self, Self::Commit | Self::Cancel | Self::Control)
+    }
+
     /// Returns the class of `operation` on `database`.
     pub fn from_operation(database: DatabaseId, operation: &Operation) -> Self {
         match operation {

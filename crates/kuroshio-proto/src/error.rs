@@ -64,6 +64,11 @@ impl UnknownReason {
         use UnknownReason::*;
         matches!(self, Overloaded | RateLimited | DiskFull | Unavailable | Timeout | NotSeen)
     }
+
+    /// Returns whether the reason promises that the call which receives it has no effect, now or later.
+    pub fn excludes_effect(self) -> bool {
+        matches!(self, Self::Overloaded | Self::RateLimited)
+    }
 }
 
 /// A request without a final answer.
@@ -82,6 +87,15 @@ impl Unknown {
     /// Combines a `reason` with its `message`.
     pub fn new(reason: UnknownReason, message: impl Into<String>) -> Self {
         Self { reason, message: message.into(), oldest_sequence: None }
+    }
+
+    /// Returns the error for a call that may have an effect because of `cause`. A reason that
+    /// [excludes one](UnknownReason::excludes_effect) becomes `Unavailable`.
+    pub fn mark_possible_effect(self, cause: &str) -> Self {
+        match self.reason.excludes_effect() {
+            true => Self::new(UnknownReason::Unavailable, format!("{cause}: {self}")),
+            false => self,
+        }
     }
 }
 

@@ -31,6 +31,8 @@ struct Network {
     silent_nodes: BTreeSet<NodeId>,
     leader: Option<NodeId>,
     is_sealed: bool,
+    /// The reason with which a leader refuses the requests that it would execute.
+    refusal_reason: Option<UnknownReason>,
     /// The nodes whose replicas were told of unanswered requests.
     queried_nodes: BTreeSet<NodeId>,
     query_count: usize,
@@ -99,6 +101,10 @@ impl Network {
         }
         if request.route.shard == SHARD && self.is_sealed {
             return ShardReply::Moved(kuroshio_proto::Forwarding { shard: OTHER_SHARD, generation: 7 });
+        }
+        if let Some(reason) = self.refusal_reason {
+            let result = OperationResult::Err(Unknown::new(reason, "from the script").into());
+            return ShardReply::Done(codec::encode(&result));
         }
         let operation = match kuroshio_proto::codec::decode(&request.operation) {
             Ok(kuroshio_proto::Operation::Forwarded { generation: 7, operation }) => operation,
@@ -346,6 +352,48 @@ fn request_is_refused_over_the_memory_bound_and_not_for_a_congested_return_link(
         assert_eq!(network.executed, [1u64, 3].map(|caller| codec::encode(&caller)));
         assert_eq!(network.get_unknown_reason(2), UnknownReason::Overloaded);
     }
+}
+
+#[test]
+fn refusal_excludes_an_effect_only_without_another_transmission() {
+    for reason in [UnknownReason::Overloaded, UnknownReason::RateLimited] {
+        // The reply to the first transmission is lost at a local gateway, at a remote one, or at its ingress.
+        for (gateway, silent_node, delay_ms) in
+            [(MEMBERS[0], MEMBERS[0], 0), (GATEWAY, GATEWAY, 0), (GATEWAY, MEMBERS[0], 76)]
+        {
+            let mut network = Network::new(RouterConfig::default());
+            network.submit_request(gateway, 1, false);
+            network.run_for_ms(delay_ms);
+            network.silent_nodes.insert(silent_node);
+            network.run_for_ms(160);
+            network.silent_nodes.clear();
+            network.refusal_reason = Some(reason);
+            network.run_for_ms(2000);
+            network.submit_request(gateway, 2, false);
+            network.run_for_ms(200);
+            assert_eq!(network.executed, [codec::encode(&1u64)]);
+            assert_eq!(
+                [1, 2].map(|caller| network.get_unknown_reason(caller)),
+                [UnknownReason::Unavailable, reason]
+            );
+        }
+    }
+}
+
+#[test]
+fn transmission_to_a_deposed_leader_may_take_effect_and_a_forwarded_one_may_not() {
+    let mut network = Network::new(RouterConfig::default());
+    network.refusal_reason = Some(UnknownReason::Overloaded);
+    network.is_sealed = true;
+    network.submit_request(MEMBERS[0], 1, false);
+    network.run_for_ms(200);
+    network.submit_request(MEMBERS[0], 2, false);
+    network.elect_leader(2, Some(MEMBERS[2]));
+    network.run_for_ms(200);
+    assert_eq!(
+        [1, 2].map(|caller| network.get_unknown_reason(caller)),
+        [UnknownReason::Overloaded, UnknownReason::Unavailable]
+    );
 }
 
 #[test]

@@ -25,6 +25,8 @@ export interface CallRequest extends HttpRequest {
   isBatchOnly?: boolean;
   /** With `batchLine`, names the database and the class whose calls share credits. */
   throttleKey?: string;
+  /** Whether the request changes nothing although its method is not GET. */
+  isReadOnly?: boolean;
 }
 
 export interface CallOptions {
@@ -52,6 +54,11 @@ export interface CallContext {
   removeCall(call: Call): void;
 }
 
+/** Returns whether `error` promises that the attempt which received it has no effect. */
+function excludesEffect(error: unknown): error is RequestError {
+  return error instanceof RequestError && (error.reason === "overloaded" || error.reason === "rate_limited");
+}
+
 export class Call {
   /** `queued` until a carrier takes the next attempt, and `waiting` between a failure or timeout and the retry. */
   state: "queued" | "sent" | "waiting" | "throttled" | "finished" = "queued";
@@ -69,6 +76,8 @@ export class Call {
   readonly #context: CallContext;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #failureCount = 0;
+  /** The attempts whose refusal excludes an effect. */
+  #ineffectiveAttemptCount = 0;
   #lastError: RequestError | undefined;
 
   constructor(
@@ -111,6 +120,7 @@ export class Call {
       this.#finishCall();
       return this.resolve(result.result as never);
     }
+    if (excludesEffect(result)) this.#ineffectiveAttemptCount++;
     // Another gateway may be reachable without the proxy that answered.
     const hasUntriedGateway = !isFromNode && this.attemptCount < this.#context.config.gatewayUrls.length;
     if (this.options.isSingleAttempt || !(result.retryable || hasUntriedGateway)) return this.#failCall(result);
@@ -183,7 +193,11 @@ export class Call {
 
   #failCall(error: unknown): void {
     this.#finishCall();
-    this.reject(error);
+    const canHaveEffect =
+      this.request.method !== "GET" && !this.request.isReadOnly && this.#ineffectiveAttemptCount < this.attemptCount;
+    if (!canHaveEffect || !excludesEffect(error)) return this.reject(error);
+    const message = `one attempt may take effect, and another was refused: ${error.message}`;
+    this.reject(new RequestError("unavailable", message, { retryable: true }));
   }
 
   #finishCall(): void {

@@ -148,7 +148,8 @@ export class Database {
   ): CallRequest {
     const isBatchable = hasSmallReply && body.length <= MAX_BATCHED_BODY_LENGTH;
     const { batchLine, throttleKey } = isBatchable ? this.#buildBatchForm(operation, requestClass, body) : {};
-    return { method: "POST", path: `${this.#path}/${operation}`, body, batchLine, throttleKey, database: this.name };
+    const [path, isReadOnly] = [`${this.#path}/${operation}`, operation === "read"];
+    return { method: "POST", path, body, batchLine, throttleKey, database: this.name, isReadOnly };
   }
 
   #requestOutcome(requestId: string, request: CallRequest, isCommit: boolean): Promise<CommitOutcome> {

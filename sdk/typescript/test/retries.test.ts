@@ -92,6 +92,16 @@ for (const [senderName, sender] of [
     assert.deepEqual(client.getMetrics(), { callCount: 1, retryCount: 0, pendingCallCount: 0 });
   });
 
+  test(`${senderName}: a commit is not overloaded if an earlier attempt may take effect`, async (context) => {
+    const { commitBundle } = await startServer(
+      context,
+      (response, index) => (index === 0 ? response.destroy() : response.writeHead(429).end(REFUSAL)),
+      { totalTimeoutMs: 2000 },
+    );
+    const outcome = await commitBundle();
+    assert.equal(outcome.status === "unknown" && outcome.reason, "unavailable");
+  });
+
   test(`${senderName}: a token request is sent once`, async (context) => {
     const { client, bodies } = await startServer(context, (response) => response.writeHead(429).end(REFUSAL));
     await assert.rejects(client.createToken({ databases: ["*"], access: "read" }), { reason: "overloaded" });

@@ -7,9 +7,9 @@ use kuroshio_proto::{
     UnknownReason,
 };
 
-use crate::report::require;
+use crate::report::{build_violation, require};
 use crate::requests::RequestIndex;
-use crate::timeline::describe_call;
+use crate::timeline::{Timeline, describe_call};
 use crate::{Call, History, Summary, Violation};
 
 /// Returns the unfiltered events by sequence number.
@@ -116,5 +116,25 @@ fn check_page_bounds(call: &Call, request: &ChangesRequest, page: &ChangesRespon
         describe_call(call),
         page.next_after
     );
+    Ok(())
+}
+
+/// Checks that a page without events misses none that was visible before its call started.
+pub(crate) fn check_empty_pages(history: &History, timeline: &Timeline) -> Result<(), Violation> {
+    for call in &history.calls {
+        if let Ok(Response::Changes(page)) = &call.result
+            && page.events.is_empty()
+            && let Some(observer) =
+                timeline.find_earlier_observer(page.next_after.saturating_add(1), call.start_us)
+        {
+            return Err(build_violation!(
+                RealTimeOrder,
+                "{} has no event after {}, although it started after the end of {}",
+                describe_call(call),
+                page.next_after,
+                describe_call(observer)
+            ));
+        }
+    }
     Ok(())
 }

@@ -12,7 +12,7 @@ use kuroshio_proto::{
 };
 
 use crate::application::{ApplicationWrite, collect_writes, index_commits};
-use crate::feed::{check_feed_retention, merge_feed_pages};
+use crate::feed::{check_empty_pages, check_feed_retention, merge_feed_pages};
 use crate::lifetimes::{Evaluation, Lifetimes};
 use crate::matching::Matching;
 use crate::model::{Model, Writes, convert_to_changes};
@@ -33,6 +33,7 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
     let mut commits = index_commits(&writes, &requests)?;
     check_feed_retention(history, &requests)?;
     let events = merge_feed_pages(history, &mut summary)?;
+    check_empty_pages(history, &timeline)?;
     let mut reads = BTreeMap::<_, Vec<_>>::new();
     for call in &history.calls {
         summary.unknown_call_count += u64::from(call.get_unknown_reason().is_some());

@@ -80,16 +80,16 @@ impl<'a> Request<'a> {
         self.calls.iter().map(|call| call.start_us).min().expect("a request has a call")
     }
 
-    /// Returns the first `Cancel` call.
+    /// Returns the first `Cancel` call that can have an effect.
     pub(crate) fn find_first_cancellation(&self) -> Option<&'a Call> {
         let cancellations = self.calls.iter().filter(|call| matches!(call.operation, Operation::Cancel(_)));
-        cancellations.min_by_key(|call| call.start_us).copied()
+        cancellations.filter(|call| can_have_effect(call)).min_by_key(|call| call.start_us).copied()
     }
 
-    /// Returns each bundle that the answers allow to be the recorded one, with its first call. A `Commit` call
-    /// that returned the outcome identifies the bundle, and one that returned a conflict excludes it.
+    /// Returns each bundle that the answers allow to be the recorded one, with its first call that can have an effect.
+    /// A `Commit` call that returned the outcome identifies the bundle, and one that returned a conflict excludes it.
     pub(crate) fn list_candidates(&self) -> Vec<(&'a Bundle, &'a Call)> {
-        let mut candidates: Vec<_> = self.iter_commits().collect();
+        let mut candidates: Vec<_> = self.iter_commits().filter(|(_, call)| can_have_effect(call)).collect();
         candidates.sort_by_key(|(_, call)| call.start_us);
         candidates.dedup_by_key(|(bundle, _)| *bundle);
         for (bundle, call) in self.iter_commits() {
@@ -159,6 +159,10 @@ impl<'a> Request<'a> {
         }
         Ok(())
     }
+}
+
+fn can_have_effect(call: &Call) -> bool {
+    call.get_unknown_reason().is_none_or(|reason| !reason.excludes_effect())
 }
 
 fn find_common_outcome<'a>(

@@ -34,6 +34,7 @@ pub(crate) enum Command {
 
 struct SharedState {
     time_us: AtomicU64,
+    duplicate_count: AtomicU64,
     commands: Mutex<Vec<Command>>,
     random: Mutex<Random>,
 }
@@ -46,12 +47,26 @@ pub struct ClusterHandle(Arc<SharedState>);
 impl ClusterHandle {
     pub(crate) fn new(seed: u64) -> Self {
         let random = Mutex::new(Random::seed_from_u64(seed));
-        Self(Arc::new(SharedState { time_us: AtomicU64::new(0), commands: Mutex::default(), random }))
+        Self(Arc::new(SharedState {
+            time_us: AtomicU64::new(0),
+            duplicate_count: AtomicU64::new(0),
+            commands: Mutex::default(),
+            random,
+        }))
     }
 
     /// Returns the virtual time since the start of the run.
     pub fn get_time_us(&self) -> u64 {
         self.0.time_us.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_duplicate(&self) {
+        self.0.duplicate_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns the number of messages that the network has duplicated.
+    pub(crate) fn get_duplicate_count(&self) -> u64 {
+        self.0.duplicate_count.load(Ordering::Relaxed)
     }
 
     /// Returns the correct Unix time.

@@ -147,6 +147,7 @@ impl Environment {
             }
         }
         if self.random.random_bool(self.network.conditions.duplication_probability) {
+            self.handle.record_duplicate();
             self.transmit_copy(from, to, queue_us, message.clone());
         }
         self.transmit_copy(from, to, queue_us, message);

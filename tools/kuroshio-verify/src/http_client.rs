@@ -155,6 +155,10 @@ impl HttpClient {
                     page.events.push(parse_event(&serde_json::from_str(data)?)?);
                     page.next_after = id.parse()?;
                 }
+                // Unlike an empty page, a keep-alive does not state that the feed has no further event.
+                if page.events.is_empty() {
+                    continue;
+                }
                 let request = ChangesRequest {
                     after: Some(after),
                     limit: MAX_FEED_EVENT_COUNT,

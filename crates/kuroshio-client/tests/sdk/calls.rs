@@ -301,6 +301,27 @@ async fn calls_that_wait_for_credits_delay_no_other_database_and_commit_after_th
 }
 
 #[tokio::test]
+async fn call_is_not_overloaded_if_an_earlier_attempt_may_take_effect() {
+    for first_reason in [None, Some(UnknownReason::Timeout)] {
+        let mut cluster = MockCluster::start(1, None);
+        let client = cluster
+            .connect_client(|config| {
+                (config.total_timeout, config.attempt_timeout) = (NEVER, Duration::from_millis(100));
+                config.overload_timeout = Duration::from_millis(100);
+            })
+            .await;
+        let call = spawn_commit(&client);
+        let first_attempt = cluster.receive_attempt().await;
+        if let Some(reason) = first_reason {
+            first_attempt.send_unknown(reason);
+        }
+        cluster.answer_attempts(|attempt| attempt.send_credit_refusal());
+        let outcome = tokio::time::timeout(WAIT_TIMEOUT, call).await.unwrap().unwrap();
+        assert_eq!(get_unknown_reason(outcome), UnknownReason::Unavailable);
+    }
+}
+
+#[tokio::test]
 async fn pending_calls_are_bounded() {
     let cluster = MockCluster::start(1, None);
     let client = cluster.connect_client(|config| config.max_pending_call_count = 1).await;

@@ -75,7 +75,11 @@ pub async fn parse_body<T: Send + 'static>(
     max_bytes: usize,
     parse_format: fn(&[u8]) -> Result<T, InvalidRequest>,
 ) -> Result<(T, Reservation), HttpError> {
-    let (content, reservation) = service.read_limited_body(session, body, max_bytes).await?;
+    // The size of a body depends on its spelling, so a shorter copy of the same bundle can commit.
+    let (content, reservation) = service
+        .read_limited_body(session, body, max_bytes)
+        .await
+        .map_err(|error| HttpError::from(error).into_unknown())?;
     if content.len() <= MAX_INLINE_BODY_BYTES {
         return Ok((parse_format(&content)?, reservation));
     }

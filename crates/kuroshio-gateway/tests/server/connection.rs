@@ -92,7 +92,8 @@ async fn oversized_body_is_refused_to_a_client_that_sends_all_of_it_first() {
     ] {
         let response = read_raw_response(&mut start_raw_commit(&gateway, &header, body).await).await;
         assert!(
-            response.starts_with("HTTP/1.1 413") && response.contains("not_committed"),
+            response.starts_with("HTTP/1.1 413")
+                && response.contains(r#"{"status":"unknown","retryable":false"#),
             "response {response}"
         );
     }

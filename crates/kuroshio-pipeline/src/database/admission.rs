@@ -23,7 +23,7 @@ use crate::gate::{
 };
 use crate::job::Task;
 use crate::recent_ids::IdStatus;
-use crate::requests::{Request, RequestIndex, discard_deleted_record, hide_deleted_record};
+use crate::requests::{Request, RequestIndex, WaiterKind, discard_deleted_record, hide_deleted_record};
 use crate::sequencer::{Input, Refusal};
 
 impl Database {
@@ -92,12 +92,13 @@ impl Database {
         cost_bytes: usize,
         context: &mut Context,
     ) {
+        let kind = bundle_hash.map_or(WaiterKind::Cancellation, WaiterKind::Commit);
         if let Some(request) = self.requests.find_request(&id) {
             context.metrics.duplicate_count += 1;
-            return request.join_waiter(self.id, waiter, bundle_hash, &mut context.gate);
+            return request.join_waiter(self.id, waiter, kind, &mut context.gate);
         }
         let Some(waiter) = self.reserve_memory(waiter, cost_bytes, context) else { return };
-        let waiters = smallvec![(waiter, bundle_hash)];
+        let waiters = smallvec![(waiter, kind)];
         let request = Request { id, bundle_hash, work: Some(work), cost_bytes, waiters, record: None };
         self.arrivals.push(Input::Request(self.requests.insert_request(request)));
     }
@@ -228,7 +229,23 @@ impl Database {
             ),
         };
         context.metrics.refused_count += 1;
-        self.fail_request(index, &reply, context);
+        // The refusal depends on the work of the first copy, so it does not apply to other operations with this id.
+        let Request { id, bundle_hash, waiters, .. } = self.remove_request(index, context);
+        for (waiter, kind) in waiters {
+            match kind {
+                WaiterKind::Lookup => self.handle_request(waiter, Operation::Lookup(id.clone()), context),
+                _ if kind.get_bundle_hash() == bundle_hash => context.gate.send_reply(waiter, reply.clone()),
+                WaiterKind::Cancellation => {
+                    self.handle_request(waiter, Operation::Cancel(id.clone()), context)
+                }
+                // Its bundle was not kept.
+                WaiterKind::Commit(_) => {
+                    let message =
+                        format!("another operation with request_id {id} was in flight, and was refused");
+                    context.gate.send_reply(waiter, encode_unknown(UnknownReason::Unavailable, message));
+                }
+            }
+        }
     }
 
     /// Like [`Self::fail_request`], after a read barrier.

@@ -156,6 +156,8 @@ impl Database {
             self.start_read_group(context);
             self.start_due_maintenance(context)?;
             has_more_work |= self.evaluate_batches(context)?;
+            // A refusal admits the other waiters of its request id again.
+            has_more_work |= !self.arrivals.is_empty() || !self.ready_queries.is_empty();
         }
         let awaits_apply = !self.evaluated_batches.is_empty()
             && (!is_served

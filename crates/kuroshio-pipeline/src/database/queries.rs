@@ -17,6 +17,7 @@ use crate::gate::{
 };
 use crate::job::Task;
 use crate::read::ReadAttempt;
+use crate::requests::WaiterKind;
 use crate::sequencer::Input;
 
 /// The size of in-memory feed records whose decoding costs as much as one point read.
@@ -201,7 +202,7 @@ impl Database {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         if let Some(request) = self.requests.find_request(&id) {
-            request.join_waiter(self.id, query.waiter, None, &mut context.gate);
+            request.join_waiter(self.id, query.waiter, WaiterKind::Lookup, &mut context.gate);
             self.release_memory(query.cost_bytes, context);
             return Ok(());
         }

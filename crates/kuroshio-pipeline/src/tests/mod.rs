@@ -14,4 +14,5 @@ mod oracle;
 mod overwrites;
 mod parallelism;
 mod record_limits;
+mod refusals;
 pub(crate) mod scenarios;

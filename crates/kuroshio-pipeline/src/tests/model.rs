@@ -59,6 +59,15 @@ struct Pending {
     step: u64,
     sequence: u64,
     time_ms: u64,
+    /// Whether a different commit or a cancellation with the same request id had no reply.
+    can_join_other_operation: bool,
+}
+
+fn get_sequenced_id(operation: &Operation) -> Option<&RequestId> {
+    match operation {
+        Operation::Commit { request_id, .. } | Operation::Cancel(request_id) => Some(request_id),
+        _ => None,
+    }
 }
 
 struct Simulation {
@@ -254,7 +263,13 @@ impl Simulation {
     fn send_request(&mut self, database: DatabaseId, operation: Operation) {
         let token = self.host.send_request(database, operation.clone());
         let (sequence, time_ms) = (self.models[&database].descriptor.header.sequence, self.host.now.wall_ms);
-        self.pending.insert(token, Pending { database, operation, step: self.step, sequence, time_ms });
+        let can_join_other_operation = get_sequenced_id(&operation).is_some_and(|id| {
+            let mut others = self.pending.values().map(|pending| &pending.operation);
+            others.any(|other| get_sequenced_id(other) == Some(id) && *other != operation)
+        });
+        let pending =
+            Pending { database, operation, step: self.step, sequence, time_ms, can_join_other_operation };
+        self.pending.insert(token, pending);
     }
 
     fn advance_pipeline(&mut self) {
@@ -585,7 +600,14 @@ impl Model {
                 *operation == Operation::Describe
             }
             (operation, Err(RequestError::Unknown(unknown))) => match (unknown.reason, operation) {
-                (UnknownReason::Overloaded | UnknownReason::RateLimited, _) => false,
+                (UnknownReason::Overloaded, _) | (UnknownReason::RateLimited, Operation::Commit { .. }) => {
+                    false
+                }
+                (UnknownReason::Unavailable, Operation::Commit { .. })
+                    if pending.can_join_other_operation =>
+                {
+                    false
+                }
                 (UnknownReason::RequestIdConflict, _) if is_conflict => false,
                 (UnknownReason::DatabaseNotFound, _)
                     if !header.is_active() || self.inactive_step >= pending.step =>

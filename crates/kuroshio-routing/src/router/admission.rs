@@ -88,6 +88,7 @@ impl<C> Router<C> {
             deadline_us,
             target,
             send_count,
+            unsettled_count: 0,
             resend_at_us,
             check_at_us,
         };
@@ -105,6 +106,7 @@ impl<C> Router<C> {
         self.pending_bytes -= pending.request.get_memory_bytes();
         self.share_bytes[get_share_index(&pending.request)] -= pending.request.get_memory_bytes();
         let credit_count = self.record_result(now_us, &pending, &result);
+        let result = pending.qualify_refusal(result);
         self.deliver_result(pending.origin, leader, result, credit_count);
     }
 }

@@ -143,7 +143,11 @@ struct Pending<C> {
     hop_count: u8,
     deadline_us: u64,
     target: Target,
+    /// The transmissions to the current shard.
     send_count: u32,
+    /// The transmissions, to any shard, that may take effect. `Moved` settles one. `NotLeader` does not, because the
+    /// entry of a deposed leader can still commit.
+    unsettled_count: u32,
     resend_at_us: u64,
     /// The time of the request's live timer. A timer that fires earlier is stale.
     check_at_us: u64,

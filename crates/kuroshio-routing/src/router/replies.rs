@@ -1,11 +1,31 @@
 //! Handles the replies to pending requests, and returns results to their origin.
 
 use bytes::Bytes;
-use kuroshio_proto::{Forwarding, NodeId, Now, ReplyAddress, RequestClass, ShardReply};
+use kuroshio_proto::{
+    Forwarding, NodeId, Now, OperationResult, ReplyAddress, RequestClass, RequestError, ShardReply, codec,
+};
 
 use super::admission::get_share_index;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::message::encode_result;
+use crate::{decode_result, is_ok_result};
+
+impl<C> Pending<C> {
+    /// Returns `result`, which answers one transmission, without a promise that another could break.
+    pub(super) fn qualify_refusal(&self, result: Bytes) -> Bytes {
+        if self.unsettled_count > 1
+            && self.request.class.can_have_effect()
+            && !is_ok_result(&result)
+            && let Err(RequestError::Unknown(refusal)) = decode_result(&result)
+            && refusal.reason.excludes_effect()
+        {
+            let error =
+                refusal.mark_possible_effect("one transmission may take effect, and another was refused");
+            return codec::encode::<OperationResult>(&Err(error.into()));
+        }
+        result
+    }
+}
 
 impl<C> Router<C> {
     /// Handles the `reply` of this node's replica to this router's request with `token`.
@@ -84,6 +104,7 @@ impl<C> Router<C> {
         self.pending_bytes += pending.request.get_memory_bytes();
         self.share_bytes[get_share_index(&pending.request)] += pending.request.get_memory_bytes();
         pending.send_count = 0;
+        pending.unsettled_count = pending.unsettled_count.saturating_sub(1);
         pending.hop_count = pending.hop_count.saturating_add(1).min(MAX_HOP_COUNT);
         if pending.hop_count < MAX_HOP_COUNT {
             self.resend_request(now_us, token)

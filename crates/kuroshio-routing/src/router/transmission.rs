@@ -90,6 +90,7 @@ impl<C> Router<C> {
         let backoff_us = (base_timeout_us + transfer_us) << pending.send_count.min(MAX_BACKOFF_EXPONENT);
         self.metrics.retransmitted_count += u64::from(pending.send_count > 0);
         pending.send_count += 1;
+        pending.unsettled_count += 1;
         pending.target = target;
         pending.resend_at_us = now_us + rtt_us + hold_us + backoff_us;
         self.schedule_check(now_us, token);

@@ -284,3 +284,35 @@ fn restore_must_hold_exactly_the_keys_of_its_sequence_with_new_versionstamps() {
     restored.ranges[0].entries.pop();
     assert_eq!(get_violation(3, &restored), Some(WrongRestore));
 }
+
+#[test]
+fn refusal_that_excludes_an_effect_explains_no_outcome() {
+    for reason in [UnknownReason::Overloaded, UnknownReason::RateLimited] {
+        let refuse_call = |index: usize| {
+            build_corrupt_history(|history| history.calls[index].result = build_unknown(reason))
+        };
+        assert_violation(&refuse_call(0), RealTimeOrder);
+        assert_violation(&refuse_call(1), UnexplainedEffect);
+        check_history(&refuse_call(4)).unwrap();
+
+        let (mut server, request_id) = (SerialServer::new(), "a".parse::<RequestId>().unwrap());
+        server.run_operation(Operation::Cancel(request_id.clone())).unwrap();
+        server.history.calls[0].result = build_unknown(reason);
+        server.run_operation(Operation::Lookup(request_id)).unwrap();
+        assert_violation(&server.close_history(true), UnstableOutcome);
+    }
+}
+
+#[test]
+fn empty_page_must_not_miss_an_acknowledged_event() {
+    let add_empty_page = |after| {
+        build_corrupt_history(|history| {
+            let request =
+                ChangesRequest { after: Some(after), limit: 1, wait_ms: 1000, prefix: None, min_revision: 0 };
+            let result = Ok(Response::Changes(ChangesResponse { events: Vec::new(), next_after: after }));
+            history.calls.push(Call { operation: Operation::Changes(request), result, ..history.calls[3] });
+        })
+    };
+    assert_violation(&add_empty_page(1), RealTimeOrder);
+    check_history(&add_empty_page(2)).unwrap();
+}

@@ -106,7 +106,14 @@ impl DatabaseClient {
         let (start_us, was_created) = (handle.get_time_us(), is_created.get());
         let is_step = matches!(operation, Operation::Move { .. });
         let route = if is_step { self.get_route() } else { self.draw_route() };
-        let result = handle.call_operation(gateway, route, &operation, timeout).await;
+        let duplicate_count = handle.get_duplicate_count();
+        let result = match handle.call_operation(gateway, route, &operation, timeout).await {
+            // Only the promise of a refusal relies on the real transport, which delivers a message at most once.
+            Err(RequestError::Unknown(error)) if handle.get_duplicate_count() > duplicate_count => {
+                Err(error.mark_possible_effect("the network may have duplicated the request").into())
+            }
+            result => result,
+        };
         tracing::debug!(database = route.database.0, %gateway, start_us, ?result, ?operation, "a call ended");
         assert!(
             !was_created || get_unknown_reason(&result) != Some(UnknownReason::DatabaseNotFound),

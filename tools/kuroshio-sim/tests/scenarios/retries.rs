@@ -44,6 +44,26 @@ fn refused_retry_of_a_committed_bundle_is_unknown() {
 }
 
 #[test]
+fn refused_retransmission_of_a_committed_bundle_is_not_overloaded() {
+    let mut scenario = Scenario::start(|setup| setup.config.max_in_flight_bytes = 800);
+    let operation = scenario.build_increment();
+    scenario.simulation.disrupt_links(&[A], &[GATEWAY], LinkFault::Drop);
+    let call = scenario.send_operation(GATEWAY, &operation, 5 * SECOND);
+    scenario.simulation.run_for(800 * MILLISECOND);
+    scenario.simulation.heal_network();
+
+    // An unapplied bundle occupies the database's memory when the router sends the request again, after 1 s.
+    let end_us = scenario.simulation.get_time_us() + 400_000;
+    scenario.simulation.inject_job_fault(A, JobKind::Apply, JobFault::StallAll(end_us));
+    scenario.commit_increments(1);
+    let reason = expect_unknown(scenario.simulation.wait_for_task(call));
+    scenario.simulation.run_for(SECOND);
+    assert_eq!(scenario.read_gold(), 2);
+    scenario.finish();
+    assert_eq!(reason, UnknownReason::Unavailable);
+}
+
+#[test]
 fn outcomes_survive_state_changes_a_restart_and_a_snapshot() {
     let mut scenario = Scenario::start(Setup::shorten_log);
     let check = Check::Counter { key: key!["gold"], at_least: Some(5), at_most: None };

@@ -1,0 +1,74 @@
+//! A refusal of one operation does not reach the others that wait under the same request id.
+
+use kuroshio_proto::*;
+
+use super::host::Host;
+use super::scenarios::{DATABASE, build_add, get_unknown_reason, start_host};
+use crate::PipelineConfig;
+
+/// Returns hosts that refuse every addition, with the reason of each.
+fn start_refusing_hosts() -> [(Host, UnknownReason); 2] {
+    let settings = DatabaseSettings { max_commits_per_s: Some(1), ..DatabaseSettings::default() };
+    let mut limited_host = start_host(PipelineConfig::default(), settings);
+    limited_host.execute_mutations(vec![build_add()]).unwrap();
+    let full_host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    full_host.budget.set_disk_state(crate::DiskState::AtReserve);
+    [(limited_host, UnknownReason::RateLimited), (full_host, UnknownReason::DiskFull)]
+}
+
+fn build_commit(id: RequestId, mutation: Mutation) -> Operation {
+    Operation::new_commit(id, Bundle { checks: Vec::new(), mutations: vec![mutation] })
+}
+
+/// Returns the result of an operation that arrives between two copies of an addition, which both get `reason`.
+fn execute_beside_refusal(
+    host: &mut Host,
+    reason: UnknownReason,
+    build_operation: fn(RequestId) -> Operation,
+) -> OperationResult {
+    let id = host.generate_id();
+    let commit = build_commit(id.clone(), build_add());
+    let tokens =
+        [commit.clone(), build_operation(id), commit].map(|operation| host.send_request(DATABASE, operation));
+    host.run_until_idle();
+    let [first_result, result, last_result] = tokens.map(|token| host.replies.remove(&token).unwrap());
+    assert_eq!([&first_result, &last_result].map(get_unknown_reason), [Some(reason); 2]);
+    result
+}
+
+#[test]
+fn cancellation_beside_a_refused_commit_is_recorded() {
+    for (mut host, reason) in start_refusing_hosts() {
+        let result = execute_beside_refusal(&mut host, reason, Operation::Cancel);
+        let Ok(Response::Outcome(Outcome::NotCommitted(rejection))) = &result else {
+            panic!("result is {result:?}, expected a rejection")
+        };
+        assert_eq!(rejection.reason, RejectionReason::Cancelled);
+    }
+}
+
+#[test]
+fn lookup_that_joined_a_refused_commit_finds_no_record() {
+    for (mut host, reason) in start_refusing_hosts() {
+        // A lookup joins a request only after its read barrier.
+        let id = host.generate_id();
+        let lookup_token = host.send_request(DATABASE, Operation::Lookup(id.clone()));
+        host.pipeline.advance_stages(host.now).unwrap();
+        let barrier = host.pipeline.poll_read_barrier().unwrap();
+        let commit_token = host.send_request(DATABASE, build_commit(id, build_add()));
+        host.pipeline.handle_read_barrier_confirmed(host.now, barrier);
+        host.run_until_idle();
+        let reasons = [commit_token, lookup_token].map(|token| get_unknown_reason(&host.replies[&token]));
+        assert_eq!(reasons, [Some(reason), Some(UnknownReason::NotSeen)]);
+    }
+}
+
+#[test]
+fn other_bundle_beside_a_refused_commit_is_told_to_retry() {
+    for (mut host, reason) in start_refusing_hosts() {
+        let result = execute_beside_refusal(&mut host, reason, |id| {
+            build_commit(id, Mutation::Delete { key: key!["total"] })
+        });
+        assert_eq!(get_unknown_reason(&result), Some(UnknownReason::Unavailable));
+    }
+}
