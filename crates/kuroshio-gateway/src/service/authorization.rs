@@ -56,7 +56,12 @@ impl Service {
         session: &Session,
         change: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
-        self.catalog.run_change(&session.credential, change).await?
+        match self.catalog.run_change(&session.credential, change).await? {
+            Err(RequestError::Unknown(error)) => Err(error
+                .mark_possible_effect("the change may have begun, and one of its steps was refused")
+                .into()),
+            result => result,
+        }
     }
 
     /// Returns the `result` of a query, unless the token has become invalid.

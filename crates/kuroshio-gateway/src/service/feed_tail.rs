@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::escapes::{count_escape_bytes, get_escaped_text};
+use super::feed_end::FeedEnd;
 use super::{Service, Session};
 
 /// The size above which a window drops events that precede its newest page.
@@ -80,6 +81,7 @@ pub struct EventWindow {
     reservation: Reservation,
     /// Whether a failed poll has ended the tail.
     pub has_failed: bool,
+    pub feed_end: Arc<FeedEnd>,
 }
 
 impl EventWindow {
@@ -185,6 +187,7 @@ impl Service {
             size_bytes: 0,
             reservation,
             has_failed: false,
+            feed_end: Arc::default(),
         };
         let (sender, receiver) = watch::channel(window);
         tails.insert(name.clone(), sender.clone());

@@ -11,6 +11,7 @@ mod body;
 mod conversion;
 mod escapes;
 pub(crate) mod exchange;
+mod feed_end;
 mod feed_tail;
 mod open_requests;
 mod page_stream;

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use kuroshio_catalog::{Access, AuthorizedDatabase, Incarnation, build_not_found_error};
 use kuroshio_proto::limits::FEED_PAGE_BYTES;
-use kuroshio_proto::{ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, RequestError};
+use kuroshio_proto::{
+    ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, RequestError, Unknown, UnknownReason,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,8 +19,7 @@ use super::feed_tail::{EventWindow, STREAM_PAGE_EVENT_COUNT, SharedEvent};
 use super::stream_pages::{StreamPager, compute_max_page_bytes, take_page_events};
 use super::{PageStream, Reservation, Service, Session};
 
-/// A poll that waits less reads from the shard: the tail lags by up to a round trip, so a short wait on it
-/// could miss an event that was acknowledged before the poll began.
+/// A poll that waits less reads from the shard: the confirmation of its empty page would take a round trip as well.
 const MIN_SHARED_WAIT_MS: u32 = 1000;
 
 /// Consecutive events of one database.
@@ -87,7 +88,9 @@ impl Service {
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
         let mut subscription = Subscription::new(self, session, name, after, request.limit, request.prefix);
         let page = self.shutdown.run_until_cancelled(subscription.wait_for_page(deadline)).await;
-        page.unwrap_or_else(|| Ok(subscription.build_empty_page()))
+        page.unwrap_or_else(|| {
+            Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into())
+        })
     }
 
     /// Locates the database `name` under a read lease, because a page with events passes no read barrier.
@@ -200,7 +203,8 @@ impl Subscription {
     }
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
-        self.resolve_feed().await?;
+        let start_time = Instant::now();
+        let database = self.resolve_feed().await?;
         let after = self.after;
         let tail =
             self.tail.take().filter(|tail| self.service.is_tail_usable(&self.session, &self.name, tail));
@@ -220,7 +224,14 @@ impl Subscription {
         let is_ready = |window: &EventWindow| window.has_failed || window.get_last_sequence() > after;
         // After a timeout, the window yields an empty page.
         drop(timeout_at(deadline, tail.wait_for(is_ready)).await);
-        let page = self.copy_page(&tail.borrow());
+        let mut page = self.copy_page(&tail.borrow());
+        // The empty page of a stream is only a keep-alive.
+        if self.pager.is_none() && page.as_ref().is_some_and(|page| page.events.is_empty()) {
+            let feed_end = tail.borrow().feed_end.clone();
+            let last_sequence =
+                Box::pin(feed_end.fetch_sequence(&self.service, &database, start_time)).await?;
+            page = page.filter(|_| last_sequence <= after);
+        }
         let page = page.filter(|_| self.service.is_tail_usable(&self.session, &self.name, &tail));
         self.tail = Some(tail);
         match page {

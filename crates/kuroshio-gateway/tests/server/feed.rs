@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use kuroshio_gateway::GatewayLimits;
 use kuroshio_proto::Operation;
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::{Value as Json, json};
@@ -209,13 +210,70 @@ async fn revocation_and_deletion_end_open_streams() {
     }
 }
 
+/// Returns a gateway whose tail never learns of event 1, and the stream that keeps the tail running.
+async fn start_with_stale_tail(limits: GatewayLimits) -> (TestGateway, EventStream) {
+    let gateway = TestGateway::start_with(limits, None).await;
+    gateway.cluster.state.lock().drops_long_polls = true;
+    let stream = EventStream::open(request_changes(&gateway, "after=0")).await;
+    wait_for_tail(&gateway).await;
+    gateway.set_key(json!(["a"]), "x").await;
+    (gateway, stream)
+}
+
+async fn wait_for_tail(gateway: &TestGateway) {
+    let is_long_poll =
+        |operation: &Operation| matches!(operation, Operation::SmallChanges(request) if request.wait_ms > 0);
+    wait_until("the tail polls", async || gateway.cluster.count_operations(is_long_poll) > 0).await;
+}
+
+#[tokio::test]
+async fn long_poll_returns_an_event_that_the_tail_has_missed() {
+    let (gateway, _stream) = start_with_stale_tail(GatewayLimits::default()).await;
+    let (_, page) = fetch_json(request_changes(&gateway, "after=0&wait_ms=1000")).await;
+    assert_eq!(page["events"][0]["sequence"], 1, "page {page}");
+}
+
+#[tokio::test]
+async fn long_poll_fails_if_no_leader_confirms_its_empty_page() {
+    let limits = GatewayLimits { request_timeout: Duration::from_secs(1), ..GatewayLimits::default() };
+    let (gateway, _stream) = start_with_stale_tail(limits).await;
+    gateway.cluster.set_paused(true);
+    let (status, reply) = fetch_json(request_changes(&gateway, "after=0&wait_ms=1000")).await;
+    assert_eq!(status, 503, "reply {reply}");
+}
+
+#[tokio::test]
+async fn long_poll_fails_when_the_gateway_shuts_down() {
+    let gateway = TestGateway::start().await;
+    let stop_gateway = async {
+        wait_for_tail(&gateway).await;
+        gateway.shutdown.cancel();
+    };
+    let ((status, reply), ()) =
+        tokio::join!(fetch_json(request_changes(&gateway, "after=0&wait_ms=60000")), stop_gateway);
+    assert_eq!((status, &reply["reason"]), (503, &json!("unavailable")));
+}
+
+#[tokio::test]
+async fn long_polls_share_the_confirmation_of_their_empty_pages() {
+    let gateway = TestGateway::start().await;
+    let start_time = Instant::now();
+    let polls = (0..100).map(|_| fetch_json(request_changes(&gateway, "after=0&wait_ms=1000")));
+    for reply in join_all(polls).await {
+        assert_eq!(reply, (200, json!({"events": [], "next_after": 0})));
+    }
+    let confirmation_count = gateway.cluster.count_operations(
+        |operation| matches!(operation, Operation::SmallChanges(request) if request.after.is_none()),
+    );
+    let max_count = start_time.elapsed().as_secs() as usize;
+    assert!((1..=max_count).contains(&confirmation_count), "confirmation_count is {confirmation_count}");
+}
+
 #[tokio::test]
 async fn shared_tail_delivers_no_event_of_a_deleted_database() {
     let gateway = TestGateway::start().await;
     let mut stream = EventStream::open(request_changes(&gateway, "after=0")).await;
-    let is_long_poll =
-        |operation: &Operation| matches!(operation, Operation::SmallChanges(request) if request.wait_ms > 0);
-    wait_until("the tail polls", async || gateway.cluster.count_operations(is_long_poll) > 0).await;
+    wait_for_tail(&gateway).await;
     // The tail receives one event, and never learns of the deletion.
     gateway.cluster.state.lock().drops_long_polls = true;
     gateway.set_key(json!(["secret"]), "x").await;

@@ -1,0 +1,48 @@
+//! The confirmation of empty pages.
+//!
+//! A tail that is cut off from the shard is as silent as one of an idle database. So a long poll returns an empty page only
+//! after the leader has named the end of the feed, in reply to a request that started after the poll.
+
+use kuroshio_catalog::AuthorizedDatabase;
+use kuroshio_proto::{ChangesRequest, RequestError, Unknown, UnknownReason};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::Service;
+
+/// The latest confirmation, which the long polls of one tail share.
+#[derive(Default)]
+pub struct FeedEnd(Mutex<Option<Confirmation>>);
+
+#[derive(Clone, Copy)]
+struct Confirmation {
+    start_time: Instant,
+    sequence: u64,
+}
+
+impl FeedEnd {
+    /// Returns a sequence number that was the latest of `database` at some time after `min_time`.
+    pub async fn fetch_sequence(
+        &self,
+        service: &Service,
+        database: &AuthorizedDatabase,
+        min_time: Instant,
+    ) -> Result<u64, RequestError> {
+        let fetch = async {
+            let mut latest = self.0.lock().await;
+            if let Some(confirmation) = latest.filter(|confirmation| confirmation.start_time > min_time) {
+                return Ok(confirmation.sequence);
+            }
+            let (start_time, mut reservation) = (Instant::now(), service.budget.create_reservation(None));
+            let request = ChangesRequest { after: None, limit: 1, wait_ms: 0, prefix: None, min_revision: 0 };
+            let sequence = service.fetch_changes(database, request, &mut reservation).await?.next_after;
+            *latest = Some(Confirmation { start_time, sequence });
+            Ok(sequence)
+        };
+        timeout(service.request_timeout, fetch).await.map_err(|_| {
+            let message =
+                format!("no leader confirmed the end of the feed within {:?}", service.request_timeout);
+            Unknown::new(UnknownReason::Timeout, message)
+        })?
+    }
+}
