@@ -88,7 +88,11 @@ impl Reply {
 
 /// Returns the error for a result that got the `refusal` of a budget. `Overloaded` claims that the request had no effect.
 pub fn describe_discarded_result(refusal: Unknown, can_have_effect: bool) -> Unknown {
-    if can_have_effect { Unknown { reason: UnknownReason::Unavailable, ..refusal } } else { refusal }
+    if can_have_effect {
+        refusal.mark_possible_effect("the request may have taken effect, and its result was discarded")
+    } else {
+        refusal
+    }
 }
 
 /// The replies that were ready together. A heartbeat has none.

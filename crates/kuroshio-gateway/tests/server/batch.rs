@@ -170,3 +170,33 @@ async fn unread_replies_are_bounded_and_released_with_the_connection() {
     drop(lines);
     wait_until("all memory is released", async || memory.in_flight.get_reserved_bytes() == 0).await;
 }
+
+#[tokio::test]
+async fn discarded_outcomes_are_not_overloaded_and_a_retry_returns_them() {
+    const COMMIT_COUNT: usize = 600;
+    let limits = GatewayLimits { memory: GatewayMemory::new(32 << 20), ..GatewayLimits::default() };
+    let gateway = TestGateway::start_with(limits, None).await;
+    // Each byte takes six in JSON, so the first outcome fits the budget only until it is formatted.
+    gateway.set_key(json!(["a"]), &"\u{1}".repeat(60_000)).await;
+    let build_call = |index: usize| {
+        let checks = vec![json!({"key": ["a"], "versionstamp": null}); if index == 0 { 100 } else { 1 }];
+        json!({"database": "game", "commit": {"request_id": index.to_string(), "checks": checks}})
+    };
+    let calls: Vec<_> = (0..COMMIT_COUNT).map(build_call).collect();
+    gateway.cluster.set_paused(true);
+    let lines = ReplyLines::send_batch(&gateway, ADMIN_TOKEN, &calls).await;
+    wait_until("all commits are answered", async || gateway.cluster.count_held_results() == COMMIT_COUNT)
+        .await;
+    gateway.cluster.set_paused(false);
+    let text = lines.response.text().await.unwrap();
+    let short_lines = text.lines().filter(|line| (1..1024).contains(&line.len()));
+    let errors: Vec<Json> = short_lines.map(|line| serde_json::from_str(line).unwrap()).collect();
+    for error in &errors {
+        assert_eq!((&error["status_code"], &error["body"]["reason"]), (&json!(503), &json!("unavailable")));
+    }
+    let indexes: Vec<_> = errors.iter().map(|error| error["index"].as_u64().unwrap() as usize).collect();
+    let [0, .., last_index] = indexes[..] else { panic!("indexes is {indexes:?}, expected 0 and others") };
+    let (_, outcome) =
+        gateway.post_json("/v1/databases/game/commit", calls[last_index]["commit"].clone()).await;
+    assert!(outcome["sequence"].as_u64().unwrap() <= COMMIT_COUNT as u64 + 1);
+}
