@@ -54,6 +54,8 @@ impl TopologyView {
                 revision: record.map_or(0, |record| record.revision),
                 nodes: self.topology.list_replica_peers(shard, None),
             },
+            failure_domains: record
+                .map_or_else(Vec::new, |record| self.topology.list_failure_domains(record)),
             has_commits: record.is_some_and(ShardRecord::is_founded) && !self.initial_shards.contains(&shard),
             awaited_catalog_nodes: match is_catalog || self.freshness == Freshness::Catalog {
                 true => Vec::new(),

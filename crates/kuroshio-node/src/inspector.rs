@@ -106,7 +106,8 @@ impl Node {
 
     /// Returns the domain deficit of a shard that this node leads. A follower's list of voters may be outdated.
     pub(crate) fn assess_voters(&self, shard: ShardId, status: &ReplicaStatus) -> Option<DeficitReport> {
-        let voters = (status.role == Role::Leader).then_some(&status.voters)?;
+        let voters = if status.previous_voters.is_empty() { &status.voters } else { &status.previous_voters };
+        let voters = (status.role == Role::Leader).then_some(voters)?;
         self.get_catalog().assess_voters(shard, voters, self.config.allow_fewer_zones)
     }
 

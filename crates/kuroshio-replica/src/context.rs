@@ -33,6 +33,8 @@ pub(crate) struct Context {
     /// The membership that `raft` uses: the latest of `history`, except on a leader that has not yet made its
     /// proposal durable.
     pub membership: Membership,
+    /// See `CatalogView::failure_domains`.
+    pub failure_domains: Vec<Vec<NodeId>>,
     pub writes: WriteQueue,
     pub store: Store,
     pub detector: FailureDetector,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use kuroshio_proto::NodeId;
 
 use crate::entry_log::Entry;
+use crate::membership::list_nodes;
 
 /// What a log entry holds.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -16,6 +17,8 @@ pub enum EntryContent {
     Membership {
         /// The nodes of the voters.
         voters: Vec<NodeId>,
+        /// Empty unless the membership is joint. A quorum is then a majority of these nodes and a majority of `target`.
+        previous_voters: Vec<NodeId>,
         /// The nodes of the learners.
         learners: Vec<NodeId>,
         /// The nodes that should be voters.
@@ -28,8 +31,9 @@ pub fn decode_log_entry(payload: Bytes) -> Option<(u64, EntryContent)> {
     let entry = Some(Entry(payload)).filter(Entry::is_valid)?;
     let content = match entry.decode_membership() {
         Some(membership) => EntryContent::Membership {
-            voters: membership.voters.iter().map(|voter| voter.node).collect(),
-            learners: membership.learners.iter().map(|learner| learner.node).collect(),
+            voters: list_nodes(&membership.voters),
+            previous_voters: list_nodes(&membership.previous_voters),
+            learners: list_nodes(&membership.learners),
             target: membership.target,
         },
         None => entry.get_data().map_or(EntryContent::Empty, EntryContent::Data),

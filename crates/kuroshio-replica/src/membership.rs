@@ -1,15 +1,23 @@
 //! The members of a shard, and what a replica knows of their history.
 //!
-//! A membership is a log entry that takes effect when it is appended, and differs from its predecessor by at
-//! most one voter. A leader proposes one only after it has committed the predecessor and an entry of its own
-//! term. So committed memberships have consecutive versions, and a log holds at most one uncommitted one.
-//! The only other author of a membership is the survivor of two voters (`recovery::survivor`).
+//! A membership is a log entry that takes effect when it is appended. A leader proposes one only after it has committed
+//! the predecessor and an entry of its own term. So committed memberships have consecutive versions, and a log holds at
+//! most one uncommitted one. The only other author of a membership is the survivor of two voters (`recovery::survivor`).
+//!
+//! The quorums of consecutive memberships intersect: either they differ by at most one voter, or one of them is joint.
+//! A quorum of a joint membership is a majority of its predecessor's voters together with a majority of its target, and
+//! its only possible successor has the target as its voters.
+
+mod encoding;
 
 use kuroshio_proto::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The largest number of nodes in a target membership.
 pub(crate) const MAX_TARGET_COUNT: usize = 9;
+/// The fewest voters on each side of a joint membership. Each side must have a majority without one lost replica, because
+/// `recovery::survivor` does not apply to it.
+const MIN_JOINT_VOTER_COUNT: usize = 3;
 
 /// A Raft id. A founder's derives from its node; every other is random, and is admitted at most once.
 pub(crate) type ReplicaId = u64;
@@ -21,16 +29,19 @@ pub(crate) struct Address {
     pub id: ReplicaId,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Membership {
     /// 0 if the replica knows no membership, 1 for the founders, and one more with each change.
     pub version: u64,
+    /// In a joint membership, the voters of both sides.
     pub voters: Vec<Address>,
     pub learners: Vec<Address>,
     /// The nodes that should be voters, in order of preference for the leadership.
     pub target: Vec<NodeId>,
     /// The revision of the `SetMembers` that set `target`.
     pub revision: u64,
+    /// The voters of the predecessor if this membership is joint, and otherwise empty.
+    pub previous_voters: Vec<Address>,
 }
 
 impl Membership {
@@ -69,18 +80,74 @@ impl Membership {
         self.voters.len() == 1 && self.has_voter(id)
     }
 
-    /// Returns whether `predicate` holds for a majority of the voters.
-    pub fn has_quorum(&self, predicate: impl Fn(Address) -> bool) -> bool {
-        2 * self.voters.iter().filter(|&&voter| predicate(voter)).count() > self.voters.len()
+    /// Returns this membership without `member`.
+    pub fn remove_member(&self, member: Address) -> Self {
+        let mut next = self.clone();
+        next.voters.retain(|&voter| voter != member);
+        next.learners.retain(|&learner| learner != member);
+        next
     }
 
-    /// Returns the highest value that a majority of the voters has reached.
+    pub fn is_joint(&self) -> bool {
+        !self.previous_voters.is_empty()
+    }
+
+    /// Returns the joint successor, if every target node has a member, every learner is a target, and more than one
+    /// voter must change.
+    pub fn enter_joint(&self) -> Option<Self> {
+        let voters: Vec<_> = self.iter_members().collect();
+        let departing_count = voters.iter().filter(|voter| !self.target.contains(&voter.node)).count();
+        let joint =
+            Self { voters, learners: Vec::new(), previous_voters: self.voters.clone(), ..self.clone() };
+        (self.learners.len() + departing_count > 1 && joint.is_valid()).then_some(joint)
+    }
+
+    /// Returns the successor of this joint membership.
+    pub fn leave_joint(&self) -> Self {
+        let voters = self.voters.iter().copied().filter(|voter| self.target.contains(&voter.node)).collect();
+        Self { voters, previous_voters: Vec::new(), ..self.clone() }
+    }
+
+    /// Returns whether `predicate` holds for a majority of the voters, or of each side if the membership is joint.
+    pub fn has_quorum(&self, predicate: impl Fn(Address) -> bool) -> bool {
+        let has_majority =
+            |voters: &[Address]| 2 * voters.iter().filter(|&&voter| predicate(voter)).count() > voters.len();
+        match self.is_joint() {
+            true => has_majority(&self.previous_voters) && has_majority(&self.leave_joint().voters),
+            false => has_majority(&self.voters),
+        }
+    }
+
+    /// Returns whether `next` depends more on one of the failure `domains` than both these voters and the target do.
+    /// With half of the voters, a domain's loss stops the shard. With more, it also commits alone. A voter in none of
+    /// `domains` may be in any.
+    pub fn concentrates_voters(&self, next: &Self, domains: &[Vec<NodeId>]) -> bool {
+        let (nodes, next_nodes) = (list_nodes(&self.voters), list_nodes(&next.voters));
+        next_nodes.iter().any(|node| !domains.iter().any(|domain| domain.contains(node)))
+            || domains.iter().any(|domain| {
+                let compare_with_half = |nodes: &[NodeId]| {
+                    (2 * nodes.iter().filter(|node| domain.contains(node)).count()).cmp(&nodes.len())
+                };
+                compare_with_half(&next_nodes)
+                    > compare_with_half(&nodes).max(compare_with_half(&self.target))
+            })
+    }
+
+    /// Returns the highest value that a quorum has reached.
     pub fn find_quorum_value(&self, get_value: impl Fn(Address) -> u64) -> u64 {
         let values = self.voters.iter().map(|&voter| get_value(voter));
         values.filter(|&value| self.has_quorum(|voter| get_value(voter) >= value)).max().unwrap_or(0)
     }
 
-    /// Returns whether there is a voter, and no two members share a node or an id.
+    fn has_valid_sides(&self) -> bool {
+        self.previous_voters.len().min(self.target.len()) >= MIN_JOINT_VOTER_COUNT
+            && self.leave_joint().voters.len() == self.target.len()
+            && self.voters.strip_prefix(&self.previous_voters[..]).is_some_and(|promoted_voters| {
+                promoted_voters.iter().all(|voter| self.target.contains(&voter.node))
+            })
+    }
+
+    /// Returns whether there is a voter, no two members share a node or an id, and a joint membership has both sides.
     pub fn is_valid(&self) -> bool {
         let is_unique = |member: Address| {
             self.iter_members().filter(|other| other.id == member.id || other.node == member.node).count()
@@ -91,7 +158,12 @@ impl Membership {
             && self.target.len() <= 4 * MAX_TARGET_COUNT
             && self.voters.len() + self.learners.len() <= 4 * MAX_TARGET_COUNT
             && self.iter_members().all(|member| member.id != raft::INVALID_ID && is_unique(member))
+            && (!self.is_joint() || self.has_valid_sides())
     }
+}
+
+pub(crate) fn list_nodes(members: &[Address]) -> Vec<NodeId> {
+    members.iter().map(|member| member.node).collect()
 }
 
 /// The id under which a replica takes part in Raft.

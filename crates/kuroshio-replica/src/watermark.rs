@@ -74,6 +74,8 @@ impl Placement {
 pub struct CatalogView {
     /// The shard's record.
     pub placement: Placement,
+    /// The nodes of `placement`, grouped by the zone or region whose loss the shard must survive.
+    pub failure_domains: Vec<Vec<NodeId>>,
     /// Whether the record proves that the shard has committed an entry.
     pub has_commits: bool,
     /// The nodes of the catalog's shard, until it has confirmed that the copy is not older than this process.

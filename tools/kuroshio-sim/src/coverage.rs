@@ -23,6 +23,7 @@ pub enum RarePath {
     ReplicaAdmitted,
     ReplicaRemoved,
     MembershipProposed,
+    JointMembership,
     MembershipImposed,
     SoleVoterForced,
     ProposalOutsideFaultModel,

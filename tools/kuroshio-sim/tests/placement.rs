@@ -81,10 +81,7 @@ fn crash_during_replacement(
     let load = start_load(&mut simulation, "game", HOME, Survive::Zone);
     simulation.run_for(SECOND);
     let (old_node, new_node) = (NodeId::new(HOME, 0), simulation.join_node(HOME, "zone-0"));
-    // The call returns only once the copy of its own node has the change, which may be after many steps.
-    let (catalog, drain) =
-        (simulation.get_catalog(old_node).unwrap(), MembershipChange::DrainNode(format!("node-{old_node}")));
-    simulation.spawn_task(Some(old_node), async move { catalog.change_membership(&drain).await });
+    start_drain(&mut simulation, old_node);
     simulation.wait_until("a node knows of the drain", |simulation| {
         let knows_drain =
             |node| simulation.get_catalog(node).unwrap().get_topology().nodes[&old_node].is_draining;
@@ -129,6 +126,49 @@ fn remaining_node_crashes_at_every_step_of_a_replacement() {
 #[test]
 fn every_node_crashes_at_every_step_of_a_replacement() {
     crash_at_every_step(|simulation, _| simulation.list_nodes());
+}
+
+/// Does not wait for the call, which returns only once the copy of `node` has the change, possibly after many steps.
+fn start_drain(simulation: &mut Simulation, node: NodeId) {
+    let (catalog, drain) =
+        (simulation.get_catalog(node).unwrap(), MembershipChange::DrainNode(format!("node-{node}")));
+    simulation.spawn_task(Some(node), async move { catalog.change_membership(&drain).await });
+}
+
+#[test]
+fn zone_is_destroyed_while_the_catalog_or_the_control_shard_replaces_a_voter_in_it() {
+    for shard in [ShardId::CATALOG, get_control_shard(HOME)] {
+        let mut simulation = start_cluster(&[6], build_fast_placement());
+        let load = start_load(&mut simulation, "game", HOME, Survive::Zone);
+        let members = simulation.wait_until_placed().shards[&shard].members.clone();
+        start_drain(&mut simulation, members[0]);
+        simulation.wait_until("a remaining member knows four voters", |simulation| {
+            simulation.get_status(shard, members[1]).unwrap().voters.len() == 4
+        });
+        let zone = members[0].get_index() % 3;
+        [zone, zone + 3].into_iter().for_each(|index| simulation.destroy_node(NodeId::new(HOME, index)));
+        simulation.wait_until_placed();
+        assert!(load.check_history(&mut simulation).committed_count > 0);
+    }
+}
+
+/// The replacement of the draining member stays a learner until the controller has replaced the dead member too.
+#[test]
+fn drain_ends_although_another_member_has_just_died() {
+    let placement = PlacementConfig { repair_delay_ms: 15_000, ..build_fast_placement() };
+    let mut simulation = start_cluster(&[6], placement);
+    let members = simulation.wait_until_placed().shards[&ShardId::CATALOG].members.clone();
+    let count_replicas = |simulation: &Simulation| {
+        let status = simulation.get_status(ShardId::CATALOG, members[0]).unwrap();
+        (status.voters.len(), status.members.len())
+    };
+    simulation.destroy_node(members[2]);
+    simulation.wait_until("the dead member is removed", |simulation| count_replicas(simulation) == (2, 2));
+    start_drain(&mut simulation, members[0]);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(count_replicas(&simulation), (2, 3));
+    simulation.remove_node(members[0]);
+    simulation.wait_until_placed();
 }
 
 /// The third region's first shard grows from one replica, and every region gets a region-survivable shard.

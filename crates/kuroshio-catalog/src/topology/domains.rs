@@ -166,15 +166,29 @@ impl Topology {
         names.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// Returns a domain whose loss `shard` must survive, and would not survive with `voters`. A voter that this
-    /// topology lacks counts as lost with every domain.
-    pub fn find_domain_deficit(&self, shard: &ShardRecord, voters: &[NodeId]) -> Option<DomainDeficit> {
-        let kind = match shard.purpose {
+    fn get_domain_kind(&self, shard: &ShardRecord) -> Survive {
+        match shard.purpose {
             // The catalog's record keeps the mode with which it was founded.
             ShardPurpose::Catalog if self.supports_region_survival() => Survive::Region,
             ShardPurpose::Catalog => Survive::Zone,
             _ => shard.survive,
+        }
+    }
+
+    /// Returns the members and the departing nodes of `shard`, grouped by the domains whose loss it must survive.
+    pub fn list_failure_domains(&self, shard: &ShardRecord) -> Vec<Vec<NodeId>> {
+        let kind = self.get_domain_kind(shard);
+        let iter_nodes = || shard.iter_nodes().filter_map(|node| Some(&self.nodes.get(&node)?.spec));
+        let list_domain_nodes = |node| {
+            iter_nodes().filter(|other| other.shares_domain(node, kind)).map(|other| other.id).collect()
         };
+        iter_nodes().map(list_domain_nodes).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Returns a domain whose loss `shard` must survive, and would not survive with `voters`. A voter that this
+    /// topology lacks counts as lost with every domain.
+    pub fn find_domain_deficit(&self, shard: &ShardRecord, voters: &[NodeId]) -> Option<DomainDeficit> {
+        let kind = self.get_domain_kind(shard);
         let iter_voters = || voters.iter().filter_map(|voter| Some(&self.nodes.get(voter)?.spec));
         let critical_voters = iter_voters().filter(|lost_voter| {
             let remaining_count =

@@ -333,9 +333,13 @@ impl<'a> Planner<'a> {
             let (revision, nodes) = (shard.revision, shard.members.clone());
             self.plan.operations.push((shard.id, ShardOperation::SetMembers { revision, nodes }));
         }
+        // The promotion of a learner that has caught up may wait for the replacement of a failed member.
+        let has_failed_member = shard.members.iter().any(|&node| self.has_failed(status, node));
         // A member that the leader of a stable shard has removed as dead receives nothing until it is a learner.
         let is_awaited = |node: &NodeId| {
-            !status.voters.contains(node)
+            let has_replica =
+                status.voters.contains(node) || (has_failed_member && status.healthy_nodes.contains(node));
+            !has_replica
                 && !self.has_failed(status, *node)
                 && (shard.state != ShardState::Stable || status.learners.contains(node))
         };

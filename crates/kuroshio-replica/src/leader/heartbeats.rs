@@ -88,6 +88,7 @@ impl Leader {
             && !self.quorum_clock.is_round_awaited()
             && self.transfer.is_none()
             && membership.learners.is_empty()
+            && !membership.is_joint()
             && membership.voters.len() == membership.target.len()
             && membership.target.iter().all(|&node| membership.has_node(node))
             && self.peers.values().all(|peer| {

@@ -1,8 +1,8 @@
 //! The leader's work toward the target membership, one change at a time.
 //!
-//! In order of priority it records a new target, removes a member that is lost or dead, adds a learner, promotes
-//! a learner that has caught up, and removes a member that is not a target. It changes the voters only if a
-//! majority of the new voters is healthy, and never removes itself. Only a target of one node leaves a sole voter.
+//! In order of priority it leaves a joint membership, records a new target, removes a member that is lost or dead, adds
+//! or removes a learner, and changes the voters. It proposes a change of the voters only if a quorum of the result is
+//! healthy, and never removes itself. Only a target of one node leaves a sole voter.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -214,14 +214,13 @@ impl Leader {
         let is_target = |member: &Address| current.target.contains(&member.node);
         let keeps_quorum =
             |next: &Membership| next.has_quorum(|voter| self.is_member_healthy(context, voter));
-        let remove_member = |member: Address| {
-            let mut next = current.clone();
-            next.voters.retain(|&voter| voter != member);
-            next.learners.retain(|&learner| learner != member);
-            Some(next).filter(keeps_quorum)
-        };
+        let remove_member = |member: Address| Some(current.remove_member(member)).filter(keeps_quorum);
         let peers = || self.peers.values();
 
+        if current.is_joint() {
+            return Some(current.leave_joint())
+                .filter(|next| next.has_voter(context.raft.id) && keeps_quorum(next));
+        }
         if let Some((revision, target)) = &self.reconfiguration.requested_target
             && *revision > current.revision
         {
@@ -246,23 +245,43 @@ impl Leader {
         {
             return Some(next);
         }
-        for &learner in &current.learners {
-            if !is_target(&learner) {
-                return remove_member(learner);
-            }
-            if self.is_member_healthy(context, learner) {
-                let mut next = current.clone();
-                next.learners.retain(|&other| other != learner);
-                next.voters.push(learner);
-                return Some(next).filter(keeps_quorum);
-            }
+        if let Some(&learner) = current.learners.iter().find(|learner| !is_target(learner)) {
+            return remove_member(learner);
         }
-        if current.voters.len() > current.target.len() {
-            let surplus_voters = peers().map(|peer| peer.address).filter(|member| !is_target(member));
-            let voter = surplus_voters.min_by_key(|&voter| self.is_member_healthy(context, voter));
-            return voter.and_then(remove_member);
+        self.plan_voter_change(context).filter(keeps_quorum)
+    }
+
+    /// Returns the next step from the current voters to the target.
+    ///
+    /// A joint membership survives the loss of every failure domain that both of them survive. It needs all new voters,
+    /// so while one is missing, the voters change one at a time, and only as far as their domains permit.
+    fn plan_voter_change(&self, context: &Context) -> Option<Membership> {
+        let current = &context.membership;
+        let is_healthy = |member: &Address| self.is_member_healthy(context, *member);
+        let has_surplus = current.voters.len() > current.target.len();
+        if !has_surplus && !current.learners.iter().any(is_healthy) {
+            return None;
         }
-        None
+        let is_target_ready =
+            current.iter_absent_nodes().next().is_none() && current.learners.iter().all(is_healthy);
+        if is_target_ready && let Some(joint) = current.enter_joint() {
+            return Some(joint);
+        }
+        let promotions = current.learners.iter().copied().filter(is_healthy).map(|learner| {
+            let mut next = current.remove_member(learner);
+            next.voters.push(learner);
+            next
+        });
+        let mut surplus_voters: Vec<_> =
+            self.iter_peers().filter(|peer| has_surplus && !current.target.contains(&peer.node)).collect();
+        surplus_voters.sort_by_key(is_healthy);
+        let removals = surplus_voters.into_iter().map(|voter| current.remove_member(voter));
+        // Any second voter is better than commits on one disk.
+        let is_concentrated = |next: &Membership| {
+            current.voters.len() > 1 && current.concentrates_voters(next, &context.failure_domains)
+        };
+        let next = promotions.chain(removals).min_by_key(is_concentrated)?;
+        (is_target_ready || !is_concentrated(&next)).then_some(next)
     }
 
     /// Takes over the membership that has replaced `previous`, under which `commit_index` was reached.

@@ -6,7 +6,9 @@
 
 use kuroshio_storage::LogRecord;
 use raft::StateRole;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Message, MessageType};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, Message, MessageType,
+};
 
 use crate::Replica;
 use crate::entry_log::{EntryLog, EntryPosition};
@@ -144,24 +146,50 @@ impl Replica {
         }
         let previous = std::mem::replace(&mut self.context.membership, latest.clone());
         let commit_index = self.context.raft.raft_log.committed;
-        let (voters, learners) = (&self.context.membership.voters, &self.context.membership.learners);
-        let added_voters = voters.iter().map(|voter| (ConfChangeType::AddNode, voter.id));
-        let added_learners = learners.iter().map(|learner| (ConfChangeType::AddLearnerNode, learner.id));
-        let removed =
-            previous.iter_members().filter(|member| self.context.membership.find_member(member.id).is_none());
-        let removed = removed.map(|member| (ConfChangeType::RemoveNode, member.id));
-        for (change_type, node_id) in added_voters.chain(added_learners).chain(removed) {
-            let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }].into();
-            // This fails only for the last voter, of a membership that is truncated before any is known.
-            if let Err(error) =
-                self.context.raft.apply_conf_change(&ConfChangeV2 { changes, ..Default::default() })
-            {
-                tracing::warn!(shard = %self.context.config.shard, node_id, %error, "ignored a membership change");
-            }
-        }
+        self.configure_raft();
         tracing::debug!(shard = %self.context.config.shard, membership = ?self.context.membership, "membership changed");
         if let Some(leader) = self.role.as_leader_mut() {
             leader.handle_membership_change(&mut self.context, &previous, commit_index);
+        }
+    }
+
+    /// Makes the configuration of `raft` equal to the membership.
+    ///
+    /// A leader may commit under each intermediate configuration. Its memberships are consecutive, so only one of these
+    /// changes affects its quorums. A follower may skip memberships, or return to an earlier one.
+    fn configure_raft(&mut self) {
+        let (raft, membership) = (&mut self.context.raft, &self.context.membership);
+        let build_step =
+            |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
+        let add_voter = |voter: &Address| build_step(ConfChangeType::AddNode, voter.id);
+        let mut changes = Vec::new();
+        if !raft.prs().conf().to_conf_state().voters_outgoing.is_empty() {
+            // The empty change leaves a joint configuration.
+            changes.push(ConfChangeV2::default());
+        }
+        let voters = if membership.is_joint() { &membership.previous_voters } else { &membership.voters };
+        let learners = membership.iter_members().filter(|member| !voters.contains(member));
+        let removed_ids =
+            raft.prs().iter().map(|(&id, _)| id).filter(|&id| membership.find_member(id).is_none());
+        let steps = voters
+            .iter()
+            .map(add_voter)
+            .chain(learners.map(|learner| build_step(ConfChangeType::AddLearnerNode, learner.id)))
+            .chain(removed_ids.map(|id| build_step(ConfChangeType::RemoveNode, id)));
+        changes.extend(steps.map(|step| ConfChangeV2 { changes: vec![step].into(), ..Default::default() }));
+        if membership.is_joint() {
+            let steps = membership.voters.iter().map(|voter| match membership.target.contains(&voter.node) {
+                true => add_voter(voter),
+                false => build_step(ConfChangeType::RemoveNode, voter.id),
+            });
+            let transition = ConfChangeTransition::Explicit;
+            changes.push(ConfChangeV2 { transition, changes: steps.collect(), ..Default::default() });
+        }
+        for change in changes {
+            // `raft` keeps the last voter of a membership that is truncated before any other is known.
+            if let Err(error) = raft.apply_conf_change(&change) {
+                assert!(membership.voters.is_empty(), "raft refuses {change:?} for {membership:?}: {error}");
+            }
         }
     }
 

@@ -168,6 +168,7 @@ impl Replica {
             raft,
             history,
             membership: Membership::default(),
+            failure_domains: Vec::new(),
             metrics: Default::default(),
             writes: Default::default(),
         };

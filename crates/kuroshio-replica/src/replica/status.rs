@@ -6,7 +6,7 @@ use raft::StateRole;
 
 use crate::Replica;
 use crate::leader::Leader;
-use crate::membership::Address;
+use crate::membership::{Address, list_nodes};
 use crate::role::RoleState;
 
 /// The part that a replica plays in its shard.
@@ -43,6 +43,8 @@ pub struct ReplicaStatus {
     pub members: Vec<NodeId>,
     /// The nodes of the voters.
     pub voters: Vec<NodeId>,
+    /// In a joint membership, the voters before it. A quorum is then a majority of them and a majority of the target.
+    pub previous_voters: Vec<NodeId>,
     /// Whether the replica is a voter that has caught up with a leader and still hears from one.
     pub is_ready: bool,
     /// Whether the store holds an incomplete snapshot.
@@ -170,7 +172,8 @@ impl Replica {
             term: self.context.raft.term,
             leader: self.get_leader(),
             members: self.context.list_member_nodes(),
-            voters: self.context.membership.voters.iter().map(|voter| voter.node).collect(),
+            voters: list_nodes(&self.context.membership.voters),
+            previous_voters: list_nodes(&self.context.membership.previous_voters),
             is_ready: self.context.is_caught_up() && self.context.is_voter() && has_recent_leader,
             is_installing_snapshot: self.context.store.is_installing,
             waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),

@@ -4,7 +4,7 @@
 //! | Invariant | Meaning |
 //! |---|---|
 //! | unique stamps | One process sequences in a term, and a term and an index identify one entry |
-//! | quorum durability | An entry counts as committed only after a majority of the voters has synced it |
+//! | quorum durability | An entry counts as committed only after a quorum has synced it |
 //! | committed prefix | All replicas commit the same entry at each index |
 //! | visibility | A reply depends on no sequence number that is not committed |
 //! | equal state | A store equals a reference that applies the committed entries one at a time |
@@ -22,7 +22,7 @@ use kuroshio_proto::{DiskId, NodeId, ShardId};
 
 pub(crate) use self::log::LogAudit;
 use self::moves::MoveAudit;
-pub(crate) use self::shard::ShardAudit;
+pub(crate) use self::shard::{ShardAudit, list_voter_sets};
 
 pub(crate) struct Auditor {
     shards: BTreeMap<ShardId, ShardAudit>,

@@ -23,6 +23,7 @@ struct Proposal {
     index: u64,
     voters: Vec<NodeId>,
     learners: Vec<NodeId>,
+    voter_sets: Vec<Vec<NodeId>>,
 }
 
 pub(crate) struct ShardAudit {
@@ -31,6 +32,8 @@ pub(crate) struct ShardAudit {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     pub target: Vec<NodeId>,
+    /// The result of `list_voter_sets` for that membership.
+    voter_sets: Vec<Vec<NodeId>>,
     /// The nodes that have ever been the only voter.
     pub sole_voters: Vec<NodeId>,
     /// The index of the last committed membership, and the members of its predecessor.
@@ -58,6 +61,16 @@ fn decode_entry(index: u64, payload: Bytes) -> (u64, EntryContent) {
     decode_log_entry(payload).unwrap_or_else(|| panic!("the log entry at index {index} is malformed"))
 }
 
+/// Returns the sets of which a quorum needs a majority: one, or two if `content` is a joint membership.
+pub(crate) fn list_voter_sets(content: &EntryContent) -> Vec<Vec<NodeId>> {
+    let EntryContent::Membership { voters, previous_voters, target, .. } = content else { return Vec::new() };
+    if previous_voters.is_empty() {
+        vec![voters.clone()]
+    } else {
+        vec![previous_voters.clone(), target.clone()]
+    }
+}
+
 impl ShardAudit {
     pub fn new(shard: ShardId, founders: Vec<NodeId>) -> Self {
         Self {
@@ -65,6 +78,7 @@ impl ShardAudit {
             sole_voters: if founders.len() == 1 { founders.clone() } else { Vec::new() },
             voters: founders.clone(),
             learners: Vec::new(),
+            voter_sets: vec![founders.clone()],
             target: founders,
             membership_index: 0,
             previous_members: Vec::new(),
@@ -84,9 +98,14 @@ impl ShardAudit {
         self.committed_entries.len() as u64 - 1
     }
 
-    /// Iterates over the voters of the committed membership and of each proposal that may still commit.
+    /// Iterates over the voter sets of the committed membership and of each proposal that may still commit.
+    fn iter_memberships(&self) -> impl Iterator<Item = &Vec<Vec<NodeId>>> {
+        self.proposals.iter().map(|proposal| &proposal.voter_sets).chain([&self.voter_sets])
+    }
+
+    /// Iterates over every set of voters of which a quorum may need a majority.
     pub fn iter_voter_sets(&self) -> impl Iterator<Item = &[NodeId]> {
-        self.proposals.iter().map(|proposal| &proposal.voters[..]).chain([&self.voters[..]])
+        self.iter_memberships().flatten().map(Vec::as_slice)
     }
 
     /// Returns whether the committed membership, or a proposal that may still commit, has two voters and `node` as a learner.
@@ -113,8 +132,10 @@ impl ShardAudit {
 
     /// Records an entry that `process` has queued for its log. The first to do so is its author.
     pub fn record_appended_entry(&mut self, process: ProcessId, index: u64, payload: Bytes) {
-        match decode_entry(index, payload) {
-            (term, EntryContent::Data(_)) => {
+        let (term, content) = decode_entry(index, payload);
+        let voter_sets = list_voter_sets(&content);
+        match content {
+            EntryContent::Data(_) => {
                 let (sequencer, last_index) = self.sequencers.entry(term).or_insert((process, index));
                 assert!(
                     index <= *last_index || *sequencer == process,
@@ -123,11 +144,11 @@ impl ShardAudit {
                 );
                 *last_index = index.max(*last_index);
             }
-            (term, EntryContent::Membership { voters, learners, .. }) if index > self.get_commit_index() => {
+            EntryContent::Membership { voters, learners, .. } if index > self.get_commit_index() => {
                 if voters.len() == 1 {
                     self.sole_voters.push(voters[0]);
                 }
-                self.proposals.push(Proposal { term, index, voters, learners });
+                self.proposals.push(Proposal { term, index, voters, learners, voter_sets });
             }
             _ => {}
         }
@@ -159,19 +180,21 @@ impl ShardAudit {
         assert_eq!(index, self.get_commit_index() + 1, "committed prefix: shard {shard} skips an index");
 
         let holders = self.durable_entries.get(&(term, index)).map_or(&[][..], |(_, nodes)| nodes);
-        let has_quorum = |voters: &[NodeId]| {
+        let has_majority = |voters: &Vec<NodeId>| {
             2 * voters.iter().filter(|voter| holders.contains(voter)).count() > voters.len()
         };
         assert!(
-            self.iter_voter_sets().any(has_quorum),
+            self.iter_memberships().any(|voter_sets| voter_sets.iter().all(has_majority)),
             "quorum durability: shard {shard} commits index {index}, which {holders:?} of {:?} have synced",
             self.voters
         );
         self.proposals.retain(|proposal| proposal.index > index && proposal.term >= term);
 
+        let voter_sets = list_voter_sets(&content);
         match content {
             EntryContent::Empty => {}
-            EntryContent::Membership { voters, learners, target } => {
+            EntryContent::Membership { voters, learners, target, .. } => {
+                self.voter_sets = voter_sets;
                 self.previous_members = [&self.voters[..], &self.learners].concat();
                 (self.membership_index, self.unconfirmed_voters) = (index, voters.clone());
                 (self.voters, self.learners, self.target) = (voters, learners, target);

@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kuroshio_proto::{NodeId, ShardId};
-use kuroshio_replica::{EntryContent, ReplicaOutput, decode_log_entry};
+use kuroshio_replica::{ReplicaOutput, decode_log_entry};
 use kuroshio_storage::LogRecord;
 
-use crate::audit::ShardAudit;
+use crate::audit::{ShardAudit, list_voter_sets};
 use crate::node::ProcessId;
 
 #[derive(Default)]
@@ -83,13 +83,15 @@ impl FaultModel {
         let ReplicaOutput::AppendLog { records, .. } = output else { return true };
         records.iter().all(|record| {
             let LogRecord::Entry { payload, .. } = record else { return true };
-            let Some((_, EntryContent::Membership { voters, .. })) = decode_log_entry(payload.clone()) else {
-                return true;
-            };
-            let damaged_count =
-                voters.iter().filter(|&&voter| self.damaged_replicas.contains_key(&(shard, voter))).count();
-            // The survivor of two voters depends on the learners and on the voter that was removed last.
-            2 * damaged_count < voters.len() || self.tolerates_damage(shard, None, &voters)
+            let Some((_, content)) = decode_log_entry(payload.clone()) else { return true };
+            list_voter_sets(&content).iter().all(|voters| {
+                let damaged_count = voters
+                    .iter()
+                    .filter(|&&voter| self.damaged_replicas.contains_key(&(shard, voter)))
+                    .count();
+                // The survivor of two voters depends on the learners and on the voter that was removed last.
+                2 * damaged_count < voters.len() || self.tolerates_damage(shard, None, voters)
+            })
         })
     }
 

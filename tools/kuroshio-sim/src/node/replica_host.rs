@@ -207,6 +207,9 @@ impl ReplicaHost {
             let audit = environment.auditor.get_shard(self.handle.shard);
             environment.fault_model.record_non_voter(self.handle.shard, self.process, audit);
         }
+        if previous.previous_voters.is_empty() && !status.previous_voters.is_empty() {
+            environment.coverage.record_path(RarePath::JointMembership);
+        }
         let get_phase =
             |status: &ReplicaStatus| (status.role, status.voters.len(), status.is_installing_snapshot);
         if get_phase(status) != get_phase(previous) || status.is_ready != previous.is_ready {

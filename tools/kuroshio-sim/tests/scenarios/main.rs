@@ -4,6 +4,7 @@
 mod catalog_tree;
 mod clocks;
 mod disks;
+mod domain_loss;
 mod feed;
 mod lost_regions;
 mod membership;

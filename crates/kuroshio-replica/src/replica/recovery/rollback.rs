@@ -42,6 +42,7 @@ impl Replica {
             self.record_committed_position(EntryPosition { term: 1, index: 1 });
         }
         self.record_placement(view.placement);
+        self.context.failure_domains = view.failure_domains;
         self.rollback_guard.awaited_catalog_nodes = view.awaited_catalog_nodes;
         self.set_drops_peer_requests(view.drops_peer_requests);
     }

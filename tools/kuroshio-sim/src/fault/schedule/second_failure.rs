@@ -40,8 +40,8 @@ impl Simulation {
             simulation.inject_fault(kind, Target { shard, node, duration });
         });
         self.schedule_fault(delay + OVERRIDE_DELAY, move |simulation| {
-            let node = simulation.choose_voter(shard);
-            simulation.inject_forced_recovery(shard, node);
+            let voters = simulation.environment.auditor.get_shard(shard).voters.clone();
+            voters.into_iter().find_map(|node| simulation.inject_forced_recovery(shard, node));
         });
     }
 
