@@ -57,23 +57,43 @@ fn found_later_shard() -> (Simulation, ShardId, Vec<(NodeId, DiskImage)>) {
     (simulation, record.id, images)
 }
 
+/// Leaves a stopped shard with 10 commits. C has missed its removal, A was erased after its own, and B has 5 commits.
+fn replace_founders_and_roll_back(scenario: &mut Scenario) {
+    scenario.commit_increments(5);
+    let image = scenario.simulation.take_disk_image(B);
+    scenario.simulation.kill_node(C);
+    scenario.change_members(&[B, GATEWAY, SPARE]);
+    scenario.simulation.erase_disk(A);
+    scenario.commit_increments(5);
+
+    kill_nodes(&mut scenario.simulation, &[GATEWAY, SPARE]);
+    scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
+}
+
 #[test]
 fn erased_former_voter_does_not_confirm_an_outdated_membership() {
     for order in [[A, B, C], [A, C, B], [B, A, C], [B, C, A], [C, A, B], [C, B, A]] {
         let mut scenario = Scenario::start(|_| {});
-        scenario.commit_increments(5);
-        let image = scenario.simulation.take_disk_image(B);
-        scenario.simulation.kill_node(C);
-        scenario.change_members(&[B, GATEWAY, SPARE]);
-        scenario.simulation.erase_disk(A);
-        scenario.commit_increments(5);
-
-        kill_nodes(&mut scenario.simulation, &[GATEWAY, SPARE]);
-        scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
+        replace_founders_and_roll_back(&mut scenario);
         for node in order {
             scenario.simulation.start_node(node);
             assert_no_leader(&mut scenario.simulation, scenario.shard);
         }
+        scenario.simulation.end_faults();
+        scenario.simulation.wait_until_settled();
+        assert_eq!(scenario.read_gold(), 10);
+        scenario.finish();
+    }
+}
+
+#[test]
+fn erased_former_voter_does_not_confirm_an_outdated_membership_whose_nodes_are_listed_again() {
+    for founders in [vec![A, B, C], vec![A, B]] {
+        let mut scenario = Scenario::start(|setup| setup.founders = founders.clone());
+        replace_founders_and_roll_back(&mut scenario);
+        scenario.simulation.set_members(scenario.shard, vec![A, B, C]);
+        start_nodes(&mut scenario.simulation, &founders);
+        assert_no_leader(&mut scenario.simulation, scenario.shard);
         scenario.simulation.end_faults();
         scenario.simulation.wait_until_settled();
         assert_eq!(scenario.read_gold(), 10);

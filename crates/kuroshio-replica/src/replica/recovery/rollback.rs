@@ -4,6 +4,7 @@
 //! |---|---|
 //! | Has a log that is older than its node's watermark, or that of a node that answers | A leader |
 //! | Knows only memberships that the catalog's record supersedes | A later membership, from the nodes of the record |
+//! | Finds a voter lost, and the record has a later target than any membership that it knows | Every node of the record |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
 
 use kuroshio_proto::{NodeId, Now};
@@ -91,13 +92,23 @@ impl Replica {
         self.iter_relevant_memberships(round).all(|membership| placement.supersedes_membership(membership))
     }
 
+    /// Returns whether a voter whose node has answered with another id may have left the shard. The record does not show
+    /// that if a later target lists the node again.
+    fn may_voter_have_left(&self, round: &Round) -> bool {
+        let memberships = || self.iter_relevant_memberships(round);
+        memberships().all(|membership| membership.revision < self.rollback_guard.placement.revision)
+            && memberships()
+                .flat_map(|membership| &membership.voters)
+                .any(|&voter| round.answers.contains_key(&voter.node) && !round.has_answer_from(voter))
+    }
+
     /// Returns the nodes that may have become voters without the knowledge of any voter that `round` asks.
     pub(super) fn list_possible_voters(&self, round: &Round) -> Vec<NodeId> {
         let (latest, placement) = (self.context.history.get_latest(), &self.rollback_guard.placement);
         let mut nodes = Vec::new();
         if self.is_membership_superseded(round) {
             nodes.extend(&placement.nodes);
-        } else if latest.is_sole_voter(self.context.raft.id) {
+        } else if latest.is_sole_voter(self.context.raft.id) || self.may_voter_have_left(round) {
             nodes.extend(&latest.target);
             nodes.extend(placement.nodes.iter().filter(|_| placement.revision > latest.revision));
             nodes.retain(|node| !self.recovery.waived_nodes.contains(node));

@@ -63,6 +63,7 @@ impl Replica {
         } else if round.lost_voter != Some(lost_voter) {
             self.begin_round(Some(lost_voter));
         } else if !self.is_membership_superseded(round)
+            && self.list_possible_voters(round).is_empty()
             && self.holds_every_commit(round, lost_voter)
             && let Some(membership) = self.plan_survivor_membership(round, lost_voter)
         {
