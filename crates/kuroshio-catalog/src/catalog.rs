@@ -195,6 +195,11 @@ impl Catalog {
         stream::iter([()]).chain(changes).map(move |()| cache.get_topology()).boxed()
     }
 
+    /// Returns the region of this node.
+    pub fn get_own_region(&self) -> RegionId {
+        self.node.get_region()
+    }
+
     /// Returns the name of a region.
     pub fn get_region_name(&self, region: RegionId) -> String {
         self.get_topology().get_region_name(region)

@@ -352,8 +352,10 @@ impl<S: RowSource> Transaction<'_, S> {
             | Mutation::SetVersionstamped { prefix, value, expiry } => {
                 let index = matches!(mutation, Mutation::Push { .. }).then_some(index);
                 let key = build_stamped_key(prefix, self.versionstamp, index);
-                // KV Connect specifies a plain set, which may replace an earlier one of the same bundle.
-                if index.is_some() {
+                // In KV Connect, a set may replace an earlier write of the same bundle.
+                if index.is_some()
+                    || self.get_live_row(&key)?.is_some_and(|row| row.versionstamp != self.versionstamp)
+                {
                     self.require_absent_key(&key)?;
                 }
                 self.write_value(&key, value.clone(), self.compute_deadline_ms(*expiry))?;

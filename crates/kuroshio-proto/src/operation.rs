@@ -16,8 +16,8 @@ pub enum Operation {
     Commit {
         /// The identity of the bundle.
         request_id: RequestId,
-        /// The result of `bundle.compute_hash()`, if [`Operation::decode_request`] has taken it from the encoding.
-        #[serde(skip)]
+        /// The hash that a retry must match. `None` stands for `bundle.compute_hash()`, which
+        /// [`Operation::decode_request`] takes from the encoding.
         bundle_hash: Option<BundleHash>,
         /// The transaction.
         bundle: Bundle,
@@ -79,10 +79,10 @@ impl Operation {
     /// Decodes the operation of a [`ShardRequest`] for the leader. Its keys and values are slices of `encoding`.
     pub fn decode_request(encoding: &Bytes) -> Result<Self, codec::DecodeError> {
         let mut operation = codec::decode_shared(encoding)?;
-        if let Self::Commit { request_id, bundle_hash, .. } = &mut operation {
-            // The bundle follows the variant's index and the id.
+        if let Self::Commit { request_id, bundle_hash: bundle_hash @ None, .. } = &mut operation {
+            // The bundle follows the variant's index, the id and the tag of `None`.
             *bundle_hash =
-                Some(BundleHash::from_encoding(&encoding[1 + codec::measure_encoding(request_id)..]));
+                Some(BundleHash::from_encoding(&encoding[2 + codec::measure_encoding(request_id)..]));
         }
         Ok(operation)
     }

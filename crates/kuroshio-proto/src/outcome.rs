@@ -90,7 +90,7 @@ pub enum RejectionReason {
     QuotaExceeded,
     /// The bundle exceeds `MAX_RANGE_KEY_COUNT` or `MAX_RESULT_BYTES`, or a moved key exceeds `MAX_KEY_BYTES`.
     ResultTooLarge,
-    /// A pop with `into`, or a push, would overwrite a live key.
+    /// A pop with `into`, a push or a versionstamped set would overwrite a live key.
     KeyExists,
 }
 

@@ -268,7 +268,11 @@ impl Transaction<'_> {
                     _ => self.versionstamp.to_string(),
                 };
                 let key = prefix.append_bytes(&Key::from_parts(&[KeyPart::String(last_part)]));
-                if matches!(mutation, Mutation::Push { .. }) && self.get_entry(&key).is_some() {
+                let is_push = matches!(mutation, Mutation::Push { .. });
+                if self
+                    .get_entry(&key)
+                    .is_some_and(|entry| is_push || entry.versionstamp != self.versionstamp)
+                {
                     return Err(RejectionReason::KeyExists);
                 }
                 self.write_entry(&key, value, self.compute_deadline_ms(expiry));

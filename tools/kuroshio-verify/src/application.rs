@@ -22,8 +22,8 @@ use crate::run::Run;
 const STOCK_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after which an SDK call fails the run. It exceeds the timeouts of all requests of a transaction together.
 const SDK_CALL_TIMEOUT: Duration = Duration::from_secs(300);
-/// Parts of the exceptions with which Deno and `@deno/kv` report a write without an effect.
-const NO_EFFECT_MESSAGES: [&str; 2] = ["Writes are disabled", "the write had no effect"];
+/// A part of the exception with which Deno and `@deno/kv` report a write without an effect.
+const NO_EFFECT_MESSAGE: &str = "the write had no effect";
 
 /// One client library on one database.
 pub(crate) struct Application<'a> {
@@ -91,9 +91,7 @@ impl Application<'_> {
                 (WriteResult::Committed(parse_field(&reply, "versionstamp")?), "committed")
             }
             Ok(_) => (WriteResult::CheckFailed, "failed checks"),
-            Err(exception) if NO_EFFECT_MESSAGES.iter().any(|message| exception.contains(message)) => {
-                (WriteResult::NoEffect, "rejected")
-            }
+            Err(exception) if exception.contains(NO_EFFECT_MESSAGE) => (WriteResult::NoEffect, "rejected"),
             Err(_) => (WriteResult::Unknown, "unknown"),
         };
         self.count_call(label);

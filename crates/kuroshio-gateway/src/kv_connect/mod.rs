@@ -7,6 +7,8 @@ mod bundle;
 mod metadata;
 mod read;
 mod resend_guard;
+mod retry_hash;
+mod type_check;
 mod v8;
 mod v8_sum;
 mod watch;

@@ -6,6 +6,10 @@ use num_bigint::{BigInt, Sign};
 use prost::encoding::{decode_varint, encode_varint};
 use serde_json::value::RawValue;
 
+pub use self::canonical::canonicalize_value;
+
+mod canonical;
+
 const VERSION_TAG: u8 = 0xff;
 /// The newest format that every stock client reads.
 const FORMAT_VERSION: u8 = 15;
@@ -60,6 +64,10 @@ fn write_string(text: &str, output: &mut Vec<u8>) {
         write_tagged_integer(TWO_BYTE_STRING_TAG, 2 * text.encode_utf16().count(), output);
         output.extend(text.encode_utf16().flat_map(u16::to_le_bytes));
     }
+}
+
+fn decode_zigzag(zigzag: u32) -> i32 {
+    (zigzag >> 1) as i32 ^ -((zigzag & 1) as i32)
 }
 
 fn write_number(number: f64, output: &mut Vec<u8>) {
@@ -160,7 +168,7 @@ impl Numeric {
         let mut remainder = payload;
         let integer = u32::try_from(decode_varint(&mut remainder).ok()?).ok()?;
         match (*tag, remainder) {
-            (INT32_TAG, []) => Some(Self::Number(((integer >> 1) as i32 ^ -((integer & 1) as i32)).into())),
+            (INT32_TAG, []) => Some(Self::Number(decode_zigzag(integer).into())),
             (UINT32_TAG, []) => Some(Self::Number(integer.into())),
             // `integer` holds the length of the magnitude above the sign bit.
             (BIGINT_TAG, magnitude) if magnitude.len() == (integer >> 1) as usize => {

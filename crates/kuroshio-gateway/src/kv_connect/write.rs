@@ -25,11 +25,14 @@ use futures::stream;
 use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
+    UnknownReason,
 };
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::bundle::KvWrite;
+use super::retry_hash::compute_retry_hash;
+use super::type_check::find_type_error;
 use super::{AdmittedRequest, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
 use crate::connection::HeaderReceipt;
 use crate::service::{Service, Session};
@@ -64,6 +67,10 @@ pub(super) async fn write_atomically(
     }
 
     if let Some(receipt) = receipt.filter(|_| !is_idempotent) {
+        // Boxed, so that the future of every other write stays small.
+        if let Some(error) = Box::pin(find_type_error(&service, &session, &database, &write)).await {
+            return Err(describe_rejection(&error.message));
+        }
         let confirmation = receipt.request_confirmation();
         return Ok(reply_with_protobuf(Body::from_stream(stream::once(async move {
             let result = match timeout(WRITE_TIMEOUT, confirmation).await {
@@ -77,10 +84,7 @@ pub(super) async fn write_atomically(
     }
     match perform_write(&service, &session, &database, write).await {
         Ok(output) => Ok(reply_with_protobuf(output.encode_to_vec())),
-        Err(WriteError::Rejected(cause)) => Err(KvError {
-            status: StatusCode::BAD_REQUEST,
-            message: format!("the write had no effect: {cause}"),
-        }),
+        Err(WriteError::Rejected(cause)) => Err(describe_rejection(&cause)),
         Err(WriteError::Unknown(error)) if is_idempotent => Err(error.into()),
         Err(WriteError::Unknown(error)) => Err(KvError {
             status: StatusCode::CONFLICT,
@@ -89,18 +93,17 @@ pub(super) async fn write_atomically(
     }
 }
 
-/// After the headers, only a status remains to report an error. Both statuses make the clients throw.
+fn describe_rejection(cause: &str) -> KvError {
+    KvError { status: StatusCode::BAD_REQUEST, message: format!("the write had no effect: {cause}") }
+}
+
+/// After the headers, only a status remains to report an error. The only other one says that writes are disabled.
 fn describe_error_in_body(error: WriteError) -> AtomicWriteOutput {
     match error {
-        WriteError::Rejected(cause) => {
-            tracing::debug!(cause, "a KV Connect write was rejected");
-            AtomicWriteOutput { status: AtomicWriteStatus::AwWriteDisabled.into(), ..Default::default() }
-        }
-        WriteError::Unknown(error) => {
-            tracing::debug!(%error, "the outcome of a KV Connect write is unknown");
-            AtomicWriteOutput { status: AtomicWriteStatus::AwUnspecified.into(), ..Default::default() }
-        }
+        WriteError::Rejected(cause) => tracing::debug!(cause, "a KV Connect write was rejected"),
+        WriteError::Unknown(error) => tracing::debug!(%error, "the outcome of a KV Connect write is unknown"),
     }
+    AtomicWriteOutput { status: AtomicWriteStatus::AwUnspecified.into(), ..Default::default() }
 }
 
 async fn perform_write(
@@ -173,15 +176,46 @@ impl Writer<'_> {
         request_id: Option<RequestId>,
         bundle: Bundle,
     ) -> Result<Outcome, WriteError> {
-        let request_id = request_id.unwrap_or_else(|| {
+        match request_id {
+            Some(request_id) => self.commit_under_client_id(request_id, bundle).await,
+            None => self.commit_under_new_id(bundle).await,
+        }
+        .map_err(WriteError::Unknown)
+    }
+
+    async fn fetch_outcome(&self, operation: Operation) -> Result<Outcome, RequestError> {
+        self.retry_request(|| self.service.fetch_outcome(self.session, self.database.route, &operation)).await
+    }
+
+    async fn commit_under_client_id(
+        &self,
+        request_id: RequestId,
+        bundle: Bundle,
+    ) -> Result<Outcome, RequestError> {
+        let bundle_hash = Some(compute_retry_hash(bundle.clone()));
+        let commit =
+            Operation::Commit { request_id: request_id.clone(), bundle_hash, bundle: bundle.clone() };
+        match self.fetch_outcome(commit).await {
+            // A record of the native API or of an earlier release has the hash of the unchanged bundle.
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::RequestIdConflict => {
+                self.fetch_outcome(Operation::new_commit(request_id, bundle)).await
+            }
+            result => result,
+        }
+    }
+
+    async fn commit_under_new_id(&self, bundle: Bundle) -> Result<Outcome, RequestError> {
+        loop {
             let mut random_bytes = [0; 10];
             self.service.cluster.fill_random(&mut random_bytes);
-            RequestId::from_time(self.service.catalog.estimate_time_ms(), &random_bytes)
-        });
-        let operation = Operation::new_commit(request_id, bundle);
-        self.retry_request(|| self.service.fetch_outcome(self.session, self.database.route, &operation))
-            .await
-            .map_err(WriteError::Unknown)
+            let request_id = RequestId::from_time(self.service.catalog.estimate_time_ms(), &random_bytes);
+            match self.fetch_outcome(Operation::new_commit(request_id, bundle.clone())).await? {
+                // A versionstamped key exists. The next attempt has another versionstamp.
+                Outcome::NotCommitted(rejection)
+                    if rejection.reason == RejectionReason::KeyExists && Instant::now() < self.deadline => {}
+                outcome => return Ok(outcome),
+            }
+        }
     }
 
     /// Commits `write` with guards (see [`super::v8_sum`]), again after each attempt in which only guards fail.

@@ -139,13 +139,9 @@ async fn write_is_not_submitted_if_its_token_is_replaced_before_the_acknowledgme
 
 #[tokio::test]
 async fn submitted_write_never_gets_a_status_that_causes_a_re_send() {
-    for (builder, unknown_reply, rejection_reply) in [
-        (Client::builder(), (409, None), (400, None)),
-        (
-            Client::builder().http2_prior_knowledge(),
-            (200, Some(AtomicWriteStatus::AwUnspecified)),
-            (200, Some(AtomicWriteStatus::AwWriteDisabled)),
-        ),
+    for (builder, unknown_reply) in [
+        (Client::builder(), (409, None)),
+        (Client::builder().http2_prior_knowledge(), (200, Some(AtomicWriteStatus::AwUnspecified))),
     ] {
         let gateway =
             TestGateway { client: builder.no_proxy().build().unwrap(), ..TestGateway::start().await };
@@ -157,7 +153,7 @@ async fn submitted_write_never_gets_a_status_that_causes_a_re_send() {
         gateway.cluster.state.lock().commit_failures = vec![UnknownReason::RequestIdExpired];
         assert_eq!(send_sum(&gateway, None).await, unknown_reply);
         gateway.set_key(json!(["gold"]), "not a counter").await;
-        assert_eq!(send_sum(&gateway, None).await, rejection_reply);
+        assert_eq!(send_sum(&gateway, None).await, (400, None));
     }
 }
 

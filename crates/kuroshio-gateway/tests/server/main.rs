@@ -7,6 +7,7 @@ mod grpc;
 mod harness;
 mod incarnations;
 mod kv_connect;
+mod kv_retries;
 mod local_cluster;
 mod memory;
 mod open_requests;
