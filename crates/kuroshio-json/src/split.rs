@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use kuroshio_proto::MaskedJson;
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -32,12 +33,24 @@ pub struct Member<'a> {
 /// Returns the fields of the object `text`. More than `MAX_FIELD_COUNT` are omitted: so many include an unknown
 /// or duplicate one, which the caller refuses.
 pub fn split_object(text: &str) -> serde_json::Result<Vec<Member<'_>>> {
-    let split_along = |path| {
-        let mut deserializer = serde_json::Deserializer::from_str(text);
-        let object = deserializer.deserialize_map(Splitter { path, is_array: false })?;
-        deserializer.end().map(|()| object.members.unwrap_or_default())
-    };
-    split_along(BULK_PATH).or_else(|_| split_along(&[]))
+    split_along_path(text, BULK_PATH).or_else(|_| {
+        let masked = MaskedJson::new(text);
+        let fields = split_along_path(masked.get_text(), &[])?.into_iter().map(|field| {
+            let name = match field.name {
+                Cow::Borrowed(name) => masked.get_original(name).into(),
+                // A name with `$` or `#` is unknown to the API, so the mask changes only its error message.
+                Cow::Owned(name) => name.into(),
+            };
+            Member { name, text: masked.get_original(field.text), members: None }
+        });
+        Ok(fields.collect())
+    })
+}
+
+fn split_along_path<'a>(text: &'a str, path: &'static [&'static str]) -> serde_json::Result<Vec<Member<'a>>> {
+    let mut deserializer = serde_json::Deserializer::from_str(text);
+    let object = deserializer.deserialize_map(Splitter { path, is_array: false })?;
+    deserializer.end().map(|()| object.members.unwrap_or_default())
 }
 
 /// Calls `visit_element` with each element of the array `text` and its index, until that fails.
@@ -45,12 +58,13 @@ pub fn visit_array<E>(
     text: &str,
     visit_element: &mut impl FnMut((usize, &Member)) -> Result<(), E>,
 ) -> serde_json::Result<Result<(), E>> {
-    let mut element_result = Ok(());
+    let (masked, mut element_result) = (MaskedJson::new(text), Ok(()));
     let visitor = ElementVisitor(|index, text| {
-        element_result = visit_element((index, &Member { text, ..Member::default() }));
+        element_result =
+            visit_element((index, &Member { text: masked.get_original(text), ..Member::default() }));
         element_result.is_ok()
     });
-    let mut deserializer = serde_json::Deserializer::from_str(text);
+    let mut deserializer = serde_json::Deserializer::from_str(masked.get_text());
     let syntax_result = deserializer.deserialize_seq(visitor).and_then(|()| deserializer.end());
     if element_result.is_ok() { syntax_result.map(Ok) } else { Ok(element_result) }
 }

@@ -23,6 +23,17 @@ fn convert_to_document(value: &impl ToJson) -> serde_json::Value {
 }
 
 #[test]
+fn document_can_have_the_field_name_that_serde_json_reserves() {
+    let expected = Value::Json(r##"{"$serde_json::private::RawValue":"#$\\u0024"}"##.into());
+    for dollar in ["$", r"\u0024"] {
+        let value = format!(r##"{{"json": {{"{dollar}serde_json::private::RawValue": "#$\\u0024"}}}}"##);
+        let text = format!(r#"{{"mutations": [{{"op": "set", "key": ["{dollar}"], "value": {value}}}]}}"#);
+        let mutations = parse_text::<CommitRequest>(&text).unwrap().bundle.mutations;
+        assert_eq!(mutations, [Mutation::Set { key: key!["$"], value: expected.clone(), expiry: None }]);
+    }
+}
+
+#[test]
 fn bundle_has_the_expected_operations() {
     let sword = key!["item", 42, "sword"];
     let expected = Bundle {

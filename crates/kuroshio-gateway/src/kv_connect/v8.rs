@@ -2,9 +2,10 @@
 //! writes numbers and bigints. The format is defined by V8's `src/objects/value-serializer.cc`.
 
 use kuroshio_json::MAX_SAFE_INTEGER;
+use kuroshio_proto::MaskedJson;
 use num_bigint::{BigInt, Sign};
 use prost::encoding::{decode_varint, encode_varint};
-use serde_json::value::RawValue;
+use serde::de::IgnoredAny;
 
 pub use self::canonical::canonicalize_value;
 
@@ -47,7 +48,9 @@ pub fn encode_string(text: &str) -> Vec<u8> {
 /// an integer beyond 2^53 - 1 without an exponent is a bigint.
 pub fn encode_json(json_text: &[u8]) -> serde_json::Result<Vec<u8>> {
     let mut output = HEADER.to_vec();
-    write_json(&mut serde_json::from_slice::<&RawValue>(json_text)?.get(), &mut output)?;
+    let text = str::from_utf8(json_text).map_err(serde::de::Error::custom)?;
+    serde_json::from_str::<IgnoredAny>(MaskedJson::new(text).get_text())?;
+    write_json(&mut text.trim_ascii_start(), &mut output)?;
     Ok(output)
 }
 
@@ -232,6 +235,12 @@ mod tests {
     fn delimiters_in_strings_and_empty_containers_are_converted() {
         let serialized = encode_json(br#"{"":[[],{}],"]":",\"}"}"#).unwrap();
         assert_eq!(serialized, b"\xff\x0fo\"\0A\x02A\0$\0\0o{\0$\0\x02\"\x01]\"\x03,\"}{\x02");
+    }
+
+    #[test]
+    fn field_name_that_serde_json_reserves_is_converted() {
+        let serialized = encode_json(br#"{"$serde_json::private::RawValue":null}"#).unwrap();
+        assert_eq!(serialized, b"\xff\x0fo\"\x1e$serde_json::private::RawValue0{\x01");
     }
 
     proptest! {

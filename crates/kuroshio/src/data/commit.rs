@@ -1,5 +1,6 @@
 //! `kuroshio commit`: sends one bundle, and reports its outcome as text and as the exit code.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::process::ExitCode;
 
@@ -10,6 +11,7 @@ use kuroshio_client::{
 };
 use kuroshio_json::{CommitRequest, ErrorReply, parse_json};
 use kuroshio_progress::print_notice;
+use kuroshio_proto::MaskedJson;
 use serde_json::value::RawValue;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -54,9 +56,10 @@ fn read_input(argument: Option<String>) -> Result<Vec<u8>> {
     reader.read_to_end(&mut input).context("cannot read the bundle from standard input")?;
     ensure!(input.len() <= MAX_INPUT_BYTES, "the bundle exceeds the limit of {MAX_INPUT_BYTES} bytes");
     // Input that was cut off says nothing about the bundle, which an earlier run may have committed.
-    let text = input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&input);
+    let text = String::from_utf8_lossy(input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&input));
     ensure!(
-        !serde_json::from_slice::<serde::de::IgnoredAny>(text).is_err_and(|error| error.is_eof()),
+        !serde_json::from_str::<serde::de::IgnoredAny>(MaskedJson::new(&text).get_text())
+            .is_err_and(|error| error.is_eof()),
         "standard input ends after {} bytes, expected a complete JSON document",
         input.len()
     );
@@ -65,15 +68,19 @@ fn read_input(argument: Option<String>) -> Result<Vec<u8>> {
 
 /// Prints `outcome_json`, which is an object, with `request_id` as an additional field.
 fn print_outcome(outcome_json: &str, request_id: Option<&RequestId>, is_json: bool) -> Result<()> {
-    let mut fields: std::collections::BTreeMap<&str, Box<RawValue>> = serde_json::from_str(outcome_json)?;
-    if let Some(request_id) = request_id {
-        fields.insert("request_id", serde_json::value::to_raw_value(&request_id.to_string())?);
-    }
+    let masked = MaskedJson::new(outcome_json);
+    let masked_fields: BTreeMap<&str, &RawValue> = serde_json::from_str(masked.get_text())?;
+    let request_id_json =
+        request_id.map(|request_id| serde_json::to_string(&request_id.to_string())).transpose()?;
+    let fields = masked_fields.into_iter().map(|(field, value)| (field, masked.get_original(value.get())));
+    let fields: BTreeMap<_, _> =
+        fields.chain(request_id_json.as_deref().map(|text| ("request_id", text))).collect();
     if is_json {
-        return print_lines([serde_json::to_string(&fields)?]);
+        let members: Vec<_> = fields.iter().map(|(field, text)| format!("\"{field}\":{text}")).collect();
+        return print_lines([format!("{{{}}}", members.join(","))]);
     }
     print_table(OUTCOME_FIELDS.into_iter().filter_map(|field| {
-        let text = fields.get(field)?.get();
+        let text = *fields.get(field)?;
         Some(vec![field.to_owned(), serde_json::from_str(text).unwrap_or_else(|_| text.to_owned())])
     }))
 }

@@ -121,6 +121,21 @@ async fn exit_code_of_commit_is_the_outcome() {
 }
 
 #[tokio::test]
+async fn commit_prints_a_document_with_the_field_name_that_serde_json_reserves() {
+    let cluster = start_cluster().await;
+    cluster.create_database("game", REGION).await;
+    let value = r#"{"json":{"$serde_json::private::RawValue":"1"}}"#;
+    let mutations = format!(
+        r#"[{{"op":"push","prefix":["a"],"value":{value}}},{{"op":"pop","prefix":["a"],"count":1}}]"#
+    );
+    for option in ["", " --json"] {
+        let output =
+            run_command(&cluster, &format!(r#"commit game {{"mutations":{mutations}}}{option}"#)).await;
+        assert!(expect_exit_code(&output, 0).contains(value), "{output:?}");
+    }
+}
+
+#[tokio::test]
 async fn list_pages_and_stored_text_cannot_control_the_terminal() {
     let cluster = start_cluster().await;
     let database = cluster.create_database("game", REGION).await;

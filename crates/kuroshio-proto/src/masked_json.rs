@@ -1,0 +1,34 @@
+//! Lets `serde_json` skip any valid document.
+//!
+//! `RawValue` and `IgnoredAny` refuse an object whose first field is `$serde_json::private::RawValue`, in any spelling.
+
+use std::borrow::Cow;
+
+/// A JSON text with `#` in place of each `$`, so that its syntax and offsets are those of the original.
+pub struct MaskedJson<'a> {
+    original: &'a str,
+    masked: Cow<'a, str>,
+}
+
+impl<'a> MaskedJson<'a> {
+    /// Copies `original` only if it has a `$`.
+    pub fn new(original: &'a str) -> Self {
+        let mut masked = Cow::Borrowed(original);
+        for (spelling, replacement) in [("$", "#"), (r"\u0024", r"\u0023")] {
+            if masked.contains(spelling) {
+                masked = masked.replace(spelling, replacement).into();
+            }
+        }
+        Self { original, masked }
+    }
+
+    /// Returns the text to parse.
+    pub fn get_text(&self) -> &str {
+        &self.masked
+    }
+
+    /// Returns the original of `slice`, which must borrow from [`Self::get_text`].
+    pub fn get_original(&self, slice: &str) -> &'a str {
+        &self.original[slice.as_ptr().addr() - self.masked.as_ptr().addr()..][..slice.len()]
+    }
+}
