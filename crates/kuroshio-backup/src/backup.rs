@@ -69,7 +69,11 @@ impl Backup {
                 (queue.skip_pages(last_sequence)? + overlap_count <= last_sequence).then_some(queue)
             });
             let queue = prefetched_queue.unwrap_or_else(|| start_reader(position));
-            (Self::new(&location, manifest, queue), start_byte_progress("extending", None))
+            let backup = Self::new(&location, manifest, queue);
+            if !backup.manifest.has_objects() {
+                backup.directory.location.repair_subdirectory().await?;
+            }
+            (backup, start_byte_progress("extending", None))
         } else {
             drop(prefetched_queue);
             let progress = start_byte_progress("backing up", source.size_bytes);

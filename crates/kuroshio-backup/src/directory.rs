@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use kuroshio_storage::sync_directory;
 
-use crate::manifest::ORIGIN_NAME;
+use crate::manifest::{MANIFEST_NAME, ORIGIN_NAME};
 
 /// A transient error: the backup's volume may be mounted again.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +35,23 @@ impl Directory {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error.into()),
             _ => Ok(sync_directory(&self.path)?),
         }
+    }
+
+    /// Fails at an empty mount point. The open file keeps its volume mounted.
+    fn open_manifest(&self) -> io::Result<File> {
+        File::open(self.path.join(ORIGIN_NAME)).or_else(|_| File::open(self.path.join(MANIFEST_NAME)))
+    }
+
+    /// Returns whether the complete backup `backup_id` has its subdirectory.
+    pub fn has_subdirectory(&self, backup_id: &str) -> Result<bool> {
+        let _manifest = self.open_manifest()?;
+        Ok(self.path.join(backup_id).try_exists()?)
+    }
+
+    /// Creates the subdirectory of a complete backup, unless it exists.
+    pub fn repair_subdirectory(&self) -> Result<()> {
+        let _manifest = self.open_manifest()?;
+        self.create_subdirectory()
     }
 
     /// Runs `access` while the subdirectory is open, which keeps its volume mounted.

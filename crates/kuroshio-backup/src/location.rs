@@ -110,6 +110,21 @@ impl Location {
         self.retry_request(format!("cannot write to {self}"), send_request).await
     }
 
+    /// Creates the subdirectory that a complete backup without objects may lack.
+    pub(crate) async fn repair_subdirectory(&self) -> Result<()> {
+        let Store::Directory(directory) = &self.store else { return Ok(()) };
+        let send_request = || access_directory(directory, "", |directory, _| directory.repair_subdirectory());
+        self.retry_request(format!("cannot write to {self}"), send_request).await
+    }
+
+    /// Returns true for a bucket, which needs no subdirectory.
+    pub(crate) async fn has_subdirectory(&self, backup_id: &str) -> Result<bool> {
+        let Store::Directory(directory) = &self.store else { return Ok(true) };
+        let send_request =
+            || access_directory(directory, backup_id, |directory, id| directory.has_subdirectory(id));
+        self.retry_request(format!("cannot read {self}"), send_request).await
+    }
+
     pub(crate) async fn has_object(&self, name: &str) -> Result<bool> {
         self.retry_request(format!("cannot read {self}/{name}"), || self.probe_object(name)).await
     }

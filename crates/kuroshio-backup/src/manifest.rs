@@ -20,7 +20,7 @@ use crate::object::{Object, ObjectDirectory};
 use crate::settings::{SettingsChange, SourceSettings};
 use crate::{Location, RestorePoint};
 
-const MANIFEST_NAME: &str = "manifest.json";
+pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 pub(crate) const ORIGIN_NAME: &str = "origin.json";
 /// The version of the manifest and of all objects.
 const FORMAT_VERSION: u32 = 2;
@@ -159,8 +159,15 @@ impl Manifest {
             "the backup is damaged: {location}/{ORIGIN_NAME} is missing"
         );
         let mut manifest = origin.filter(|origin| origin.backup_id != self.backup_id).unwrap_or(self);
-        manifest.adopt_objects(&manifest.open_objects(location), target).await?;
+        if manifest.has_objects() || location.has_subdirectory(&manifest.backup_id).await? {
+            manifest.adopt_objects(&manifest.open_objects(location), target).await?;
+        }
         Ok(manifest)
+    }
+
+    /// A backup without objects may lack its subdirectory: format version 1 has none, and a copy may omit an empty one.
+    pub(crate) fn has_objects(&self) -> bool {
+        self.snapshot.object_count + self.count_appended_objects() > 0
     }
 
     pub(crate) fn open_objects(&self, location: &Location) -> ObjectDirectory {

@@ -145,6 +145,29 @@ fn convert_to_format_version_1(location: &str) {
 }
 
 #[tokio::test]
+async fn only_a_backup_without_objects_may_lack_its_subdirectory() {
+    let cluster = start_cluster().await;
+    for (name, is_legacy) in [("legacy", true), ("current", false)] {
+        let (database, location) = (cluster.create_database(name, REGION).await, build_path(&cluster, name));
+        let backup = format!("backup {name} --to {location}");
+        run_json_command(&cluster, &backup).await;
+        let subdirectory = format!("{location}/{}", read_manifest(&location)["backup_id"].as_str().unwrap());
+        fs::remove_dir(&subdirectory).unwrap();
+        if is_legacy {
+            convert_to_format_version_1(&location);
+        }
+        assert_equal_states(&restore_copy(&cluster, &location, "").await.0, &read_state(&database).await);
+        push_value(&database).await;
+        run_json_command(&cluster, &backup).await;
+        assert_equal_states(&restore_copy(&cluster, &location, "").await.0, &read_state(&database).await);
+
+        fs::remove_dir_all(&subdirectory).unwrap();
+        assert_failure(&run_command(&cluster, &backup).await, &subdirectory);
+        assert!(!fs::exists(&subdirectory).unwrap());
+    }
+}
+
+#[tokio::test]
 async fn database_of_another_cluster_cannot_extend_a_backup_whose_last_event_is_trimmed() {
     let (cluster, other_cluster) = tokio::join!(start_cluster(), start_cluster());
     let databases =
