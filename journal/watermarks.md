@@ -19,11 +19,14 @@ Only the last two were built. The others were rejected by reasoning.
 | A write counter outside the data directory; a disk below it counts as empty | It cannot be undone, and it condemns an intact disk after one start without its mount |
 | The last position of each log, outside the data directory | A follower's log can legitimately shrink, so there are false alarms |
 | Found a region's shards only on three nodes | Leaves the sole voter after an override, and existing regions of one node |
-| Wait for the catalog's members whenever its revision is higher | A restart would wait for a new node that died before any leader added it |
+| Always wait for the catalog's members if its revision is higher | A restart would wait for a new node that died before any leader added it |
 | The newest **committed** position and membership, outside the data directory | Chosen. They are true for ever, so they may be stored late and come from any node, and they never block a complete log |
 | The catalog's record in every answer, used only if it proves that a member has left | Chosen. It also covers images of whole machines |
 
 The watermarks have two files, because one that is replaced durably lags by an fsync, and one that is overwritten can be torn.
+
+The catalog's record alone failed 3 of 20,000 fresh seeds: it listed the erased node again, so it no longer proved that anyone had left. A replica
+now also waits for the nodes that a later record adds, but only if a voter has answered without its replica.
 
 ## Costs
 

@@ -20,18 +20,21 @@ pub struct Watermark {
 }
 
 impl Watermark {
-    /// Takes the parts of `other` that are newer, and returns whether there were any.
+    /// Takes `other` if it is newer, and returns whether it is.
     pub fn merge_watermark(&mut self, other: &Self) -> bool {
         self.merge_parts(other.position, &other.membership)
     }
 
     pub(crate) fn merge_parts(&mut self, position: EntryPosition, membership: &Membership) -> bool {
-        let previous = (self.position, self.membership.version);
-        self.position = self.position.max(position);
-        if membership.version > self.membership.version {
-            self.membership = membership.clone();
+        // After an accepted loss of commits, only the position continues to increase.
+        let is_newer = (position, membership.version) > (self.position, self.membership.version);
+        if is_newer {
+            self.position = position;
+            if self.membership != *membership {
+                self.membership = membership.clone();
+            }
         }
-        previous != (self.position, self.membership.version)
+        is_newer
     }
 
     /// Returns whether `node` has left the shard, although the catalog's record with `revision` lists it.

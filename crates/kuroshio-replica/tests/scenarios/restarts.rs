@@ -149,3 +149,25 @@ fn round_is_repeated_when_the_newest_log_disappears() {
     cluster.assert_convergence(&[0, 1, 2]);
     assert!(cluster.get_metrics(1).recovery_count >= 2);
 }
+
+#[test]
+fn replica_that_has_applied_lost_commits_is_not_admitted() {
+    let mut cluster = Cluster::start(2, |_| {});
+    cluster.is_checking_history = false;
+    let old_disk = cluster.copy_disk(1);
+    cluster.commit_many(5);
+    cluster.run_for(SECOND);
+    cluster.isolate_node(0);
+    cluster.restore_disk(1, old_disk);
+    cluster.start_node(1);
+    cluster.call_replica(1, |replica, now| replica.force_recovery(now, &[get_node_id(0)]));
+    cluster.run_for(10 * SECOND);
+    cluster.commit_many(10);
+    cluster.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.get_status(0).role == Role::Joining);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_status(1).members, [get_node_id(1)]);
+    cluster.erase_disk(0);
+    cluster.start_node(0);
+    cluster.assert_convergence(&[0, 1]);
+}

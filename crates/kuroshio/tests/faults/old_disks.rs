@@ -64,18 +64,7 @@ async fn override_resumes_from_an_old_disk_only_if_the_operator_accepts_the_loss
     let client = cluster.connect_gateway(&old, WAIT_TIMEOUT).await;
     assert_eq!(ledger.read_total(&client, Consistency::Strong).await.unwrap(), Value::Int(100 * AMOUNT));
 
-    // The store of the absent node has the lost commits, so the leader may admit it only with a snapshot.
-    cluster.restart_node(&absent);
-    wait_until("the absent node is refused or has caught up", async || {
-        let has_refused =
-            |name| fs::read_to_string(cluster.get_log_path(name)).unwrap().contains("refusing a replica");
-        has_refused(&old) || has_refused(&removed) || cluster.is_node_ready(&absent).await
-    })
-    .await;
-    let client = cluster.connect_gateway(&absent, WAIT_TIMEOUT).await;
-    assert_eq!(ledger.read_total(&client, Consistency::Eventual).await.unwrap(), Value::Int(100 * AMOUNT));
-
-    cluster.kill_node(&absent).await;
+    // The watermarks of the absent node still name the lost commits.
     reset_directory(cluster.get_data_directory(&absent)).unwrap();
     cluster.restart_node(&absent);
     cluster.wait_until_ready().await;
@@ -103,4 +92,40 @@ async fn node_with_an_empty_disk_still_refuses_a_removed_node() {
     let replicas = cluster.read_status(removed).await.replicas;
     let has_no_answer = replicas.iter().all(|replica| replica.waiting_for.contains(erased));
     assert!(!replicas.is_empty() && has_no_answer, "{replicas:?}");
+    wait_until("the erased node refuses a connection", async || {
+        fs::read_to_string(cluster.get_log_path(erased)).unwrap().contains("was removed from the cluster")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operator_resumes_old_disks_whose_replica_ids_were_replaced() {
+    let (mut cluster, ledger) = start_cluster(Survive::Zone).await;
+    let (names, image_directory) = (cluster.list_node_names(), cluster.directory.path().to_owned());
+    futures::future::join_all(names.iter().map(|name| cluster.kill_node(name))).await;
+    for name in &names {
+        copy_directory(cluster.get_data_directory(name), &image_directory.join(name)).unwrap();
+    }
+    names.iter().for_each(|name| cluster.restart_node(name));
+    for name in &names {
+        cluster.wait_until_ready().await;
+        cluster.kill_node(name).await;
+        wait_for_removal(&cluster, name).await;
+        cluster.restart_node(name);
+    }
+    ledger.commit_additions(100).await;
+    futures::future::join_all(names.iter().map(|name| cluster.kill_node(name))).await;
+    for name in &names {
+        copy_directory(&image_directory.join(name), cluster.get_data_directory(name)).unwrap();
+        cluster.restart_node(name);
+        cluster.read_status(name).await;
+    }
+    assert_unavailable(&cluster, &ledger, [&names[0], &names[1]]).await;
+
+    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
+    let output = run_program(&["force-recovery", &cluster_flag, "--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    cluster.wait_until_ready().await;
+    let client = cluster.connect_gateway(&names[0], WAIT_TIMEOUT).await;
+    assert_eq!(ledger.read_total(&client, Consistency::Strong).await.unwrap(), Value::Int(100 * AMOUNT));
 }

@@ -120,14 +120,13 @@ impl Node {
         match Process::start(id, &self.disk, self.clock.clone(), environment) {
             Ok(process) => {
                 let damaged_shards = environment.fault_model.list_damaged_shards(self.id);
-                for shard in damaged_shards.into_iter().filter(|shard| !process.replicas.contains_key(shard))
-                {
+                for shard in damaged_shards {
                     let audit = environment.auditor.get_shard(shard);
-                    if self.former_shards.contains(&shard) {
-                        environment.fault_model.record_absence(shard, id, audit);
-                    } else {
+                    if !self.former_shards.contains(&shard) {
                         // The node never had a replica, so it has lost none that a leader could add or promote.
                         environment.fault_model.record_non_voter(shard, id, audit);
+                    } else if !process.replicas.contains_key(&shard) {
+                        environment.fault_model.record_absence(shard, id, audit);
                     }
                 }
                 // The start has read the whole log, so no damage is latent.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Has a log that is older than its node's watermark, or that of a node that answers | A leader |
 //! | Knows only memberships that the catalog's record supersedes | A later membership, from the nodes of the record |
-//! | Finds a voter lost, and the record has a later target than any membership that it knows | Every node of the record |
+//! | Finds a voter lost that was departing, or any voter while the record has a later target | Every target node |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
 
 use kuroshio_proto::{NodeId, Now};
@@ -27,9 +27,10 @@ pub(in crate::replica) struct RollbackGuard {
 
 impl Replica {
     /// Takes the watermark that the host has stored. It precedes the first [`Self::poll_outputs`].
+    ///
+    /// Its membership is not adopted: that could retire the id on an old disk, which the operator may want to resume.
     pub fn restore_watermark(&mut self, watermark: &Watermark) {
         self.record_committed_position(watermark.position);
-        self.adopt_membership(watermark.membership.clone());
     }
 
     /// Raises `watermark` to what this replica knows, and returns whether it has changed.
@@ -93,13 +94,17 @@ impl Replica {
     }
 
     /// Returns whether a voter whose node has answered with another id may have left the shard. The record does not show
-    /// that if a later target lists the node again.
+    /// that if a later target lists the node again, or if it still lists the node as departing.
     fn may_voter_have_left(&self, round: &Round) -> bool {
         let memberships = || self.iter_relevant_memberships(round);
-        memberships().all(|membership| membership.revision < self.rollback_guard.placement.revision)
-            && memberships()
-                .flat_map(|membership| &membership.voters)
-                .any(|&voter| round.answers.contains_key(&voter.node) && !round.has_answer_from(voter))
+        let has_later_target =
+            memberships().all(|membership| membership.revision < self.rollback_guard.placement.revision);
+        memberships()
+            .flat_map(|membership| &membership.voters)
+            .filter(|voter| {
+                has_later_target || !self.context.history.get_latest().target.contains(&voter.node)
+            })
+            .any(|&voter| round.answers.contains_key(&voter.node) && !round.has_answer_from(voter))
     }
 
     /// Returns the nodes that may have become voters without the knowledge of any voter that `round` asks.
