@@ -228,6 +228,7 @@ async fn streams_that_send_without_reading_end_beyond_their_budget() {
         .await;
     wait_until("the unread input is discarded", async || send_request() && get_unread_bytes() < 256 << 10)
         .await;
-    stream.receive_error().await;
+    let result = Err::<(), _>(stream.receive_error().await);
+    assert_eq!(get_reason(&result), Some(UnknownReason::Overloaded), "{result:?}");
     wait_for_release(&memory).await;
 }
