@@ -80,7 +80,8 @@ pub struct ClockBounds {
 }
 
 impl ClockBounds {
-    /// Returns the bounds if a majority of the clocks is within `max_error_ms`, and the others are arbitrary.
+    /// Returns the bounds if a majority of the clocks is within `max_error_ms`, and no two clocks differ by more
+    /// than twice that. [`History::add_clock_skew`] allows for a minority with a larger error.
     pub fn for_correct_majority(origin_unix_ms: u64, max_error_ms: u64) -> Self {
         Self {
             origin_unix_ms,
@@ -88,7 +89,7 @@ impl ClockBounds {
             max_lag_ms: None,
             max_majority_lead_ms: max_error_ms,
             max_majority_lag_ms: max_error_ms,
-            max_skew_ms: u64::MAX,
+            max_skew_ms: 2 * max_error_ms,
         }
     }
 
@@ -174,6 +175,13 @@ impl History {
     /// Sets [`HistoryOptions::clock`], for a caller that knows the bounds only after the last call.
     pub fn set_clock_bounds(&mut self, clock: ClockBounds) {
         self.options.clock = Some(clock);
+    }
+
+    /// Increases [`ClockBounds::max_skew_ms`] by `skew_ms`, if the history has clock bounds.
+    pub fn add_clock_skew(&mut self, skew_ms: u64) {
+        if let Some(clock) = &mut self.options.clock {
+            clock.max_skew_ms += skew_ms;
+        }
     }
 
     /// Returns the recorded calls.

@@ -34,7 +34,7 @@ pub struct VerifyArguments {
     /// The time within which the cluster must serve again after a fault has ended.
     #[arg(long, value_name = "S", default_value_t = 120)]
     pub(crate) recovery_timeout_s: u32,
-    /// The most by which the clocks of the nodes differ from this machine's, apart from injected jumps
+    /// The most by which the clocks of the nodes differ from this machine's, apart from the fault `clock-jump`
     /// [default: 1000 with --cluster, otherwise 50]
     #[arg(long, value_name = "MS")]
     max_clock_error_ms: Option<u32>,

@@ -103,6 +103,7 @@ impl Injector {
             self.wait_until_ready().await?;
             let ready_duration = end_time.elapsed();
             self.run.probe_regions().await?;
+            self.run.clock_jumps.lock().record_end(self.run.clock.read_elapsed_us());
             let duration = end_time.elapsed();
             self.run
                 .clock
@@ -167,6 +168,7 @@ impl Injector {
             }
             FaultKind::ClockJump => {
                 let offset_ms = [-3_600_000, -5000, 5000, 3_600_000][self.random.random_range(0..4)];
+                self.run.clock_jumps.lock().record_start(offset_ms);
                 self.set_fault(index, "clock_offset_ms", json!(offset_ms)).await?
             }
             FaultKind::EmptyDisk => self.erase_disk(index).await.map(|()| name)?,

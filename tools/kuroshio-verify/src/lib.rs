@@ -9,6 +9,7 @@ mod application;
 mod arguments;
 mod backups;
 mod client_process;
+mod clock_jumps;
 mod dev_cluster;
 mod disk;
 mod fault_kind;

@@ -75,6 +75,11 @@ impl RecordedDatabase {
         &self.name
     }
 
+    /// Permits TTLs to start a further `skew_ms` after their commit time, because a clock offset was injected.
+    pub fn add_clock_skew(&self, skew_ms: u64) {
+        self.history.lock().add_clock_skew(skew_ms);
+    }
+
     pub(crate) fn get_initial_sequence(&self) -> u64 {
         self.initial_sequence
     }

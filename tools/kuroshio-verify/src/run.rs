@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::VerifyArguments;
 use crate::client_process::ClientProcess;
+use crate::clock_jumps::ClockJumps;
 use crate::dev_cluster::DevCluster;
 use crate::fault_kind::FaultKind;
 use crate::http_client::HttpClient;
@@ -49,6 +50,7 @@ pub(crate) struct Run {
     pub(crate) seed: u64,
     pub(crate) clock: RunClock,
     pub(crate) clock_bounds: ClockBounds,
+    pub(crate) clock_jumps: Mutex<ClockJumps>,
     /// Holds disk images, histories with a violation, and the temporary cluster.
     pub(crate) directory: PathBuf,
     pub(crate) database_prefix: String,
@@ -162,12 +164,12 @@ impl Run {
         let mut clock_bounds = clock.build_bounds(clock_error_ms);
         if !has_slow_clocks {
             clock_bounds.max_lag_ms = Some(clock_error_ms + MAX_QUORUM_LAG_MS);
-            clock_bounds.max_skew_ms = 2 * clock_error_ms;
         }
         Ok(Self {
             seed: arguments.seed.unwrap_or_else(rand::random),
             clock,
             clock_bounds,
+            clock_jumps: Mutex::default(),
             directory: directory.to_owned(),
             database_prefix: format!("verify-{:08x}", rand::random::<u32>()),
             regions: file.regions.clone(),

@@ -65,6 +65,8 @@ struct DatabaseLoad {
     seed: u64,
     rate: f64,
     burst_rate: f64,
+    /// A time of the `RunClock` before the first call.
+    start_us: u64,
     /// The moves of earlier databases with this name.
     earlier_move_count: u64,
     has_event_stream: bool,
@@ -166,6 +168,7 @@ impl Workload {
                 move_delay: is_moved.then(|| self.round_duration.mul_f64(random.random())),
                 index,
                 burst_rate,
+                start_us: run.clock.read_elapsed_us(),
                 earlier_move_count: if index == RECREATED_INDEX { earlier_move_count } else { 0 },
                 database: Arc::new(RecordedDatabase::new(definition.name, run.clock, options)),
                 generator: Mutex::new(Generator::new(random.random(), generator_options)),
@@ -314,6 +317,8 @@ impl DatabaseLoad {
                 run.count_event("begun moves");
             }
         }
+        let skew_ms = run.clock_jumps.lock().compute_skew_ms(self.start_us);
+        self.database.add_clock_skew(skew_ms);
         let violation = match block_in_place(|| self.database.check_history()) {
             Ok(summary) => {
                 run.summary.lock().merge_counts(&summary);

@@ -222,6 +222,7 @@ async fn wrong_leader_clock_neither_expires_nor_retains_a_key() {
         let bundle = Bundle { checks: Vec::new(), mutations };
         ledger.commit_operation(&ledger.client, Operation::new_commit(generate_request_id(), bundle)).await
     };
+    let start_time = Instant::now();
     set_key(key!["long"], 1_800_000).await;
     let leader = cluster.find_leader(DATABASE_NAME).await;
     for clock_offset_ms in [3_600_000, -3_600_000] {
@@ -238,5 +239,8 @@ async fn wrong_leader_clock_neither_expires_nor_retains_a_key() {
     cluster.kill_node(&leader).await;
     assert_eq!(database.get_entry(key!["short"]).await, Ok(None));
     assert!(database.get_entry(key!["long"]).await.unwrap().is_some());
+    // If a follower stalls, the leader's slow clock delays the commit time. That is still after `start_time`, and both
+    // short TTLs have ended, so this bounds the skew more tightly than `clock_offset_ms`.
+    ledger.database.add_clock_skew(start_time.elapsed().as_millis() as u64);
     ledger.check_ledger().await;
 }

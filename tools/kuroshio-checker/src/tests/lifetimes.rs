@@ -54,14 +54,15 @@ fn commit_time_may_be_ahead_unless_it_expires_a_key() {
 
 #[test]
 fn ttl_may_start_after_the_commit_time_by_the_skew() {
-    for (max_skew_ms, expected) in [(100, None), (99, Some(WrongFeed))] {
+    // The clock error of 10 ms permits a skew of 20 ms.
+    for (added_skew_ms, expected) in [(80, None), (79, Some(WrongFeed)), (0, Some(WrongFeed))] {
         let mut history = build_history(0);
         let Operation::Commit { bundle, .. } = &mut history.calls[0].operation else {
             panic!("expected a commit")
         };
         bundle.mutations = vec![build_set(key!["lock"], 1, Some(TTL_MS - 100))];
         shift_calls(&mut history, 0, 100);
-        history.set_clock_bounds(ClockBounds { max_skew_ms, ..history.options.clock.unwrap() });
-        assert_eq!(find_violation(&history), expected, "max_skew_ms is {max_skew_ms}");
+        history.add_clock_skew(added_skew_ms);
+        assert_eq!(find_violation(&history), expected, "added_skew_ms is {added_skew_ms}");
     }
 }
