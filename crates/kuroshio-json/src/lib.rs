@@ -8,6 +8,7 @@ mod bundle;
 mod error;
 mod feed;
 mod key;
+mod masked_json;
 mod outcome;
 mod read;
 mod reader;
@@ -17,6 +18,7 @@ mod writer;
 
 pub use bundle::CommitRequest;
 pub use error::ErrorReply;
+pub use masked_json::MaskedJson;
 pub use read::{DEFAULT_RANGE_LIMIT, ReadReply};
 pub use reader::{Element, FromJson, Object, parse_json};
 pub use writer::{ObjectWriter, ToJson, convert_to_exact_json, format_json, write_array, write_object};

@@ -6,10 +6,11 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use kuroshio_proto::MaskedJson;
 use kuroshio_proto::limits::MAX_MUTATION_COUNT;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
+
+use crate::MaskedJson;
 
 /// More fields than any object of the API has.
 const MAX_FIELD_COUNT: usize = 16;

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use serde::de::IgnoredAny;
 
 use crate::limits::{MAX_JSON_DEPTH, MAX_VALUE_BYTES};
-use crate::{InvalidRequest, MaskedJson, Value};
+use crate::{InvalidRequest, Value};
 
 /// The number of zeros after the last significant digit above which a number is written with an exponent.
 const MAX_TRAILING_ZERO_COUNT: i64 = 20;
@@ -20,8 +20,7 @@ impl Value {
     /// Converts JSON `text` to a canonical [`Value::Json`]. It refuses invalid syntax, a duplicate field, an
     /// unpaired surrogate, nesting beyond `MAX_JSON_DEPTH` and a result beyond `MAX_VALUE_BYTES`.
     pub fn from_json_text(text: &str) -> Result<Self, InvalidRequest> {
-        serde_json::from_str::<IgnoredAny>(MaskedJson::new(text).get_text())
-            .map_err(describe_syntax_error)?;
+        serde_json::from_str::<IgnoredAny>(text).map_err(describe_syntax_error)?;
         let mut writer =
             CanonicalWriter { input: text, output: Vec::with_capacity(text.len().min(MAX_VALUE_BYTES)) };
         writer.write_value(0)?;

@@ -2,7 +2,6 @@
 //! writes numbers and bigints. The format is defined by V8's `src/objects/value-serializer.cc`.
 
 use kuroshio_json::MAX_SAFE_INTEGER;
-use kuroshio_proto::MaskedJson;
 use num_bigint::{BigInt, Sign};
 use prost::encoding::{decode_varint, encode_varint};
 use serde::de::IgnoredAny;
@@ -49,7 +48,7 @@ pub fn encode_string(text: &str) -> Vec<u8> {
 pub fn encode_json(json_text: &[u8]) -> serde_json::Result<Vec<u8>> {
     let mut output = HEADER.to_vec();
     let text = str::from_utf8(json_text).map_err(serde::de::Error::custom)?;
-    serde_json::from_str::<IgnoredAny>(MaskedJson::new(text).get_text())?;
+    serde_json::from_str::<IgnoredAny>(text)?;
     write_json(&mut text.trim_ascii_start(), &mut output)?;
     Ok(output)
 }

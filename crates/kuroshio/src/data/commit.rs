@@ -9,9 +9,8 @@ use kuroshio_client::{
     CommitOutcome, InvalidRequest, NotCommitted, Outcome, RequestId, Unknown, UnknownReason,
     generate_request_id,
 };
-use kuroshio_json::{CommitRequest, ErrorReply, parse_json};
+use kuroshio_json::{CommitRequest, ErrorReply, MaskedJson, parse_json};
 use kuroshio_progress::print_notice;
-use kuroshio_proto::MaskedJson;
 use serde_json::value::RawValue;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -56,10 +55,9 @@ fn read_input(argument: Option<String>) -> Result<Vec<u8>> {
     reader.read_to_end(&mut input).context("cannot read the bundle from standard input")?;
     ensure!(input.len() <= MAX_INPUT_BYTES, "the bundle exceeds the limit of {MAX_INPUT_BYTES} bytes");
     // Input that was cut off says nothing about the bundle, which an earlier run may have committed.
-    let text = String::from_utf8_lossy(input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&input));
+    let text = input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&input);
     ensure!(
-        !serde_json::from_str::<serde::de::IgnoredAny>(MaskedJson::new(&text).get_text())
-            .is_err_and(|error| error.is_eof()),
+        !serde_json::from_slice::<serde::de::IgnoredAny>(text).is_err_and(|error| error.is_eof()),
         "standard input ends after {} bytes, expected a complete JSON document",
         input.len()
     );

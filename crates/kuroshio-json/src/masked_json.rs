@@ -1,6 +1,6 @@
-//! Lets `serde_json` skip any valid document.
+//! Lets `serde_json` borrow any valid document as a `RawValue`.
 //!
-//! `RawValue` and `IgnoredAny` refuse an object whose first field is `$serde_json::private::RawValue`, in any spelling.
+//! It otherwise refuses an object whose first field is `$serde_json::private::RawValue`, in any spelling.
 
 use std::borrow::Cow;
 
