@@ -18,7 +18,8 @@ known token share 4 MiB. One small request per connection needs no reservation, 
 | Unread bodies and trailers | `request_body.rs` moves bodies to a reserved buffer, and discards trailers |
 
 **Failed attempt.** The first version still peaked at 255 MiB, because `h2` remembers up to twice `MAX_STREAM_COUNT` refused streams per
-connection. It now remembers 32. By its source, it also keeps a reset stream that waited for the connection's window, so those count too.
+connection. It now remembers 32. By its source, it also keeps a reset stream that waited for the connection's window, so those
+[count too](bug-cancelled-replies-exhaust-share.md).
 
 **Rejected.** A low `SETTINGS_MAX_CONCURRENT_STREAMS` would queue Deno's calls behind its watches, and `h2` cannot raise it after
 authentication.

@@ -213,7 +213,8 @@ impl Reservation {
         Ok(())
     }
 
-    fn add_bytes_within(&mut self, size_bytes: usize, limit_bytes: usize) -> Result<(), Unknown> {
+    /// Like [`Self::add_bytes`], with `limit_bytes` instead of the limit of the budget, which it must not exceed.
+    pub fn add_bytes_within(&mut self, size_bytes: usize, limit_bytes: usize) -> Result<(), Unknown> {
         let ByteBudget { name, max_bytes, reserved_bytes, .. } = &*self.budget;
         let holder_bytes = self.get_share().map_or(0, |share| share.load(Relaxed));
         let add_within_limit = |total: usize| {

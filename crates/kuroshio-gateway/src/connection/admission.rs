@@ -28,6 +28,8 @@ const HEADER_OVERHEAD_BYTES: usize = 112;
 /// first request of a new token.
 const MAX_UNRESERVED_REQUEST_BYTES: usize = 2 * REQUEST_BYTES;
 pub const MAX_UNRESERVED_REPLY_BYTES: usize = 2048;
+/// Feed requests can stay open indefinitely, so they leave one part in this many of the budget to other requests.
+const HEADROOM_DIVISOR: usize = 10;
 
 /// The extension of a response whose body holds a reservation already.
 #[derive(Clone)]
@@ -70,6 +72,16 @@ impl Protocol {
     }
 }
 
+/// Returns whether `path` serves event streams, watches or long polls.
+fn is_feed_route(path: &str) -> bool {
+    match path.rsplit_once('/') {
+        Some((parent, "changes")) => parent.starts_with("/v1/databases/"),
+        Some((parent, "watch")) => parent.starts_with("/kv/"),
+        Some(("/kuroshio.v1.Kuroshio", "GetChanges" | "WatchChanges")) => true,
+        _ => false,
+    }
+}
+
 impl RequestHandler {
     /// Returns the reservation to hold until the response to `head` ends.
     pub(super) fn admit_request(
@@ -86,7 +98,10 @@ impl RequestHandler {
         let size_bytes = REQUEST_BYTES + head.method.as_str().len() + uri_bytes + header_bytes.sum::<usize>();
         let mut reservation = self.service.identify_sender(&head.headers);
         if !is_connection_idle || size_bytes > MAX_UNRESERVED_REQUEST_BYTES {
-            reservation.add_bytes(size_bytes)?;
+            let max_bytes = reservation.get_budget().get_max_bytes();
+            let headroom_bytes =
+                if is_feed_route(head.uri.path()) { max_bytes / HEADROOM_DIVISOR } else { 0 };
+            reservation.add_bytes_within(size_bytes, max_bytes - headroom_bytes)?;
         }
         Ok(reservation)
     }

@@ -172,14 +172,16 @@ fn send_refusal(
     let content =
         body.collect().now_or_never().and_then(Result::ok).expect("a refusal is in memory").to_bytes();
     let mut stream = responder.send_response(Response::from_parts(head, ()), content.is_empty())?;
-    if !content.is_empty() {
-        if table
-            .add_refused_stream()
-            .is_some_and(|mut entry| entry.request_capacity(&mut stream, content.len()))
-        {
-            return stream.send_data(content, true);
-        }
-        stream.send_reset(Reason::REFUSED_STREAM);
+    if content.is_empty() {
+        return Ok(());
+    }
+    let mut entry = table.add_refused_stream();
+    if entry.as_mut().is_some_and(|entry| entry.request_capacity(&mut stream, content.len())) {
+        return stream.send_data(content, true);
+    }
+    stream.send_reset(Reason::REFUSED_STREAM);
+    if let Some(entry) = entry {
+        entry.close_stream(stream);
     }
     Ok(())
 }
@@ -190,7 +192,7 @@ async fn send_response(
     mut entry: TableEntry,
     response: impl Future<Output = Response<Body>>,
 ) -> Result<(), h2::Error> {
-    let (mut head, mut body) = tokio::select! {
+    let (mut head, body) = tokio::select! {
         biased;
         _ = poll_fn(|context| responder.poll_reset(context)) => return Ok(()),
         response = response => response.into_parts(),
@@ -203,6 +205,17 @@ async fn send_response(
     if is_complete {
         return Ok(());
     }
+    let result = send_body(&mut stream, &mut entry, body).await;
+    entry.close_stream(stream);
+    result
+}
+
+/// Returns once `stream` is complete or reset.
+async fn send_body(
+    stream: &mut SendStream<Bytes>,
+    entry: &mut TableEntry,
+    mut body: Body,
+) -> Result<(), h2::Error> {
     loop {
         let frame = tokio::select! {
             biased;
@@ -211,9 +224,9 @@ async fn send_response(
         };
         match frame.map(|frame| frame.map(Frame::into_data)) {
             Some(Ok(Ok(data))) if body.is_end_stream() => {
-                return send_data(&mut stream, &mut entry, data, true).await;
+                return send_data(stream, entry, data, true).await;
             }
-            Some(Ok(Ok(data))) => send_data(&mut stream, &mut entry, data, false).await?,
+            Some(Ok(Ok(data))) => send_data(stream, entry, data, false).await?,
             Some(Ok(Err(frame))) => return stream.send_trailers(frame.into_trailers().unwrap_or_default()),
             Some(Err(_)) => {
                 stream.send_reset(Reason::INTERNAL_ERROR);
@@ -233,9 +246,8 @@ async fn send_data(
 ) -> Result<(), h2::Error> {
     entry.request_capacity(stream, data.len());
     loop {
-        let capacity = stream.capacity();
+        let capacity = entry.check_capacity(stream, data.len());
         if capacity >= data.len() {
-            entry.is_waiting = false;
             return stream.send_data(data, is_last);
         }
         if capacity > 0 {

@@ -113,6 +113,15 @@ impl BodyState {
     }
 }
 
+/// `h2` would release the window only with the stream's last handle, which `StreamTable` can keep.
+impl Drop for BodyState {
+    fn drop(&mut self) {
+        if !self.buffer.is_empty() {
+            self.release_window(self.buffer.len());
+        }
+    }
+}
+
 impl Body for RequestBody {
     type Data = Bytes;
     type Error = BoxError;

@@ -1,14 +1,17 @@
 //! The memory of the tables in which `h2` keeps the streams and the queued frames of one connection. They never
 //! shrink, so their peak size stays reserved until the connection closes.
+//!
+//! A stream that is reset while it waits for the connection's window stays in a FIFO queue of `h2`. If its handles are
+//! gone when `h2` dequeues it, its entry is never freed. So the table keeps a handle until the stream has left the queue.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytes::Bytes;
 use h2::SendStream;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::Unknown;
+use parking_lot::Mutex;
 
 /// The state of one stream, and its slots in the frame queues.
 const ENTRY_BYTES: usize = 1024;
@@ -20,17 +23,28 @@ const MAX_BACKLOG_FRAME_COUNT: usize = 2048;
 /// An idle connection keeps its blocks while less than one part in this many of their budget is reserved.
 const RETENTION_DIVISOR: usize = 4;
 
+/// The streams that were reset while they waited for the client's window.
 #[derive(Default)]
 struct AbandonedStreams {
-    /// The streams that ended while they waited for the client's window. `h2` can keep them until the connection closes.
-    total_count: AtomicUsize,
-    /// Whether the window has had no room since the latest of them.
-    is_window_closed: AtomicBool,
+    /// Those that can still be in the queue of `h2`, oldest first.
+    handles: VecDeque<SendStream<Bytes>>,
+    released_count: usize,
+}
+
+impl AbandonedStreams {
+    fn get_total_count(&self) -> usize {
+        self.released_count + self.handles.len()
+    }
+
+    /// Frees the entries of the connection's first `total_count` abandoned streams.
+    fn release_streams(&mut self, total_count: usize) {
+        self.released_count += self.handles.drain(..total_count.saturating_sub(self.released_count)).count();
+    }
 }
 
 pub struct StreamTable {
     /// Each open stream holds a clone.
-    abandoned: Arc<AbandonedStreams>,
+    abandoned: Arc<Mutex<AbandonedStreams>>,
     blocks: Vec<Reservation>,
     /// An empty reservation of the sender of the latest request, to whom further blocks count.
     latest_share: Reservation,
@@ -39,28 +53,43 @@ pub struct StreamTable {
 
 /// One open stream.
 pub struct TableEntry {
-    abandoned: Arc<AbandonedStreams>,
+    abandoned: Arc<Mutex<AbandonedStreams>>,
     /// Whether the stream has requested more of the client's window than it got.
-    pub is_waiting: bool,
+    is_waiting: bool,
+    /// The total count of abandoned streams at the stream's first request for capacity. They precede it in the queue.
+    predecessor_count: Option<usize>,
 }
 
 impl TableEntry {
-    /// Requests room for `size_bytes`, and returns whether the client has it now.
+    /// Requests room for `size_bytes`, and returns whether the client has it now. All earlier capacity must be used.
     pub fn request_capacity(&mut self, stream: &mut SendStream<Bytes>, size_bytes: usize) -> bool {
+        let mut abandoned = self.abandoned.lock();
+        let total_count = abandoned.get_total_count();
+        self.predecessor_count.get_or_insert(total_count);
         stream.reserve_capacity(size_bytes);
-        self.is_waiting = stream.capacity() < size_bytes;
-        if !self.is_waiting && size_bytes > 0 {
-            self.abandoned.is_window_closed.store(false, Relaxed);
+        let capacity = stream.capacity();
+        // The connection has unassigned capacity only while the queue is empty.
+        if capacity > 0 {
+            abandoned.release_streams(total_count);
         }
+        self.is_waiting = capacity < size_bytes;
         !self.is_waiting
     }
-}
 
-impl Drop for TableEntry {
-    fn drop(&mut self) {
+    /// Returns the capacity of `stream`, which has `missing_bytes` of its request left to send.
+    pub fn check_capacity(&mut self, stream: &SendStream<Bytes>, missing_bytes: usize) -> usize {
+        let capacity = stream.capacity();
+        if self.is_waiting && capacity > 0 {
+            self.abandoned.lock().release_streams(self.predecessor_count.unwrap_or(0));
+        }
+        self.is_waiting = capacity < missing_bytes;
+        capacity
+    }
+
+    /// Closes the entry of a `stream` that is complete or reset.
+    pub fn close_stream(self, stream: SendStream<Bytes>) {
         if self.is_waiting {
-            self.abandoned.total_count.fetch_add(1, Relaxed);
-            self.abandoned.is_window_closed.store(true, Relaxed);
+            self.abandoned.lock().handles.push_back(stream);
         }
     }
 }
@@ -79,6 +108,10 @@ impl StreamTable {
         Arc::strong_count(&self.abandoned) - 1
     }
 
+    fn count_abandoned_streams(&self) -> usize {
+        self.abandoned.lock().handles.len()
+    }
+
     /// Adds a stream of the holder of `reservation`. It is open until the result is dropped.
     pub fn add_stream(&mut self, reservation: &Reservation) -> Result<TableEntry, Unknown> {
         self.latest_share = reservation.create_sibling();
@@ -86,13 +119,13 @@ impl StreamTable {
         Ok(self.create_entry())
     }
 
-    /// Adds a stream for a refusal, unless the client had no room for an earlier stream that has ended.
+    /// Adds a stream for a refusal, unless an abandoned stream can still be queued for the client's window.
     pub fn add_refused_stream(&self) -> Option<TableEntry> {
-        (!self.abandoned.is_window_closed.load(Relaxed)).then(|| self.create_entry())
+        (self.count_abandoned_streams() == 0).then(|| self.create_entry())
     }
 
     fn create_entry(&self) -> TableEntry {
-        TableEntry { abandoned: self.abandoned.clone(), is_waiting: false }
+        TableEntry { abandoned: self.abandoned.clone(), is_waiting: false, predecessor_count: None }
     }
 
     /// Returns whether further frames may be read after `frame_count` whose answers could not be written.
@@ -106,13 +139,12 @@ impl StreamTable {
             block.get_budget().get_reserved_bytes() > block.get_budget().get_max_bytes() / RETENTION_DIVISOR
         };
         (self.blocks.iter().skip(1).next_back().is_some_and(is_scarce)
-            || self.abandoned.total_count.load(Relaxed) >= BLOCK_ENTRY_COUNT)
+            || self.count_abandoned_streams() >= BLOCK_ENTRY_COUNT)
             && !std::mem::replace(&mut self.is_released, true)
     }
 
     fn reserve_entries(&mut self, additional_count: usize) -> Result<(), Unknown> {
-        let entry_count =
-            self.count_open_streams() + self.abandoned.total_count.load(Relaxed) + additional_count;
+        let entry_count = self.count_open_streams() + self.count_abandoned_streams() + additional_count;
         while entry_count > (self.blocks.len() + 1) * BLOCK_ENTRY_COUNT {
             let mut block = self.latest_share.create_sibling();
             block.add_bytes(BLOCK_ENTRY_COUNT * ENTRY_BYTES)?;

@@ -22,10 +22,14 @@ pub struct Http2Client(SendRequest<Bytes>);
 
 impl Http2Client {
     pub async fn connect(gateway: &TestGateway, window_bytes: u32) -> Self {
+        Self::connect_with_windows(gateway, window_bytes, 1 << 30).await
+    }
+
+    async fn connect_with_windows(gateway: &TestGateway, stream_bytes: u32, connection_bytes: u32) -> Self {
         let socket = TcpStream::connect(gateway.address).await.unwrap();
         socket.set_nodelay(true).unwrap();
         let mut builder = h2::client::Builder::new();
-        builder.initial_window_size(window_bytes).initial_connection_window_size(1 << 30);
+        builder.initial_window_size(stream_bytes).initial_connection_window_size(connection_bytes);
         let (sender, connection) = builder.handshake(socket).await.unwrap();
         tokio::spawn(connection);
         Self(sender)
@@ -79,6 +83,53 @@ async fn unread_anonymous_streams_are_bounded_and_exclude_no_other_client() {
 }
 
 #[tokio::test]
+async fn cancelled_replies_are_released_while_their_connection_stays_open() {
+    // A reply waits for the window of its stream in the first case, and for that of the connection in the second.
+    for (stream_bytes, connection_bytes) in [(1000, 1 << 30), (1 << 20, 65_535)] {
+        let (gateway, memory) = start_gateway().await;
+        gateway.set_key(json!(["save"]), &"x".repeat(65_536)).await;
+        let token = gateway.create_token("game", "read").await;
+        let client = Http2Client::connect_with_windows(&gateway, stream_bytes, connection_bytes).await;
+        let poll = client.send_get("/v1/databases/game/changes?after=1&wait_ms=60000", &token, 0).await;
+        let read = Bytes::from(json!({"keys": vec![["save"]; 4]}).to_string());
+        let mut previous_body = None;
+        for _ in 0..200 {
+            let response = client.send_post("/v1/databases/game/read", &token, read.clone(), true).await.0;
+            let response = response.await.unwrap();
+            assert_eq!(response.status(), 200);
+            // This cancels the previous reply.
+            previous_body.insert(response.into_body()).data().await.unwrap().unwrap();
+        }
+        let reserved_bytes = memory.open_requests.get_reserved_bytes();
+        assert!(reserved_bytes < 32 << 10, "reserved_bytes {reserved_bytes}, stream_bytes {stream_bytes}");
+        gateway.set_key(json!(["a"]), "value").await;
+        assert_eq!(poll.await.unwrap().status(), 200);
+    }
+}
+
+#[tokio::test]
+async fn idle_streams_leave_memory_for_the_commits_of_their_token() {
+    let (gateway, memory) = start_gateway().await;
+    let mut reservation = memory.open_requests.create_reservation(None);
+    reservation.force_bytes(memory.open_requests.get_max_bytes() - (5 << 20));
+    let token = gateway.create_token("game", "write").await;
+    let client = Http2Client::connect(&gateway, 65_535).await;
+    let mut streams = Vec::new();
+    for _ in 0..800 {
+        streams.push(client.send_get("/v1/databases/game/changes?after=now", &token, 0).await.await.unwrap());
+        if streams.last().unwrap().status() != 200 {
+            break;
+        }
+    }
+    assert_eq!([streams[100].status(), streams.last().unwrap().status()], [200, 429]);
+    let commits = (0..20).map(async |index| {
+        let bundle = json!({"request_id": format!("id-{index}")}).to_string().into();
+        client.send_post("/v1/databases/game/commit", &token, bundle, true).await.0.await.unwrap().status()
+    });
+    assert_eq!(join_all(commits).await, [200; 20]);
+}
+
+#[tokio::test]
 async fn header_lists_count_toward_the_share_of_their_token() {
     const POLL_PATH: &str = "/v1/databases/game/changes?after=0&wait_ms=60000";
     let (gateway, memory) = start_gateway().await;
@@ -90,7 +141,7 @@ async fn header_lists_count_toward_the_share_of_their_token() {
         polls.push(client.send_get(POLL_PATH, &token, 1800).await);
     }
     assert_eq!(polls.pop().unwrap().await.unwrap().status(), 429);
-    assert!((20 << 20..22 << 20).contains(&memory.open_requests.get_reserved_bytes()), "{memory:?}");
+    assert!((18 << 20..20 << 20).contains(&memory.open_requests.get_reserved_bytes()), "{memory:?}");
     let other_poll = client.send_get(POLL_PATH, &other_token, 1800).await;
     gateway.set_key(json!(["a"]), "value").await;
     assert_eq!(other_poll.await.unwrap().status(), 200);
