@@ -47,7 +47,8 @@ fn job_passes_the_backlog_of_another_flow() {
     }
     drop((sender, blockers.pop()));
     let flows: Vec<_> = receiver.iter().collect();
-    assert_eq!((flows.len(), flows[1]), (101, READS));
+    // It is even first if the duration of the blocker has used up the turn of the other flow.
+    assert_eq!((flows.len(), flows[..2].contains(&READS)), (101, true));
 }
 
 /// A store in which only the key `cached` needs no disk read. It reports each step, and the key `blocker` waits for the test.
