@@ -24,22 +24,27 @@ const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The default of the reserve's fixed part, which the log and the writes in flight need. The rest is for compaction.
 const DISK_RESERVE_PERCENT: u64 = 10;
 const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
+const MAX_IN_FLIGHT_RESERVE_BYTES: u64 = 128 << 20;
 
 fn compute_default_reserve_bytes(total_bytes: u64) -> u64 {
     (total_bytes / 100 * DISK_RESERVE_PERCENT).min(MAX_DISK_RESERVE_BYTES)
 }
 
 /// Removals also write records and feed events, so they may use only a part of the fixed reserve. `written_bytes` is
-/// what the log has written since the disk reached the reserve. While that is little, the space of compactions counts as
-/// free, so that removals work on a disk that something else has filled.
+/// what the log has written since the disk reached the reserve. While that is little, they need only the space of the
+/// requests in flight, so that they work on a disk that something else has filled.
 fn choose_disk_state(disk: DiskReport, written_bytes: u64) -> DiskState {
-    let fixed_bytes =
-        (disk.reserve_bytes - disk.compaction_bytes).min(compute_default_reserve_bytes(disk.total_bytes));
-    let needed_bytes = if written_bytes > fixed_bytes / 8 { disk.compaction_bytes } else { 0 };
-    match disk.free_bytes.saturating_sub(needed_bytes) {
+    let DiskReport { free_bytes, total_bytes, reserve_bytes, compaction_bytes } = disk;
+    let fixed_bytes = (reserve_bytes - compaction_bytes).min(compute_default_reserve_bytes(total_bytes));
+    let [low_bytes, exhausted_bytes] = if written_bytes > fixed_bytes.min(free_bytes) / 8 {
+        [2, 4].map(|divisor| compaction_bytes + fixed_bytes / divisor)
+    } else {
+        [2, 8].map(|divisor| fixed_bytes.min(MAX_IN_FLIGHT_RESERVE_BYTES) / divisor)
+    };
+    match free_bytes {
         _ if !disk.is_full() => DiskState::Available,
-        spare_bytes if spare_bytes >= fixed_bytes / 2 => DiskState::AtReserve,
-        spare_bytes if spare_bytes >= fixed_bytes / 4 => DiskState::Low,
+        _ if free_bytes >= low_bytes => DiskState::AtReserve,
+        _ if free_bytes >= exhausted_bytes => DiskState::Low,
         _ => DiskState::Exhausted,
     }
 }
@@ -138,5 +143,34 @@ impl Node {
             reserve_bytes: fixed_bytes + compaction_bytes,
             compaction_bytes,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removals_are_limited_once_they_have_written_much_or_almost_no_space_is_left() {
+        use DiskState::*;
+        for (free_mib, written_mib, expected) in [
+            (6000, 9000, Available),
+            (3500, 600, AtReserve),
+            (3000, 600, Low),
+            (2000, 600, Exhausted),
+            (500, 0, AtReserve),
+            (500, 70, Exhausted),
+            (60, 0, Low),
+            (10, 0, Exhausted),
+        ] {
+            let (total_bytes, reserve_bytes, compaction_bytes) = (1 << 40, 5 << 30, 1 << 30);
+            let disk =
+                DiskReport { free_bytes: free_mib << 20, total_bytes, reserve_bytes, compaction_bytes };
+            assert_eq!(
+                choose_disk_state(disk, written_mib << 20),
+                expected,
+                "{free_mib} MiB free, {written_mib} written"
+            );
+        }
     }
 }

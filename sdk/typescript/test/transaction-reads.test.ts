@@ -134,3 +134,15 @@ test("a transaction reads every stored number as getEntry does", async () => {
   ]);
   assert.deepEqual(value, [expected, expected]);
 });
+
+test("a list that waits for a validation does not see later writes", async () => {
+  const { database } = await cluster.createDatabase();
+  await setKeys(database, listSlotKeys(2));
+  const { value } = await database.transact(async (transaction) => {
+    for (let index = 0; index < 256; index++) await transaction.getValue(["rate"]);
+    const entries = transaction.listValues({ prefix: ["slot"] }, { limit: 10 });
+    transaction.deleteRange({ prefix: ["slot"] });
+    return (await entries).length;
+  });
+  assert.equal(value, 2);
+});

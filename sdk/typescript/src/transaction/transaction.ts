@@ -83,22 +83,16 @@ export class TransactionRun implements Transaction {
     };
   }
 
-  listValues(range: KeyRange, options: { limit: number; reverse?: boolean }) {
-    return this.#trackRead(async () => {
-      checkArgumentCount("listValues", arguments.length, 2);
-      const fields = parseFields(
-        "options",
-        options,
-        { limit: parseTotalLimit },
-        { reverse: allowUndefined(parseBoolean) },
-      );
-      return await this.#readPages(
-        copyRange("range", range),
-        fields.limit,
-        fields.reverse ?? false,
-        this.#writes.takeSnapshot(),
-      );
-    });
+  async listValues(range: KeyRange, options: { limit: number; reverse?: boolean }) {
+    checkArgumentCount("listValues", arguments.length, 2);
+    const fields = parseFields(
+      "options",
+      options,
+      { limit: parseTotalLimit },
+      { reverse: allowUndefined(parseBoolean) },
+    );
+    const [copiedRange, writes] = [copyRange("range", range), this.#writes.takeSnapshot()];
+    return await this.#trackRead(() => this.#readPages(copiedRange, fields.limit, fields.reverse ?? false, writes));
   }
 
   async #readPages(range: KeyRange, limit: number, reverse: boolean, writes: WriteSet) {

@@ -69,6 +69,8 @@ fn retire_and_get_home(simulation: &mut Simulation) -> RegionId {
             .call_catalog(|catalog| async move { catalog.fetch_region_databases("region-1").await })
             .unwrap()
     };
+    // Until the retirement, the audit of moves permits neither side to free its copy.
+    simulation.run_for(30 * SECOND);
     let before = fetch_databases(simulation);
     simulation.retire_region(DESTROYED);
     let catalog = simulation.get_catalog(A).unwrap();
