@@ -2,7 +2,7 @@
 
 **Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/concurrent-moves-abort-on-limited-link.py` shows it.
 
-- **Class:** crash or hang (group R, with timers that no known entry names).
+- **Class:** crash or hang.
 - **Trigger:** 2 regions, 150 ms, no loss, `bandwidth_mbit_per_s = 25`. Eight idle databases of 7.2 MB (and as much feed), led by one node, are moved together. No fault.
 - **Expected:** all eight move. The link needs 37 s for their data.
 - **Actual:** 32 times "a move is interrupted ... did not answer ... before the deadline"; after 96 s all eight are aborted and none has moved.
