@@ -8,6 +8,6 @@ Found by model-run tests of replication.
 
 **Fix.** That failure is the answer, also if no leader answers or the copy shows a move. A revision that the leader confirms needs no catalog.
 
-**Cost.** Without the catalog, a moving, changed or leaderless database has no description, so a followed backup of it waits.
+**Cost.** Without the catalog, a moving, changed or leaderless database has no description. [Backups continue](bug-follow-stops-without-catalog.md).
 
 **Tests.** `description_requires_the_confirmation_of_the_shard_or_the_catalog`, `successor_is_not_described_with_the_record_of_the_deleted_database`.

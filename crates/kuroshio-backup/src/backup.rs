@@ -47,7 +47,7 @@ impl Backup {
         location: Location,
         will_follow: bool,
     ) -> Result<Self> {
-        let source = connection.describe_database().await?;
+        let source = connection.describe_source(&mut false).await?;
         ensure!(
             source.record.settings.load_id.is_none(),
             "database {:?} is incomplete",

@@ -20,6 +20,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 /// The time without an answer after which the regions are probed, and the pause between two such searches.
 pub const FAILOVER_DELAY: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for which a backup waits for a description that needs the catalog.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_DESCRIPTION_COUNT: usize = 8;
 
@@ -64,12 +66,18 @@ pub(crate) fn is_retryable(error: &anyhow::Error) -> bool {
 }
 
 /// Waits for a description that the leader has confirmed. The calls overlap, because each may meet a silent gateway.
-async fn fetch_description(client: &Client, name: &str) -> Result<DatabaseDescription, RequestError> {
+async fn fetch_description(
+    client: &Client,
+    name: &str,
+    allows_stale_record: bool,
+) -> Result<DatabaseDescription, RequestError> {
     let mut timer = interval(RETRY_DELAY);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let ticks = stream::poll_fn(|context| timer.poll_tick(context).map(Some));
     let mut results = pin!(
-        ticks.map(|_| client.describe_database(name)).buffer_unordered(MAX_CONCURRENT_DESCRIPTION_COUNT)
+        ticks
+            .map(|_| client.request_description(name, allows_stale_record))
+            .buffer_unordered(MAX_CONCURRENT_DESCRIPTION_COUNT)
     );
     loop {
         match results.next().await.expect("a timer never ends") {
@@ -82,7 +90,7 @@ async fn fetch_description(client: &Client, name: &str) -> Result<DatabaseDescri
 /// Connects to a region that answers for the database `name`. Also returns its home region, if it exists.
 async fn probe_region(config: ClientConfig, name: &str) -> Result<(Client, Option<String>)> {
     let client = Client::connect(config).await?;
-    match timeout(PROBE_TIMEOUT, fetch_description(&client, name)).await {
+    match timeout(PROBE_TIMEOUT, fetch_description(&client, name, true)).await {
         Err(_) => Err(build_timeout_error(name, PROBE_TIMEOUT).into()),
         Ok(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => {
             Err(RequestError::from(cause).into())
@@ -204,9 +212,37 @@ impl Connection {
     }
 
     /// Returns a description that the database's leader has confirmed.
-    pub async fn describe_database(&self) -> Result<DatabaseDescription, RequestError> {
-        let description =
-            self.send_request(|client| async move { fetch_description(&client, &self.0.name).await }).await?;
+    pub(crate) async fn describe_database(&self) -> Result<DatabaseDescription, RequestError> {
+        self.request_description(false).await
+    }
+
+    /// Describes the source of a backup, also during an outage of the catalog. The identity, sequence number and time
+    /// bound are the leader's. With `allows_stale_record`, which a call sets after it has waited too long for the
+    /// catalog, the settings and placement may be stale.
+    pub async fn describe_source(
+        &self,
+        allows_stale_record: &mut bool,
+    ) -> Result<DatabaseDescription, RequestError> {
+        if !*allows_stale_record {
+            match timeout(CATALOG_TIMEOUT, self.describe_database()).await {
+                Ok(Err(RequestError::Unknown(cause))) if cause.reason.is_retryable() => {}
+                Ok(result) => return result,
+                Err(_) => {}
+            }
+            *allows_stale_record = true;
+        }
+        self.request_description(true).await
+    }
+
+    async fn request_description(
+        &self,
+        allows_stale_record: bool,
+    ) -> Result<DatabaseDescription, RequestError> {
+        let description = self
+            .send_request(|client| async move {
+                fetch_description(&client, &self.0.name, allows_stale_record).await
+            })
+            .await?;
         self.0.home_region.send_replace(Some(description.record.home_region.clone()));
         Ok(description)
     }

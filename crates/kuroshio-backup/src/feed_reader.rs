@@ -197,6 +197,8 @@ impl FeedReader {
         let (mut sequence, mut target_sequence) =
             (self.validate_position(latest_point).await?, latest_point.sequence);
         let (mut pages, mut size_bytes, mut poll_count) = (Vec::new(), 0, 0);
+        // A pass waits for the catalog only once, so an outage does not limit its throughput.
+        let mut allows_stale_record = false;
         loop {
             let mut min_next_time_ms = 0;
             while sequence < target_sequence && size_bytes < MAX_UNCONFIRMED_BYTES && min_next_time_ms == 0 {
@@ -210,7 +212,7 @@ impl FeedReader {
                 size_bytes += measure_events(&events);
                 pages.push(events);
             }
-            let source = self.connection.describe_database().await?;
+            let source = self.connection.describe_source(&mut allows_stale_record).await?;
             ensure!(
                 source.instance_id == self.instance_id,
                 "the name {:?} now belongs to another database; use a new location",

@@ -36,7 +36,7 @@ use crate::replication::{EventLog, PeerClient, PeerServer, get_initial_source, l
 use crate::succession::SuccessionLog;
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
-    Grant, MAX_DATABASE_NAME_BYTES, TokenHash, Topology, validate_database_name,
+    Grant, Incarnation, MAX_DATABASE_NAME_BYTES, TokenHash, Topology, validate_database_name,
 };
 
 /// The definitions in one call of [`Catalog::create_databases`].
@@ -380,14 +380,16 @@ impl Catalog {
     /// Describes a database. It asks the catalog only during a move, or if the shard reports a later change or
     /// does not answer. It then fails without the catalog, because the copy may be stale.
     pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
-        self.describe_database_as(&Grant::ClusterAdmin, name).await
+        self.describe_database_as(&Grant::ClusterAdmin, name, false).await
     }
 
-    /// Like [`Self::describe_database`], only for an incarnation that `grant` reaches.
+    /// Like [`Self::describe_database`], only for an incarnation that `grant` reaches. With `allows_stale_record`, the
+    /// copy suffices if the leader confirms its incarnation.
     pub async fn describe_database_as(
         &self,
         grant: &Grant,
         name: &str,
+        allows_stale_record: bool,
     ) -> Result<DatabaseDescription, RequestError> {
         let mut record = self.resolve_database(name).await?;
         let route = self.authorize_database(grant, &record)?.route;
@@ -409,7 +411,14 @@ impl Catalog {
             Err(_) => None,
             result => self.resolve_fenced_result(result).map(|_| None)?,
         };
-        if record.move_target.is_some()
+        if allows_stale_record
+            && record.settings.load_id.is_none()
+            && let Some(status) = &mut database
+            && Incarnation::from_revision(status.revision) == record.get_incarnation()
+        {
+            // A later count would present the record's placement as the result of that move.
+            status.move_count = record.move_count;
+        } else if record.move_target.is_some()
             || database.as_ref().is_none_or(|status| {
                 (status.revision, status.move_count) != (record.revision, record.move_count)
             })

@@ -182,6 +182,16 @@ impl Client {
 
     /// Returns the definition, placement and size of a database.
     pub async fn describe_database(&self, name: &str) -> Result<DatabaseDescription, RequestError> {
+        self.request_description(name, false).await
+    }
+
+    /// For `kuroshio backup`. `allows_stale_record` is the field of [`v1::DatabaseName`].
+    #[doc(hidden)]
+    pub async fn request_description(
+        &self,
+        name: &str,
+        allows_stale_record: bool,
+    ) -> Result<DatabaseDescription, RequestError> {
         let send = |mut stub: GatewayStub, request| async move { stub.describe_database(request).await };
         let v1::DatabaseDescription {
             definition,
@@ -198,7 +208,7 @@ impl Client {
             revision,
             instance_id,
             min_next_time_ms,
-        } = self.call_unary(v1::DatabaseName { name: name.into() }, send).await?;
+        } = self.call_unary(v1::DatabaseName { name: name.into(), allows_stale_record }, send).await?;
         let record = definition.unwrap_or_default().into();
         Ok(DatabaseDescription {
             record,

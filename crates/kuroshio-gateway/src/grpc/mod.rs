@@ -200,7 +200,8 @@ impl Kuroshio for GrpcApi {
         request: Request<v1::DatabaseName>,
     ) -> CallResult<v1::DatabaseDescription> {
         self.handle_call(request, |session, message| async move {
-            Ok(admin::convert_description(self.0.describe_database(&session, &message.name).await?, &self.1))
+            let description = self.0.describe_database(&session, &message.name, message.allows_stale_record);
+            Ok(admin::convert_description(description.await?, &self.1))
         })
         .await
     }

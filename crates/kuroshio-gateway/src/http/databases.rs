@@ -143,7 +143,7 @@ pub async fn describe_database(
     session: Session,
     PathParameters(name): PathParameters<String>,
 ) -> HttpResult {
-    let database = service.describe_database(&session, &name).await?;
+    let database = service.describe_database(&session, &name, false).await?;
     Ok(reply_with_object(|object| {
         add_definition_fields(
             object,

@@ -37,9 +37,10 @@ impl Service {
         &self,
         session: &Session,
         name: &str,
+        allows_stale_record: bool,
     ) -> Result<DatabaseDescription, RequestError> {
         session.authorize_access(name, Access::Read)?;
-        let result = self.catalog.describe_database_as(&session.grant, name).await;
+        let result = self.catalog.describe_database_as(&session.grant, name, allows_stale_record).await;
         self.authorize_result(session, self.catalog.confirm_refusal(&session.grant, result).await)
     }
 

@@ -7,7 +7,7 @@ use kuroshio_proto::{Bundle, UnknownReason, key};
 use reqwest::Method;
 use serde_json::{Value as Json, json};
 
-use crate::grpc::{Fixture, build_read, get_reason};
+use crate::grpc::{Fixture, authorize_request, build_read, get_reason};
 use crate::harness::*;
 use crate::incarnations::{GAME, describe_game, fetch_status, send_request};
 use crate::successors::{create_other_node, recreate_through_other_node};
@@ -70,6 +70,29 @@ async fn successor_is_not_described_with_the_record_of_the_deleted_database() {
     }
     gateway.cluster.state.lock().is_catalog_unavailable = false;
     assert_eq!(describe_game(&gateway).await["revision"], 1_000_000_001);
+}
+
+#[tokio::test]
+async fn stale_record_is_described_only_on_request_and_for_the_same_database() {
+    let fixture = Fixture::start(GatewayLimits::default()).await;
+    let gateway = &fixture.gateway;
+    gateway.replication.abort();
+    let describe_without_catalog = async |allows_stale_record| {
+        gateway.cluster.state.lock().is_catalog_unavailable = true;
+        let request = v1::DatabaseName { name: "game".into(), allows_stale_record };
+        let result = fixture.stub.clone().describe_database(authorize_request(ADMIN_TOKEN, request)).await;
+        gateway.cluster.state.lock().is_catalog_unavailable = false;
+        result.map(|response| response.into_inner().revision).map_err(|status| status.code())
+    };
+    update_through_other_node(gateway).await;
+    assert_eq!(describe_without_catalog(true).await, Ok(1));
+    assert_eq!(describe_without_catalog(false).await, Err(tonic::Code::Unavailable));
+    let other_node = create_other_node(gateway);
+    other_node.delete_database("game", Some(2)).await.unwrap();
+    other_node.create_databases(vec![DatabaseDefinition::new("game", "home")]).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(describe_without_catalog(true).await, Err(tonic::Code::Unavailable));
+    }
 }
 
 #[tokio::test]

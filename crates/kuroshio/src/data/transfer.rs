@@ -117,7 +117,7 @@ pub async fn run_backup(
 ) -> Result<()> {
     let connection = common.connect_for_transfer(&name, None).await?;
     // A wrong name must not create a directory.
-    connection.describe_database().await?;
+    connection.describe_source(&mut false).await?;
     let retry_timeout = if follow { Duration::MAX } else { common.get_bulk_timeout() };
     let location = Location::create(&to)?.with_retry_timeout(retry_timeout);
     let mut backup = Backup::create_or_extend(connection, location, follow).await?;

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
-use crate::backup_locations::{is_trimmed, push_value, start_follower, stop_follower};
+use crate::backup_locations::{is_trimmed, push_value, restore_copy, start_follower, stop_follower};
 use crate::common::{TestCluster, assert_failure, send_signal, wait_until};
 use crate::model::*;
 use crate::program::*;
@@ -263,6 +263,36 @@ async fn followed_backup_and_watch_outlast_the_loss_of_their_region() {
     .await;
     stop_follower(follower).await;
     assert_eq!(parse_lines(&wait_for_output(watcher).await, 0).len(), 1);
+}
+
+#[tokio::test]
+async fn backups_of_a_moving_database_continue_without_the_catalog() {
+    // The end of the move takes several round trips to reach the catalog, which fails before that.
+    let mut cluster = TestCluster::start(&["--regions=4", "--nodes-per-region=1", "--rtt-ms=300"]).await;
+    let [first, second, source, target] = cluster.file.regions.clone().try_into().unwrap();
+    let catalog_nodes = [first, second].map(|region| format!("{region}-1"));
+    let (database, client) =
+        (cluster.create_database("game", &source).await, cluster.connect_client(&source).await);
+    let location = build_path(&cluster, "backup");
+    let follower = start_follower(&cluster, &location).await;
+    client.move_database("game", &target, None).await.unwrap();
+    futures::future::join_all(catalog_nodes.iter().map(|name| cluster.kill_node(name))).await;
+
+    let sequence = push_value(&database).await;
+    let command_line = format!("backup game --to {} --region {source}", build_path(&cluster, "new"));
+    let has_commit = async || crate::backup::read_last_sequence(&location) >= Some(sequence);
+    let (report, _) = tokio::join!(
+        run_json_command(&cluster, &command_line),
+        wait_until("the followed backup has the commit", has_commit)
+    );
+    assert!(report["last_sequence"].as_u64() >= Some(sequence), "{report}");
+
+    catalog_nodes.iter().for_each(|name| cluster.restart_node(name));
+    wait_until("the move has ended", async || client.wait_for_move("game").await.ok()).await;
+    stop_follower(follower).await;
+    let (state, description) = restore_copy(&cluster, &location, "").await;
+    assert_equal_states(&state, &read_state(&database).await);
+    assert_eq!(description["home_region"], target);
 }
 
 #[tokio::test]
