@@ -8,7 +8,7 @@ Found by model-run tests of client histories.
 
 **Fix.** A poll returns an empty page only after the leader has named the latest sequence number, in reply to a request that started after
 the poll (`service/feed_end.rs`). The polls of one tail share that request. If the tail has missed an event, the poll reads it from the shard.
-A shutdown is `unavailable`. The keep-alives of streams stay unconfirmed, because they must continue through a failover.
+At a shutdown, the poll asks the shard once more. The keep-alives of streams stay unconfirmed, because they must continue through a failover.
 
 **Cost.** An empty page can take one more round trip. Each gateway sends about one more request per database and `wait_ms`.
 

@@ -142,3 +142,27 @@ async fn move_keeps_records_and_deadlines_and_recreation_keeps_only_numbers() {
     // The id is new to this database.
     assert_eq!(send("POST", "game/commit", bundle).await.1["sequence"], 4);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_poll_that_began_during_a_move_does_not_depend_on_the_former_home() {
+    let cluster = TestCluster::start(&["--regions=2", "--rtt-ms=300", "--set=memory_mib = 512"]).await;
+    cluster.create_database("game", "us-west").await;
+    let client = cluster.connect_client("us-east").await;
+    let poll_changes = async |after: u64| {
+        let path = format!("/v1/databases/game/changes?after={after}&wait_ms=10000");
+        cluster.send_request("us-east-1", "GET", &path, None).await
+    };
+    let poll_past_seal = async {
+        while poll_changes(0).await.1["next_after"] != 1 {}
+        poll_changes(1).await
+    };
+    let move_and_kill = async {
+        client.move_database("game", "us-east", None).await.unwrap();
+        client.wait_for_move("game").await.unwrap();
+        for index in 1..=3 {
+            cluster.kill_node(&format!("us-west-{index}")).await;
+        }
+    };
+    let (reply, ()) = tokio::join!(tokio::time::timeout(common::WAIT_TIMEOUT, poll_past_seal), move_and_kill);
+    assert_eq!(reply.unwrap(), (200, json!({"events": [], "next_after": 1})));
+}

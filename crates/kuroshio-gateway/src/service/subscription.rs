@@ -13,7 +13,7 @@ use kuroshio_proto::{
     ChangesRequest, ChangesResponse, FeedEvent, Key, KeyRange, RequestError, Unknown, UnknownReason,
 };
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::feed_tail::{EventWindow, STREAM_PAGE_EVENT_COUNT, SharedEvent};
 use super::stream_pages::{StreamPager, compute_max_page_bytes, take_page_events};
@@ -21,6 +21,8 @@ use super::{PageStream, Reservation, Service, Session};
 
 /// A poll that waits less reads from the shard: the confirmation of its empty page would take a round trip as well.
 const MIN_SHARED_WAIT_MS: u32 = 1000;
+/// The time for which a poll on a stopping gateway waits for the answer of the shard.
+const SHUTDOWN_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Consecutive events of one database.
 pub struct FeedPage {
@@ -87,10 +89,13 @@ impl Service {
         };
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
         let mut subscription = Subscription::new(self, session, name, after, request.limit, request.prefix);
-        let page = self.shutdown.run_until_cancelled(subscription.wait_for_page(deadline)).await;
-        page.unwrap_or_else(|| {
-            Err(Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down").into())
-        })
+        if let Some(page) = self.shutdown.run_until_cancelled(subscription.wait_for_page(deadline)).await {
+            return page;
+        }
+        let result = timeout(SHUTDOWN_POLL_TIMEOUT, subscription.fetch_page(0)).await;
+        let result =
+            result.map_err(|_| Unknown::new(UnknownReason::Unavailable, "the gateway is shutting down"))?;
+        subscription.deliver_page(result.map(|(page, _)| page))
     }
 
     /// Locates the database `name` under a read lease, because a page with events passes no read barrier.
@@ -204,7 +209,7 @@ impl Subscription {
 
     async fn read_page(&mut self, deadline: Instant) -> Result<FeedPage, RequestError> {
         let start_time = Instant::now();
-        let database = self.resolve_feed().await?;
+        self.resolve_feed().await?;
         let after = self.after;
         let tail =
             self.tail.take().filter(|tail| self.service.is_tail_usable(&self.session, &self.name, tail));
@@ -227,6 +232,8 @@ impl Subscription {
         let mut page = self.copy_page(&tail.borrow());
         // The empty page of a stream is only a keep-alive.
         if self.pager.is_none() && page.as_ref().is_some_and(|page| page.events.is_empty()) {
+            // The database may have moved during the wait.
+            let database = self.resolve_feed().await?;
             let feed_end = tail.borrow().feed_end.clone();
             let last_sequence =
                 Box::pin(feed_end.fetch_sequence(&self.service, &database, start_time)).await?;

@@ -243,15 +243,18 @@ async fn long_poll_fails_if_no_leader_confirms_its_empty_page() {
 }
 
 #[tokio::test]
-async fn long_poll_fails_when_the_gateway_shuts_down() {
-    let gateway = TestGateway::start().await;
-    let stop_gateway = async {
-        wait_for_tail(&gateway).await;
-        gateway.shutdown.cancel();
-    };
-    let ((status, reply), ()) =
-        tokio::join!(fetch_json(request_changes(&gateway, "after=0&wait_ms=60000")), stop_gateway);
-    assert_eq!((status, &reply["reason"]), (503, &json!("unavailable")));
+async fn long_poll_on_a_stopping_gateway_gets_an_empty_page_only_from_the_leader() {
+    for (is_paused, expected_status) in [(false, 200), (true, 503)] {
+        let gateway = TestGateway::start().await;
+        let stop_gateway = async {
+            wait_for_tail(&gateway).await;
+            gateway.cluster.set_paused(is_paused);
+            gateway.shutdown.cancel();
+        };
+        let ((status, reply), ()) =
+            tokio::join!(fetch_json(request_changes(&gateway, "after=0&wait_ms=60000")), stop_gateway);
+        assert_eq!(status, expected_status, "reply {reply}");
+    }
 }
 
 #[tokio::test]
