@@ -235,7 +235,12 @@ impl Replay<'_> {
             // A rejection shows the term nowhere.
             (None, Outcome::NotCommitted(_)) => Versionstamp { sequence, term: self.term.unwrap_or(0) },
         };
-        let explanations = self.list_explanations(request, versionstamp);
+        let mut explanations = self.list_explanations(request, versionstamp);
+        if event.is_none() && matches!(outcome, Outcome::NotCommitted(_)) {
+            // A new leader may have stamped it, and a push then generates another key.
+            let term = versionstamp.term.wrapping_add(1);
+            explanations.extend(self.list_explanations(request, Versionstamp { sequence, term }));
+        }
         // The request is correct if any one explanation is.
         let results = explanations.into_iter().map(|(call, expected)| {
             self.check_explanation(call, outcome, &expected.outcome, &expected.writes, event)
