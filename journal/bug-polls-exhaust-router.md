@@ -1,6 +1,7 @@
 # A read token with several databases fills a node's router, and other databases are refused
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/polls-exhaust-router.py` shows it.
+**Open.** Found by model-run tests. `tests/known-issues/polls-exhaust-router.py` shows it at `46e4bfa`. It passed 2 of 2 runs once
+[open requests counted toward their token](bug-unreserved-stream-memory.md), but the shares of the router are unchanged.
 
 - **Class:** security (denial of service across tenants).
 - **Trigger:** a read token on `studio-*` sends rounds of about 9,000 valid polls (`wait_ms=999`, a prefix of 2 KB) on one HTTP/2 connection: 6,000 to its first database, and a third as many to each of 15 more. No fault. `memory_mib = 512`.
