@@ -1,13 +1,11 @@
-# A drain beside one dead node leaves two voters and an unready node for as long as that node is dead
+# A drain beside a dead node left two voters for as long as that node was dead
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/death-during-drain-keeps-two-voters.py` shows it.
-
-- **Class.** Availability; a regression of 781c888. Its journal accepts the two voters and the unready node as a cost, but does not name the outage, and the runbook has neither.
-- **Promise.** C29 (a dead node's replicas are replaced after 30 s, given a spare node), C21 (`/readyz` is 503 until caught up), and placement.md: "Each replacement is a voter before the old replica leaves".
-- **Trigger.** Default settings, zones a, b, c, a. east-3 dies, and the drain of east-1 starts within `repair_delay_ms`. 55 s later east-1 stops gracefully.
-- **Expected.** As in 46e4bfa, and as without the drain: three voters, east-4 is ready, and the database is available after the stop.
-- **Actual.** east-4 stays a learner of three shards, including the control shard. `/readyz` is 503 "has not caught up", which is not the cause. After the stop, strong reads get 503, although two nodes run with replicas.
-- **Repeats.** 2 of 2. `--control` and 46e4bfa pass (1 of 1 each).
-- **Cause.** `plan_voter_change` refuses {a1, b} -> {a1, b, a2} while the target {a2, b, c} has an absent node. The controller has no candidate for c, so the target never changes. Without the drain it chooses {a1, b, a2} itself.
-- **Suggested fix.** If a failed member has no replacement, let the controller put the departing voter back into the target instead of it.
-- **If east-1 dies instead.** The shards wait for an operator; `force-recovery --absent east-1` restores them without loss (1 run).
+- **Found by** model-run tests of the fixes to memberships. No release had it.
+- **Symptom.** With nodes in the zones a, b, c and a, the node in c died and the first in a drained. Its replacement stayed a learner, and a
+  graceful stop of the draining node stopped the shards.
+- **Cause.** The leader [defers a promotion](bug-domain-loss-with-four-voters.md) that gives one zone more voters than the target does. The
+  controller had no candidate for the dead member, so the target never changed.
+- **Fix.** The controller then makes the departing voter a member again, which is the target that it chooses if the drain begins later.
+  The drain continues when a node can replace that voter.
+- **Test.** `drain_beside_a_dead_node_without_a_replacement_restores_three_voters`.
+- **Limit.** The shard has two voters until `repair_delay_ms` has passed, as after any death.

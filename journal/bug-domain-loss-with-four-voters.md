@@ -28,7 +28,7 @@ leaves a majority of the old voters and of the target leaves a joint quorum, so 
 **Tests.** The simulator's `domain_loss` scenarios destroy or roll back each domain at every step of seven changes. Two tests in `placement.rs` use the
 controllers. The random schedule now tries the operator's override on each voter, because no fixed seed reached it on one of two any more.
 
-**Costs.** A drain during an outage of another domain keeps two voters until that domain's member returns or is replaced, and the node of the
-waiting learner is not ready. Earlier releases cannot read a joint membership.
+**Costs.** A drain during an outage of another domain keeps two voters until that domain's member returns or is replaced
+([without a spare node](bug-death-during-drain-keeps-two-voters.md), by the draining one). Earlier releases cannot read a joint membership.
 
 **Limit.** A shard that already lacks one domain still does not survive the loss of a second.

@@ -76,7 +76,7 @@ pub struct ReplicaReport {
     pub leader: Option<String>,
     /// The names of the voters' nodes.
     pub voters: Vec<String>,
-    /// Whether the replica is a voter that has caught up with a leader.
+    /// Whether the replica has caught up with a leader, and is a voter unless its promotion waits for another node.
     pub is_ready: bool,
     /// The names of the nodes whose answer the restart rule still requires.
     pub waiting_for: Vec<String>,

@@ -21,6 +21,8 @@ pub(crate) struct Follower {
     /// The write ids and the indexes to acknowledge when they are durable, both increasing.
     acknowledgments: VecDeque<(u64, u64)>,
     leader_commit_index: Option<u64>,
+    /// Whether this leader has deferred the promotion of this replica.
+    pub is_promotion_deferred: bool,
 }
 
 impl Follower {
@@ -90,6 +92,7 @@ impl Follower {
 
     pub fn record_heartbeat(&mut self, context: &mut Context, heartbeat: &Heartbeat) {
         self.leader_commit_index = self.leader_commit_index.max(heartbeat.leader_commit_index);
+        self.is_promotion_deferred |= heartbeat.is_promotion_deferred;
         context.store.replicated_index = heartbeat.replicated_index;
         context.store.releasable_index = heartbeat.releasable_index;
     }

@@ -110,6 +110,8 @@ pub(crate) struct Heartbeat {
     pub permits_stop: bool,
     /// Whether the next commit needs a follower that lacks committed entries.
     pub is_quorum_lagging: bool,
+    /// Whether the recipient is a learner that has caught up, and whose promotion waits for another node.
+    pub is_promotion_deferred: bool,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -174,7 +174,20 @@ impl Planner<'_> {
             if let Some((old_member, candidates)) = replacement {
                 self.start_transfer(shard, status, old_member, &candidates.nodes, MAX_REPAIR_TRANSFER_COUNT);
                 self.changeable_shards.remove(&shard.id);
+            } else {
+                self.retain_departing_voter(shard, status);
             }
+        }
+    }
+
+    /// Makes a departing voter a member again instead of a failed one. The leader would otherwise defer the promotion of
+    /// that voter's replacement until the failed member returns.
+    fn retain_departing_voter(&mut self, shard: &ShardRecord, status: &ShardStatus) {
+        let failed_member = shard.members.iter().copied().find(|&node| self.has_failed(status, node));
+        let departing_voter = (shard.departing_nodes.iter().copied())
+            .find(|node| status.voters.contains(node) && status.healthy_nodes.contains(node));
+        if failed_member.is_some() && departing_voter.is_some() {
+            self.replace_member(shard, status, failed_member, departing_voter);
         }
     }
 

@@ -51,6 +51,7 @@ impl Leader {
                 is_quiescent,
                 permits_stop: peer.stop_round.is_some_and(|round| self.permits_stop(context, round)),
                 is_quorum_lagging,
+                is_promotion_deferred: self.is_promotion_deferred(context, peer.address),
             };
             context.outbox.send_message(peer.address, self.term, &Body::Heartbeat(heartbeat));
         }

@@ -284,6 +284,13 @@ impl Leader {
         (is_target_ready || !is_concentrated(&next)).then_some(next)
     }
 
+    /// Returns whether `member` would be promoted but for the failure domains.
+    pub(super) fn is_promotion_deferred(&self, context: &Context, member: Address) -> bool {
+        context.membership.learners.contains(&member)
+            && self.is_member_healthy(context, member)
+            && self.plan_voter_change(context).is_none()
+    }
+
     /// Takes over the membership that has replaced `previous`, under which `commit_index` was reached.
     pub fn handle_membership_change(
         &mut self,

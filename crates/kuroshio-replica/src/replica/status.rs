@@ -45,7 +45,8 @@ pub struct ReplicaStatus {
     pub voters: Vec<NodeId>,
     /// In a joint membership, the voters before it. A quorum is then a majority of them and a majority of the target.
     pub previous_voters: Vec<NodeId>,
-    /// Whether the replica is a voter that has caught up with a leader and still hears from one.
+    /// Whether the replica has caught up with a leader, still hears from one, and is a voter or a learner whose promotion
+    /// waits for another node.
     pub is_ready: bool,
     /// Whether the store holds an incomplete snapshot.
     pub is_installing_snapshot: bool,
@@ -159,6 +160,8 @@ impl Replica {
     /// Returns the state of the replica.
     pub fn get_status(&self) -> ReplicaStatus {
         let has_recent_leader = self.get_leaderless_us() < 2 * self.context.detector.timeout_us;
+        let is_admitted = self.context.is_voter()
+            || matches!(&self.role, RoleState::Follower(follower) if follower.is_promotion_deferred);
         let leader = self.role.as_leader();
         let unhealthy_peers = self
             .iter_peers()
@@ -174,7 +177,7 @@ impl Replica {
             members: self.context.list_member_nodes(),
             voters: list_nodes(&self.context.membership.voters),
             previous_voters: list_nodes(&self.context.membership.previous_voters),
-            is_ready: self.context.is_caught_up() && self.context.is_voter() && has_recent_leader,
+            is_ready: self.context.is_caught_up() && is_admitted && has_recent_leader,
             is_installing_snapshot: self.context.store.is_installing,
             waiting_for: self.list_awaited_nodes().into_iter().chain(catalog_nodes).collect(),
             lacks_commits: self.lacks_commits(),

@@ -12,6 +12,7 @@ mod moves;
 mod old_disks;
 mod overload;
 mod reads;
+mod repairs;
 mod restarts;
 mod retries;
 mod scenario;

@@ -1,0 +1,56 @@
+//! Lasting failures that the leaders and the controllers must repair. Node `N` of a region is in zone `N % 3`.
+
+use kuroshio_catalog::{MembershipChange, get_control_shard};
+use kuroshio_placement::PlacementConfig;
+use kuroshio_proto::RegionId;
+use kuroshio_replica::Role;
+use kuroshio_sim::{Simulation, SimulationConfig, build_fast_placement};
+
+use crate::scenario::*;
+
+const HOME: RegionId = RegionId(0);
+
+fn start_placed_cluster(node_counts: &[u16], repair_delay_ms: u32) -> Simulation {
+    let mut config = SimulationConfig::new(node_counts, 80.0);
+    config.add_placement(PlacementConfig { repair_delay_ms, ..build_fast_placement() });
+    let mut simulation = Simulation::new(config, 0);
+    simulation.wait_until_placed();
+    simulation
+}
+
+#[test]
+fn learner_whose_promotion_waits_for_a_dead_node_is_ready() {
+    let mut scenario = Scenario::start(|setup| setup.founders = vec![A, B, C, GATEWAY, SPARE]);
+    for node in [GATEWAY, SPARE] {
+        scenario.simulation.kill_node(node);
+        scenario.wait_for_status(A, |status| !status.members.contains(&node));
+    }
+    scenario.simulation.run_for(SECOND);
+    scenario.simulation.start_node(SPARE);
+    scenario.simulation.run_for(2 * SECOND);
+    // As a voter it would give its zone 2 of 4.
+    let status = scenario.get_status(SPARE);
+    assert_eq!((status.role, status.is_ready), (Role::Learner, true));
+    scenario.commit_increments(1);
+    scenario.finish();
+}
+
+#[test]
+fn drain_beside_a_dead_node_without_a_replacement_restores_three_voters() {
+    let mut simulation = start_placed_cluster(&[3], 10_000);
+    simulation.kill_node(C);
+    simulation.run_for(2 * SECOND);
+    let replacement = simulation.join_node(HOME, "zone-0");
+    let name = simulation.fetch_topology().get_node_name(A);
+    simulation.change_membership(MembershipChange::DrainNode(name)).unwrap();
+    let has_role = |simulation: &Simulation, role| {
+        simulation.get_status(get_control_shard(HOME), replacement).is_some_and(|status| status.role == role)
+    };
+    simulation.run_for(4 * SECOND);
+    assert!(has_role(&simulation, Role::Learner));
+    simulation.wait_until("the replacement is a voter", |simulation| has_role(simulation, Role::Follower));
+
+    simulation.start_node(C);
+    simulation.remove_node(A);
+    simulation.wait_until_placed();
+}
