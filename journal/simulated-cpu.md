@@ -26,11 +26,13 @@ All figures are in virtual time, on cores 10 times slower than nominal.
 - **Jobs displace the event loop.** With 8 scan jobs of one database on one core, its neighbor's p99 was 468 ms. An earlier version of the model,
   with one job thread, gave about 50 ms.
 - **Refusals are not free.** 70,000 callers that each retried a single cancellation about every 200 ms, ignoring credits, did not finish in 120 s.
-  Our estimate is that the refusals alone need 3.5 cores of each gateway. The scenarios therefore check their histories at nominal speed.
+  Our estimate is that the refusals alone need 3.5 cores of each gateway. They finish since [refusals are paced](bug-kb21-retry-storm.md).
 - **A check that was too narrow.** It allowed a fast clock to advance the commit time by 2 s, although the documented limit is 2.6 s. A paused leader
   reached 2.14 s. The check now computes the bound from that limit and the clock's rate.
 
-## Open: a retry storm of refusals
+## A retry storm of refusals
+
+This section precedes [the fix](bug-kb21-retry-storm.md).
 
 Seeds 920000641 and 920005281 fail the liveness check at `9246e057`. Each has one node with one core, 100 times slower than nominal.
 About 800 closing cancellations retry after 0 to 400 ms and ignore credits. Each refusal costs a system call of 500 µs, and each step of
@@ -63,7 +65,5 @@ The options were emulated in the simulator's host, and in the seeds only from se
 
 The remedy is a bound on the intake of all connections per pass. It belongs in the server first: in the model alone, it would hide the limit.
 
-**The model has an error.** It multiplies a whole slice by the number of threads at its start, so a job of 1 ms doubles a slice of 200 ms.
-With that delay bounded by the jobs' own cost, seed 920005281 passes, and of 1,500 seeds only 920000641 fails. The correction is not applied, because
-`overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways` then fails: 7 of the neighbor's 1,001 commits are refused, for a reason
-that is not known yet.
+**The model had an error.** It multiplied a whole slice by the number of threads at its start, so a job of 1 ms doubled a slice of 200 ms.
+That delay is now bounded by the jobs' own cost. Before refusals were paced, the correction made saturated gateways refuse 7 of a neighbor's 1,001 commits.

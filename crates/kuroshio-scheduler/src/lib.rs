@@ -4,16 +4,18 @@
 //! above its share waits for long. An [`OverloadDetector`] decides when such a wait ends in a refusal. A gateway's
 //! [`RequestWindow`] moves the backlog from the cluster to its own queue, and by credits to the clients. See `docs/overload.md`.
 //!
-//! Snapshots and moves take what the requests leave, at the [`BulkRate`].
+//! Snapshots and moves take what the requests leave, at the [`BulkRate`]. So do refusals, through a [`RefusalQueue`].
 
 mod bulk_rate;
 mod detector;
 mod queue;
+mod refusal_queue;
 mod window;
 
 pub use bulk_rate::BulkRate;
 pub use detector::{OverloadDetector, TARGET_DELAY_US};
 pub use queue::{FairQueue, Terms, Verdict};
+pub use refusal_queue::RefusalQueue;
 pub use window::{Permit, RequestWindow, ResultKind, WindowPolicy};
 
 /// The time without a sign of an overload after which it has ended.

@@ -13,8 +13,10 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use kuroshio_budget::Reservation;
 use kuroshio_proto::Unknown;
+use tokio::time::{Instant, timeout_at};
 use tower::Service as _;
 
+use super::refusal_pacer::{RefusalPacer, is_refusal};
 use crate::HttpError;
 use crate::kv_connect::KvError;
 use crate::service::Service;
@@ -36,8 +38,9 @@ const HEADROOM_DIVISOR: usize = 10;
 pub struct ReservedReply;
 
 pub struct RequestHandler {
-    pub router: Router,
+    router: Router,
     pub service: Arc<Service>,
+    pub(super) refusal_pacer: RefusalPacer,
 }
 
 /// Decides the form of a refusal.
@@ -83,6 +86,10 @@ fn is_feed_route(path: &str) -> bool {
 }
 
 impl RequestHandler {
+    pub fn new(router: Router, service: Arc<Service>) -> Self {
+        Self { router, service, refusal_pacer: RefusalPacer::default() }
+    }
+
     /// Returns the reservation to hold until the response to `head` ends.
     pub(super) fn admit_request(
         &self,
@@ -117,8 +124,14 @@ impl RequestHandler {
         let protocol = Protocol::from_head(&head);
         let can_have_effect = head.method != Method::GET;
         let routed_request = self.router.clone().call(Request::from_parts(head, body));
+        let (refusal_pacer, deadline) =
+            (self.refusal_pacer.clone(), Instant::now() + self.service.request_timeout);
         async move {
             let Ok(response) = routed_request.await;
+            if is_refusal(&response) {
+                // Boxed, so that the future of every request stays small.
+                Box::pin(timeout_at(deadline, refusal_pacer.wait_for_turn())).await.ok();
+            }
             let size_bytes = response.body().size_hint().exact().unwrap_or(0) as usize;
             if size_bytes <= MAX_UNRESERVED_REPLY_BYTES
                 || response.extensions().get::<ReservedReply>().is_some()

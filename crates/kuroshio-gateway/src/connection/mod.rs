@@ -10,6 +10,7 @@ mod frame_scanner;
 mod header_receipt;
 mod http1;
 mod http2;
+mod refusal_pacer;
 mod request_body;
 mod slots;
 mod stream_table;
@@ -94,6 +95,7 @@ pub async fn serve_connections(
                         connections.join_next().await;
                     }
                     connections.spawn(serve_connection(stream, address));
+                    handler.refusal_pacer.yield_to_refusals().await;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "accepting a client connection failed");

@@ -11,6 +11,7 @@ mod kv_retries;
 mod local_cluster;
 mod memory;
 mod open_requests;
+mod refusals;
 mod revocation;
 mod shares;
 mod stale_catalog;

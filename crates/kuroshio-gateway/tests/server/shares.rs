@@ -16,7 +16,7 @@ use crate::open_requests::{Http2Client, start_gateway};
 
 const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 
-fn add_grpc_prefix(message: &[u8]) -> Bytes {
+pub fn add_grpc_prefix(message: &[u8]) -> Bytes {
     [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat().into()
 }
 

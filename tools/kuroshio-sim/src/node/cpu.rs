@@ -2,7 +2,8 @@
 //!
 //! A node has one event loop per core, and one thread per job. Like the server's runtime, the event loops run the ready tasks
 //! in FIFO order, each on one thread at a time and without preemption. One run of a task is a *slice*: its inputs take
-//! effect at its start, and its outputs at its end. While more threads than cores are busy, new slices take longer.
+//! effect at its start, and its outputs at its end. While more threads than cores are busy, new slices take longer,
+//! and a job delays a slice by at most its own cost.
 //! Once all event loops are idle, they pause together as the production [`TickPolicy`] decides.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +23,8 @@ pub(crate) enum TaskId {
     Connection(NodeId),
     /// The requests of local callers.
     Gateway,
+    /// The replies that refuse them.
+    Refusals,
     /// The turns of a replica.
     Shard(ShardId),
     /// The routers' timer, the catalog and maintenance.
@@ -38,7 +41,8 @@ pub(crate) struct Cpu {
     ready_tasks: VecDeque<TaskId>,
     jobs: VecDeque<ProcessInput>,
     running_task_count: usize,
-    running_job_count: usize,
+    /// The end time and the cost of each running job.
+    running_jobs: Vec<(u64, u64)>,
     pub tick_policy: TickPolicy,
     /// `None` while the event loops are idle.
     tick_start_us: Option<u64>,
@@ -71,10 +75,7 @@ impl Cpu {
             self.tick_start_us.get_or_insert(now_us);
             return Some(task);
         }
-        (!self.jobs.is_empty()).then(|| {
-            self.running_job_count += 1;
-            TaskId::JobPool
-        })
+        (!self.jobs.is_empty()).then_some(TaskId::JobPool)
     }
 
     /// Ends the tick if the event loops are idle, and returns the longest duration of the pause that follows.
@@ -101,15 +102,19 @@ impl Cpu {
         }
     }
 
-    /// Returns the duration of a started slice that needs `cost_ns` of one core.
-    pub fn convert_cost(&self, cost_ns: u64) -> u64 {
-        let thread_count = (self.running_task_count + self.running_job_count).max(self.core_count);
-        (cost_ns * thread_count as u64).div_ceil(1_000 * self.core_count as u64)
+    /// Returns the duration of the started slice of `task`, which needs `cost_ns` of one core.
+    pub fn convert_cost(&mut self, now_us: u64, task: TaskId, cost_ns: u64) -> u64 {
+        self.running_jobs.retain(|&(end_us, _)| end_us > now_us);
+        let is_job = task == TaskId::JobPool;
+        let job_ns: u64 = self.running_jobs.iter().map(|&(_, job_ns)| job_ns.min(cost_ns)).sum();
+        let total_ns = cost_ns * (self.running_task_count as u64 + u64::from(is_job)) + job_ns;
+        let duration_us = cost_ns.max(total_ns / self.core_count as u64).div_ceil(1_000);
+        self.running_jobs.extend(is_job.then_some((now_us + duration_us, cost_ns)));
+        duration_us
     }
 
     pub fn finish_slice(&mut self, task: TaskId) {
         if task == TaskId::JobPool {
-            self.running_job_count -= 1;
             return;
         }
         self.running_task_count -= 1;

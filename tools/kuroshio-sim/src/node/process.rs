@@ -15,9 +15,10 @@ use kuroshio_core::{
 use kuroshio_moves::MoveDriver;
 use kuroshio_pipeline::NodeBudget;
 use kuroshio_placement::{NodeSample, ShardSample};
-use kuroshio_proto::{DiskId, NodeId, Now, ShardId};
+use kuroshio_proto::{DiskId, NodeId, Now, RequestError, ShardId, UnknownReason};
 use kuroshio_replica::{Job, JobKind, JobResult, Replica, ReplicaConfig, Role, Timing};
-use kuroshio_routing::ClusterClient;
+use kuroshio_routing::{ClusterClient, Delivery, decode_result, is_ok_result};
+use kuroshio_scheduler::RefusalQueue;
 use kuroshio_storage::{SegmentedStore, StorageError};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -50,6 +51,7 @@ pub(crate) enum ProcessInput {
     Message(NodeId, Bytes),
     Disconnect(NodeId),
     Submit(Submissions),
+    SendRefusals,
     SendControlMessage(NodeId, Bytes),
     /// Each timer carries the time for which it was set.
     RouterTimer(u64),
@@ -74,6 +76,7 @@ impl ProcessInput {
         match self {
             Self::Message(peer, _) | Self::Disconnect(peer) => Some(TaskId::Connection(*peer)),
             Self::Submit(_) => Some(TaskId::Gateway),
+            Self::SendRefusals => Some(TaskId::Refusals),
             Self::ReplicaTimer(handle, _) | Self::RunTurn(handle) => Some(TaskId::Shard(handle.shard)),
             Self::RunJob(..) => Some(TaskId::JobPool),
             Self::SendControlMessage(..)
@@ -127,6 +130,7 @@ pub(crate) struct Process {
     placement_host: Arc<SimulatedPlacementHost>,
     core: NodeCore,
     cpu: Cpu,
+    refusals: RefusalQueue<NodeOutput>,
     meter: WorkMeter,
     router_timer_us: u64,
 }
@@ -180,6 +184,7 @@ impl Process {
             }),
             core,
             cpu: Cpu::new(config.core_count),
+            refusals: RefusalQueue::default(),
             meter,
             router_timer_us: u64::MAX,
         };
@@ -263,17 +268,35 @@ impl Process {
                 break;
             }
         }
-        let outputs: Vec<_> =
-            outputs.into_outputs().inspect(|output| self.meter.record_output(output)).collect();
+        let outputs = self.pace_refusals(task, outputs);
+        outputs.iter().for_each(|output| self.meter.record_output(output));
         // A stale timer has no work, and does not exist in the server.
         if self.meter.get_cost_ns() == 0 {
             return Ok(self.finish_slice(now, task, outputs, end, environment)?);
         }
         self.meter.record_work(Work::SystemCall, 1);
-        let duration_us = self.cpu.convert_cost(self.meter.take_cost_ns() * cpu_slowdown);
+        let duration_us =
+            self.cpu.convert_cost(environment.time_us, task, self.meter.take_cost_ns() * cpu_slowdown);
         tracing::trace!(?task, duration_us, "running a slice");
         environment.schedule_input(duration_us, self.id, ProcessInput::FinishSlice(task, outputs, end));
         Ok(())
+    }
+
+    /// Queues the refusals among `outputs`, as the gateway does. Returns the outputs that the slice of `task` performs.
+    fn pace_refusals(&mut self, task: TaskId, outputs: Outputs) -> Vec<NodeOutput> {
+        let (refusals, mut outputs): (Vec<_>, Vec<_>) = outputs.into_outputs().partition(is_refusal);
+        let mut needs_pass = false;
+        if task == TaskId::Refusals {
+            outputs.extend(self.refusals.take_refusals(|_| false));
+            needs_pass = !self.refusals.is_empty();
+        }
+        for refusal in refusals {
+            needs_pass |= self.refusals.push_refusal(refusal);
+        }
+        if needs_pass {
+            self.cpu.push_input(TaskId::Refusals, ProcessInput::SendRefusals);
+        }
+        outputs
     }
 
     fn finish_slice(
@@ -347,7 +370,7 @@ impl Process {
             ProcessInput::FinishJob(handle, result) => {
                 handle.send_input(ShardInput::JobFinished(result), outputs)
             }
-            ProcessInput::EndPause => {}
+            ProcessInput::EndPause | ProcessInput::SendRefusals => {}
             ProcessInput::FinishSync => {
                 self.cpu.handle_sync_end(environment.time_us);
                 for (handle, write_id) in self.log.finish_sync(environment)? {
@@ -619,6 +642,15 @@ impl Process {
             .executor
             .spawn_task(Some(id.node), async move { catalog.run_replication().await }.boxed_local());
     }
+}
+
+fn is_refusal(output: &NodeOutput) -> bool {
+    let is_refused = |Delivery { result, .. }: &Delivery| {
+        !is_ok_result(result)
+            && matches!(decode_result(result), Err(RequestError::Unknown(error))
+                if error.reason.excludes_effect() || error.reason == UnknownReason::Unavailable)
+    };
+    matches!(output, NodeOutput::DeliverResults(_, results) if results.iter().all(is_refused))
 }
 
 /// Returns the host of `handle`, unless its replica has been closed.

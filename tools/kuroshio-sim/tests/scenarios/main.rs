@@ -15,6 +15,7 @@ mod reads;
 mod repairs;
 mod restarts;
 mod retries;
+mod retry_storms;
 mod scenario;
 mod snapshots;
 mod ticks;

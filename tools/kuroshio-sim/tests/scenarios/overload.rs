@@ -10,15 +10,11 @@ use crate::scenario::*;
 
 const CPU_SLOWDOWN: u64 = 10;
 
-/// The slowdown is a fault, so it ends before the history check, which cancels all refused commits at once.
 fn start_scenario() -> Scenario {
-    let mut scenario = Scenario::start(|Setup { config, .. }| {
+    Scenario::start(|Setup { config, .. }| {
+        config.cpu_slowdown = CPU_SLOWDOWN;
         (config.core_count, config.not_cached_probability, config.log.segment_bytes) = (1, 0.0, 1 << 20);
-    });
-    for node in scenario.simulation.list_nodes() {
-        scenario.simulation.set_cpu_slowdown(node, CPU_SLOWDOWN);
-    }
-    scenario
+    })
 }
 
 fn build_options(kind: OperationKind, operations_per_s: u64, duration_s: u32) -> FixedRateOptions {
@@ -88,7 +84,8 @@ fn run_overload(kind: OperationKind, operations_per_s: u64, gateway_slowdown: u6
 #[test]
 fn overloaded_database_fails_no_request_of_its_neighbor_on_saturated_gateways() {
     for (kind, operations_per_s) in OVERLOADS {
-        run_overload(kind, operations_per_s, CPU_SLOWDOWN);
+        let [neighbor, _] = run_overload(kind, operations_per_s, CPU_SLOWDOWN);
+        assert!(neighbor.p99_success_us < 130_000, "beside {kind:?}: {neighbor:?}");
     }
 }
 

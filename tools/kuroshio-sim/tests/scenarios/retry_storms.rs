@@ -1,0 +1,48 @@
+//! Callers on separate connections that ignore credits, and retry after 0 to 400 ms until they have an answer. Their refusals
+//! alone would need more than the only core of their node.
+
+use futures::future::join_all;
+use kuroshio_proto::Operation;
+use kuroshio_sim::SimulationConfig;
+
+use crate::scenario::*;
+
+/// A refusal then costs 0.5 ms.
+const CPU_SLOWDOWN: u64 = 100;
+/// A fifth of the capacity of the node.
+const MIN_ANSWERS_PER_S: u64 = 100;
+
+fn run_retry_storm(caller_count: u64, max_pending_bytes: usize) {
+    let mut scenario = Scenario::start(|Setup { config, founders, .. }| {
+        (*config, *founders) = (SimulationConfig::new(&[1], 0.0), vec![A]);
+        (config.core_count, config.cpu_slowdown) = (1, CPU_SLOWDOWN);
+        config.router.max_pending_bytes = max_pending_bytes;
+    });
+    let increment = scenario.build_increment();
+    expect_commit(scenario.call_operation(A, &increment));
+    let cancellations = Vec::from_iter((0..caller_count).map(|_| {
+        let operation = Operation::Cancel(get_request_id(&scenario.build_increment()));
+        scenario.client.clone().retry_operation(operation, 4 * SECOND)
+    }));
+    let start_us = scenario.simulation.get_time_us();
+    let results = scenario.simulation.block_on(join_all(cancellations));
+    let answers_per_s = caller_count * 1_000_000 / (scenario.simulation.get_time_us() - start_us);
+    assert!(results.iter().all(Result::is_ok));
+    assert!(
+        answers_per_s >= MIN_ANSWERS_PER_S,
+        "answers_per_s is {answers_per_s} with caller_count {caller_count}"
+    );
+    scenario.finish();
+}
+
+#[test]
+fn callers_that_a_memory_share_refuses_do_not_starve_admitted_requests() {
+    for caller_count in [800, 3_000] {
+        run_retry_storm(caller_count, 8 << 10);
+    }
+}
+
+#[test]
+fn callers_that_the_scheduler_refuses_do_not_starve_admitted_requests() {
+    run_retry_storm(10_000, 256 << 20);
+}
