@@ -316,6 +316,10 @@ impl ResultSink for ChannelSink {
         // The caller may have been cancelled.
         let _ = self.0.unbounded_send(results);
     }
+
+    fn is_cancelled(&self) -> bool {
+        self.0.is_closed()
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,9 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use kuroshio_pipeline::{NodeBudget, UNRESERVED_RESULT_BYTES};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{IncomingRequest, NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply};
+use kuroshio_proto::{
+    IncomingRequest, MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, RequestClass, ShardId, ShardReply,
+};
 use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
     Delivery, Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
@@ -183,7 +185,11 @@ impl NodeCore {
         for output in replica_outputs.drain(..) {
             match output {
                 ReplicaOutput::Send { to, priority, message } => {
-                    outputs.send_message(to, priority, encode_replica_message(shard, &message));
+                    let mut encoded_message = encode_replica_message(shard, &message);
+                    if let Some(guard) = message.transit_guard {
+                        encoded_message = guard.attach_to(encoded_message);
+                    }
+                    outputs.send_message(to, priority, encoded_message);
                 }
                 ReplicaOutput::AppendLog { write_id, records, needs_sync } => {
                     let waiter = needs_sync.then(|| (handle.clone(), write_id));
@@ -214,7 +220,12 @@ impl NodeCore {
         outputs: &mut Outputs,
     ) {
         for (address, reply) in replies.extract_if(.., |(address, _)| address.node != self.config.node) {
-            for message in encode_reply(address.token, &reply) {
+            let message = encode_reply(address.token, &reply);
+            if message.len() >= MIN_TRACKED_BYTES {
+                self.update_router(now, self.routers.get_shard_index(shard), outputs, |router, now| {
+                    router.send_replica_result(now, address, message);
+                });
+            } else {
                 self.send_router_message(address.node, shard == ShardId::CATALOG, message, outputs);
             }
         }
@@ -254,6 +265,7 @@ impl NodeCore {
                 RouterOutput::Send(peer, message) => {
                     self.send_router_message(peer, is_catalog_request(&message), message, outputs)
                 }
+                RouterOutput::Withdraw(peer, id) => outputs.actions.push(NodeOutput::Withdraw(peer, id)),
                 RouterOutput::Request(address, request) => {
                     requests.push_item(
                         request.route.shard,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_proto::{MoveAssignment, NodeId, RegionId};
 use kuroshio_replica::{Job, MessagePriority};
-use kuroshio_routing::{Delivery, ResultSink};
+use kuroshio_routing::{Delivery, MessageId, ResultSink};
 use kuroshio_storage::LogRecord;
 
 use crate::{ShardHandle, ShardOpening};
@@ -17,6 +17,8 @@ const GROUP_SEARCH_COUNT: usize = 32;
 pub enum NodeOutput {
     /// Send the messages to [`NodeCore::handle_messages`](crate::NodeCore::handle_messages) of the peer, at best effort.
     Send(NodeId, MessagePriority, Vec<Bytes>),
+    /// Remove the message from the send queue to the peer, at best effort.
+    Withdraw(NodeId, MessageId),
     /// Give the tagged results to their caller.
     DeliverResults(Arc<dyn ResultSink>, Vec<Delivery>),
     /// Record the home region and the latency, in microseconds, of local callers' commits that have an outcome.

@@ -74,6 +74,7 @@ impl Routers {
             let first_token = u64::from(index) << TOKEN_INDEX_SHIFT | config.seed >> (65 - TOKEN_INDEX_SHIFT);
             let mut router = Router::new(config.node, config.router.clone(), first_token);
             router.set_knows_removed_nodes(false);
+            router.set_cancellation_check(|caller: &Caller| caller.sink.is_cancelled());
             let state = RouterState { router, time_us: 0, links: Arc::default() };
             Partition { state: Mutex::new(state), pending_bytes: AtomicUsize::new(0) }
         };

@@ -79,7 +79,7 @@ fn only_outcomes_of_tenant_commits_are_recorded() {
         core.handle_messages(
             now,
             NodeId::new(RegionId(2), 0),
-            encode_reply(token, reply).collect(),
+            vec![encode_reply(token, reply)],
             &mut outputs,
         );
     }

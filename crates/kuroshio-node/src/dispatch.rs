@@ -52,6 +52,9 @@ impl Node {
             NodeOutput::Send(peer, priority, messages) => {
                 self.get_transport().send_messages(peer, convert_priority(priority), messages);
             }
+            NodeOutput::Withdraw(peer, id) => {
+                self.get_transport().withdraw_messages(peer, |message| id.matches_message(message))
+            }
             NodeOutput::DeliverResults(sink, results) => self.ticker.deliver_results(sink, results),
             NodeOutput::RecordCommits(latencies) => self.activity.record_commits(&latencies),
             NodeOutput::DeliverControlMessage(sender, message) => {

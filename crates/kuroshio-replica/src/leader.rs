@@ -5,6 +5,7 @@
 //! answered a heartbeat round that began after the barrier; no round number is used twice in a term. When the
 //! term or the role changes, all of this state is dropped at once, and every waiter is redirected.
 
+mod append_transit;
 mod append_window;
 mod catch_up;
 mod heartbeats;

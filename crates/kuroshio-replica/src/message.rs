@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kuroshio_pipeline::DiskState;
+use kuroshio_proto::TransitGuard;
 use kuroshio_proto::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
@@ -148,6 +149,10 @@ pub(crate) enum InstallState {
 pub(crate) enum SnapshotMessage {
     Offer(SnapshotOffer),
     Chunk(Chunk),
+    /// Replaces an offer while the previous one is in transit, and overtakes that one.
+    KeepAlive {
+        has_chunk_in_transit: bool,
+    },
 }
 
 /// States periodically that the sender has a view at the transfer's index.
@@ -187,6 +192,8 @@ pub(crate) enum SnapshotReply {
     Requests(Vec<ChunkRequest>),
     /// The sender has installed the snapshot, or has no use for it.
     Finished,
+    /// Answers a `KeepAlive`.
+    KeepAlive,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -247,10 +254,13 @@ pub struct OutgoingMessage {
     opening_cause: Option<OpeningCause>,
     header: Header,
     body: Box<Body>,
+    /// The host attaches it to the serialized form.
+    #[serde(skip)]
+    pub transit_guard: Option<TransitGuard>,
 }
 
 impl OutgoingMessage {
-    pub(crate) fn new(header: Header, body: &Body) -> Self {
+    pub(crate) fn new(header: Header, body: &Body, transit_guard: Option<TransitGuard>) -> Self {
         let opening_cause = match body {
             Body::Recover(Recover { is_founded: false, .. }) => Some(OpeningCause::Founding),
             Body::Heartbeat(_) | Body::Recover(_) | Body::MembershipNotice { is_invitation: true, .. } => {
@@ -258,7 +268,7 @@ impl OutgoingMessage {
             }
             _ => None,
         };
-        Self { version: WIRE_VERSION, opening_cause, header, body: Box::new(body.clone()) }
+        Self { version: WIRE_VERSION, opening_cause, header, body: Box::new(body.clone()), transit_guard }
     }
 }
 
@@ -312,6 +322,7 @@ fn is_body_valid(body: &Body, term: u64) -> bool {
         | Body::HeartbeatReply(_)
         | Body::HeartbeatRequest
         | Body::ReplicaUnavailable
+        | Body::Snapshot(_, SnapshotMessage::KeepAlive { .. })
         | Body::SnapshotReply(..)
         | Body::Recover(_)
         | Body::MembershipQuery

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use kuroshio_proto::{Flow, MoveAssignment, NodeId, ReplyAddress, ShardReply, Unknown, UnknownReason};
+use kuroshio_proto::{
+    Flow, MoveAssignment, NodeId, ReplyAddress, ShardReply, TransitGuard, Unknown, UnknownReason,
+};
 use kuroshio_storage::{LogRecord, Prefetch, StorageError};
 
 use crate::job::{Completion, Job, JobKind};
 use crate::membership::{Address, ReplicaId};
-use crate::message::{Body, Header, OutgoingMessage};
+use crate::message::{Body, Header, OutgoingMessage, SnapshotMessage};
 
 /// How the host schedules a message among its other traffic to the same node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,7 +103,24 @@ impl Outbox {
     }
 
     pub fn send_message_as(&mut self, sender: ReplicaId, to: Address, term: u64, body: &Body) {
+        self.push_message(sender, to, term, body, None);
+    }
+
+    /// Sends `body` in a message that holds `guard` while it is in transit.
+    pub fn send_tracked_message(&mut self, to: Address, term: u64, body: &Body, guard: Option<TransitGuard>) {
+        self.push_message(self.sender, to, term, body, guard);
+    }
+
+    fn push_message(
+        &mut self,
+        sender: ReplicaId,
+        to: Address,
+        term: u64,
+        body: &Body,
+        guard: Option<TransitGuard>,
+    ) {
         let priority = match body {
+            Body::Snapshot(_, SnapshotMessage::KeepAlive { .. }) => MessagePriority::Control,
             Body::Snapshot(..) => MessagePriority::Bulk,
             Body::Append(_) => MessagePriority::Replication,
             _ => MessagePriority::Control,
@@ -111,7 +130,7 @@ impl Outbox {
         self.outputs.push(ReplicaOutput::Send {
             to: to.node,
             priority,
-            message: OutgoingMessage::new(header, body),
+            message: OutgoingMessage::new(header, body, guard),
         });
     }
 

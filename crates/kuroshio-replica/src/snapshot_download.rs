@@ -74,6 +74,13 @@ impl Download {
         source.awaited_since_us.take_if(|_| is_idle && source.requests.is_empty());
     }
 
+    /// Records that a chunk from `address` is in transit, so that no other source is asked for it.
+    pub fn restart_timeout(&mut self, address: Address, time_us: u64) {
+        for source in self.sources.iter_mut().filter(|source| source.address == address) {
+            source.awaited_since_us = source.awaited_since_us.and(Some(time_us));
+        }
+    }
+
     /// Forgets the source on `node` until its next offer. Returns whether there was one.
     pub fn remove_source(&mut self, node: NodeId) -> bool {
         let Some(index) = self.sources.iter().position(|source| source.address.node == node) else {

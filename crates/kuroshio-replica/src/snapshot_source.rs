@@ -1,11 +1,13 @@
 //! Serves the chunks that the recipient of a snapshot requests, in any role, from a view at the transfer's index.
 //!
 //! A chunk is never repeated on a timeout, because on a saturated link the copies would displace the transfer. A source
-//! instead sends offers behind its chunks, from which the recipient learns which ones were lost.
+//! instead sends offers behind its chunks, from which the recipient learns which ones were lost. While an offer waits
+//! there, both sides exchange `KeepAlive`, so a chunk may take any time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use kuroshio_proto::TransitTracker;
 use kuroshio_storage::StoreSnapshot;
 
 use crate::context::Context;
@@ -17,6 +19,8 @@ use crate::snapshot::{ABANDON_TIMEOUT_US, ChunkReader, TransferId, WINDOW_CHUNK_
 
 /// The chunks of one transfer that a source reads at the same time.
 const MAX_READ_JOB_COUNT: usize = 2;
+/// Ends a transfer whose bulk messages are all lost while `KeepAlive` passes.
+const MAX_UNANSWERED_OFFER_COUNT: u32 = 100;
 
 /// The transfers for which a replica is a source, by recipient.
 #[derive(Default)]
@@ -58,6 +62,9 @@ struct OutgoingSnapshot {
     /// The time of the next offer, and that of the recipient's last message.
     offer_us: u64,
     contact_us: u64,
+    unanswered_offer_count: u32,
+    offer_tracker: TransitTracker,
+    chunk_tracker: TransitTracker,
 }
 
 impl OutgoingSnapshot {
@@ -65,6 +72,7 @@ impl OutgoingSnapshot {
     fn advance_transfer(&mut self, context: &mut Context) -> bool {
         let (store, time_us) = (&context.store, context.clock.time_us);
         if time_us - self.contact_us >= ABANDON_TIMEOUT_US
+            || self.unanswered_offer_count >= MAX_UNANSWERED_OFFER_COUNT
             || (self.is_initiator && context.membership.find_member(self.recipient.id).is_none())
             || (self.view.is_none() && (store.is_installing || store.applied.index > self.transfer.index))
         {
@@ -95,6 +103,17 @@ impl OutgoingSnapshot {
         }
         if time_us >= self.offer_us {
             self.offer_us = time_us + 2 * context.config.timing.retransmit_timeout_us;
+            if self.offer_tracker.is_in_transit() {
+                let message =
+                    SnapshotMessage::KeepAlive { has_chunk_in_transit: self.chunk_tracker.is_in_transit() };
+                context.outbox.send_message(
+                    self.recipient,
+                    context.raft.term,
+                    &Body::Snapshot(self.transfer, message),
+                );
+                return true;
+            }
+            self.unanswered_offer_count += 1;
             let queued_number = self.queued_requests.front().map(|request| &request.number);
             let unsent_number = self.running_numbers.first().or(queued_number);
             let offer = SnapshotOffer {
@@ -104,7 +123,8 @@ impl OutgoingSnapshot {
                 log_bytes: context.raft.store().measure_bytes(self.transfer.index, u64::MAX),
             };
             let body = Body::Snapshot(self.transfer, SnapshotMessage::Offer(offer));
-            context.outbox.send_message(self.recipient, context.raft.term, &body);
+            let guard = self.offer_tracker.create_guard();
+            context.outbox.send_tracked_message(self.recipient, context.raft.term, &body, Some(guard));
         }
         true
     }
@@ -127,6 +147,9 @@ impl Context {
             accepted_number: 0,
             offer_us: self.clock.time_us,
             contact_us: self.clock.time_us,
+            unanswered_offer_count: 0,
+            offer_tracker: TransitTracker::default(),
+            chunk_tracker: TransitTracker::default(),
         };
         snapshots.insert(recipient.id, snapshot);
     }
@@ -145,7 +168,8 @@ impl Context {
         snapshot.running_numbers.remove(&number);
         self.metrics.sent_snapshot_bytes += chunk.items.len() as u64;
         let body = Body::Snapshot(transfer, SnapshotMessage::Chunk(chunk));
-        self.outbox.send_message(snapshot.recipient, self.raft.term, &body);
+        let guard = snapshot.chunk_tracker.create_guard();
+        self.outbox.send_tracked_message(snapshot.recipient, self.raft.term, &body, Some(guard));
     }
 
     /// Returns whether the reply ends a transfer that this replica began.
@@ -160,10 +184,15 @@ impl Context {
         else {
             return false;
         };
-        let SnapshotReply::Requests(requests) = reply else {
-            return snapshots.remove(&sender.id).is_some_and(|snapshot| snapshot.is_initiator);
-        };
         snapshot.contact_us = self.clock.time_us;
+        let requests = match reply {
+            SnapshotReply::Requests(requests) => requests,
+            SnapshotReply::Finished => {
+                return snapshots.remove(&sender.id).is_some_and(|snapshot| snapshot.is_initiator);
+            }
+            SnapshotReply::KeepAlive => return false,
+        };
+        snapshot.unanswered_offer_count = 0;
         for request in requests {
             if request.number > snapshot.accepted_number
                 && snapshot.queued_requests.len() < WINDOW_CHUNK_COUNT

@@ -45,12 +45,18 @@ impl Delivery {
 pub trait ResultSink: Send + Sync {
     /// Takes the results of some submissions.
     fn deliver_results(&self, results: Vec<Delivery>);
+
+    /// Returns whether nobody awaits the results any more, so that large ones need not be transferred.
+    fn is_cancelled(&self) -> bool {
+        false
+    }
 }
 
 /// A node's access to the whole cluster, its clock and its source of randomness.
 pub trait ClusterClient: Send + Sync + 'static {
     /// Routes `submissions`, with retransmission and through failovers. `sink` receives exactly one result
-    /// for each, at the latest `timeout` (plus the request's `wait_ms`) later.
+    /// for each, at the latest `timeout` (plus the request's `wait_ms`) later. The transfer of a large result, or of a
+    /// chunk of a move, does not count toward that time.
     fn submit_requests(&self, submissions: Vec<Submission>, timeout: Duration, sink: Arc<dyn ResultSink>);
 
     /// Sends `message` to the control plane of `peer`, without retransmission.
@@ -127,5 +133,13 @@ impl ResultSink for OneshotSink {
             // The caller may have been cancelled.
             let _ = sender.send(delivery);
         }
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.0
+            .lock()
+            .expect("no panic occurs under this lock")
+            .as_ref()
+            .is_none_or(oneshot::Sender::is_canceled)
     }
 }

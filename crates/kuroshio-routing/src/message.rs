@@ -10,9 +10,6 @@ const HEADER_CAPACITY_BYTES: usize = 56;
 /// The size above which a request that waits by design is a bulk transfer.
 const BULK_REQUEST_BYTES: usize = 128 * 1024;
 
-/// The size above which a result leaves the redundant datagram path, and is announced by `ResultFollows`.
-const LARGE_RESULT_BYTES: usize = 100 * 1024;
-
 /// What a replica knows about its Raft group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupView {
@@ -56,7 +53,7 @@ pub(crate) enum Header {
         token: u64,
         forwarding: Forwarding,
     },
-    /// A large result follows, which needs more time than the retransmission timeout allows.
+    /// A large result is in transit. It is repeated until that ends.
     ResultFollows {
         token: u64,
     },
@@ -70,6 +67,10 @@ pub(crate) enum Header {
     Control,
     /// The payload is a message of a status survey.
     Status,
+    /// Answers `ResultFollows` for a request that is not pending.
+    CancelResult {
+        token: u64,
+    },
 }
 
 impl Header {
@@ -121,7 +122,11 @@ impl RouterMessage {
             | Header::Moved { token, .. }
             | Header::ResultFollows { token } => Subject::Token(token),
             Header::Group(..) | Header::Pong => Subject::Cluster,
-            Header::Ping | Header::Replica(_) | Header::Control | Header::Status => Subject::Node,
+            Header::Ping
+            | Header::CancelResult { .. }
+            | Header::Replica(_)
+            | Header::Control
+            | Header::Status => Subject::Node,
         }
     }
 }
@@ -146,29 +151,34 @@ pub(crate) fn encode_request(token: u64, relay: Option<Relay>, request: &ShardRe
         .encode_message(operation)
 }
 
-fn announce_large_result(token: u64, result: &[u8]) -> Option<Bytes> {
-    (result.len() > LARGE_RESULT_BYTES).then(|| Header::ResultFollows { token }.encode_message(&[]))
+/// Identifies the messages of one request in the send queue to a peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum MessageId {
+    /// This node's request with the token.
+    Request(u64),
+    /// The result of the peer's request with the token.
+    Result(u64),
 }
 
-/// Returns the messages that carry `result`, which `leader` produced.
-pub(crate) fn encode_result(
-    token: u64,
-    leader: Option<NodeId>,
-    result: &[u8],
-) -> impl Iterator<Item = Bytes> + use<> {
-    announce_large_result(token, result)
-        .into_iter()
-        .chain([Header::Done { token, leader }.encode_message(result)])
+impl MessageId {
+    /// Returns whether the encoded `message` has this id.
+    pub fn matches_message(self, message: &[u8]) -> bool {
+        match codec::decode_prefix(message) {
+            Ok((Header::Request { token, .. }, _)) => self == Self::Request(token),
+            Ok((Header::Done { token, .. }, _)) => self == Self::Result(token),
+            _ => false,
+        }
+    }
 }
 
-/// Returns the messages that carry a replica's `reply` to the router of another node.
-pub fn encode_reply(token: u64, reply: &ShardReply) -> impl Iterator<Item = Bytes> + use<> {
+/// Returns the message that carries a replica's `reply` to the router of another node.
+pub fn encode_reply(token: u64, reply: &ShardReply) -> Bytes {
     let (header, payload) = match *reply {
         ShardReply::Done(ref result) => (Header::Done { token, leader: None }, &result[..]),
         ShardReply::NotLeader(leader) => (Header::NotLeader { token, leader }, &[][..]),
         ShardReply::Moved(forwarding) => (Header::Moved { token, forwarding }, &[][..]),
     };
-    announce_large_result(token, payload).into_iter().chain([header.encode_message(payload)])
+    header.encode_message(payload)
 }
 
 /// Returns whether a router's `message` is a large request that tolerates delay, such as a chunk of a move. The

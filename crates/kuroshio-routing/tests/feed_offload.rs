@@ -22,10 +22,9 @@ fn list_poll_targets(node: NodeId, page_bytes: usize) -> [NodeId; 2] {
             [RouterOutput::Request(..)] => node,
             _ => panic!("expected one request"),
         };
-        for message in encode_reply(token, &ShardReply::Done(vec![0; page_bytes].into())) {
-            let Ok(Message::Router(message)) = decode_message(message) else { panic!("expected a reply") };
-            router.handle_message(now, target, message);
-        }
+        let message = encode_reply(token, &ShardReply::Done(vec![0; page_bytes].into()));
+        let Ok(Message::Router(message)) = decode_message(message) else { panic!("expected a reply") };
+        router.handle_message(now, target, message);
         target
     })
 }

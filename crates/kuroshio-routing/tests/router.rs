@@ -133,13 +133,13 @@ impl Network {
                         if address.node == node {
                             self.get_router(node).handle_local_reply(now, address.token, reply);
                         } else {
-                            encode_reply(address.token, &reply)
-                                .for_each(|message| self.send_message(node, address.node, message));
+                            self.send_message(node, address.node, encode_reply(address.token, &reply));
                         }
                     }
                     RouterOutput::Result(caller, result, _) => {
                         assert_eq!(self.results.insert(caller, (now.monotonic_us, result)), None);
                     }
+                    RouterOutput::Withdraw(..) => {}
                     RouterOutput::LeaderQuery(_) => {
                         self.queried_nodes.insert(node);
                         self.query_count += 1;
@@ -454,7 +454,7 @@ fn congested_link_gets_no_retransmission_until_it_recovers() {
             network.get_router(GATEWAY),
             now,
             MEMBERS[0],
-            encode_reply(u64::MAX, &ShardReply::NotLeader(None)).next().unwrap(),
+            encode_reply(u64::MAX, &ShardReply::NotLeader(None)),
         );
         assert_eq!(network.get_router(GATEWAY).take_outputs(), []);
         network.run_for_ms(50);
@@ -493,8 +493,9 @@ fn large_result_of_a_replica_is_announced_and_defers_the_retransmission() {
     let router = network.get_router(leader);
     deliver_message(router, Now::default(), MEMBERS[0], message);
     let Some(RouterOutput::Request(address, _)) = router.take_outputs().pop() else { panic!() };
-    let messages = Vec::from_iter(encode_reply(address.token, &ShardReply::Done(vec![0; 1 << 20].into())));
-    let Ok([announcement, _]) = <[_; 2]>::try_from(messages) else {
+    let message = encode_reply(address.token, &ShardReply::Done(vec![0; 1 << 20].into()));
+    router.send_replica_result(Now::default(), address, message);
+    let Ok([RouterOutput::Send(_, announcement), _]) = <[_; 2]>::try_from(router.take_outputs()) else {
         panic!("expected an announcement and the result")
     };
     deliver_message(network.get_router(MEMBERS[0]), Now::default(), leader, announcement);

@@ -9,6 +9,8 @@
 //! - A message is delivered at most once, unmodified, with the authenticated id of its sender.
 //! - A message may be lost or reordered; the caller retries.
 //! - Sending never blocks, and every queue is bounded.
+//! - A message's buffer is referenced until it is sent or lost, and on a stream between regions until it is acknowledged.
+//!   [`kuroshio_proto::TransitTracker`] relies on that.
 //! - A message does not wait for the backlog of a lower [`Priority`].
 
 mod config;

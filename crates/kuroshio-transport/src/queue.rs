@@ -89,9 +89,22 @@ impl MessageQueue {
 
     fn pop_message(&mut self) -> Option<Bytes> {
         let (_, message) = self.messages.pop_front()?;
+        self.release_memory(&message);
+        Some(message)
+    }
+
+    fn release_memory(&mut self, message: &[u8]) {
         self.size_bytes -= message.len() + MESSAGE_OVERHEAD_BYTES;
         self.node_usage.size_bytes.fetch_sub(message.len() + MESSAGE_OVERHEAD_BYTES, Ordering::Relaxed);
-        Some(message)
+    }
+
+    /// Removes the messages that satisfy `predicate`. They do not count as dropped.
+    pub fn remove_messages(&mut self, predicate: impl Fn(&[u8]) -> bool) {
+        while let Some(index) = self.messages.iter().position(|(_, message)| predicate(message))
+            && let Some((_, message)) = self.messages.remove(index)
+        {
+            self.release_memory(&message);
+        }
     }
 
     /// Moves the oldest messages to `batch` until `target_bytes` are reached or the queue is empty.

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::connector::{resume_channel, select_channel, select_queue};
 use crate::context::Context;
-use crate::peer::Channel;
+use crate::peer::{Channel, QueueKind};
 use crate::queue::QueueUsage;
 use crate::tls::TlsConfigs;
 use crate::{Emulation, LinkStatus, NodeCredentials, TransportConfig, TransportError, tcp, wan};
@@ -193,6 +193,15 @@ impl Transport {
             state.get_queue(kind).push_message(now, message);
         }
         resume_channel(&self.context, &peer, &mut state, channel);
+    }
+
+    /// Removes the large and bulk messages to `to` that satisfy `predicate`, unless their transfer has begun.
+    pub fn withdraw_messages(&self, to: NodeId, predicate: impl Fn(&[u8]) -> bool) {
+        let Some(peer) = self.context.peers.read().get(&to).cloned() else { return };
+        let mut state = peer.state.lock();
+        for kind in [QueueKind::Large, QueueKind::Bulk] {
+            state.get_queue(kind).remove_messages(&predicate);
+        }
     }
 
     /// Returns the state of the link to `node`, or `None` if it was never used.

@@ -94,7 +94,7 @@ impl ClusterHandle {
         operation: &Operation,
         timeout: Duration,
     ) -> OperationResult {
-        let client: Arc<dyn ClusterClient> = self.connect_node(gateway, Arc::default());
+        let client = self.connect_gateway(gateway);
         let wait_ms = if let Operation::Changes(changes) = operation { changes.wait_ms } else { 0 };
         let deadline = self.sleep_for(timeout + Duration::from_millis(wait_ms.into()) + GATEWAY_MARGIN);
         match future::select(std::pin::pin!(client.call_operation(route, operation, timeout)), deadline).await
@@ -104,6 +104,11 @@ impl ClusterHandle {
                 Err(Unknown::new(UnknownReason::Timeout, format!("gateway {gateway} did not answer")).into())
             }
         }
+    }
+
+    /// Returns the client of `gateway`. Its calls have no deadline but that of the router.
+    pub fn connect_gateway(&self, gateway: NodeId) -> Arc<dyn ClusterClient> {
+        self.connect_node(gateway, Arc::default())
     }
 
     pub(crate) fn connect_node(&self, node: NodeId, clock: Arc<Mutex<Clock>>) -> Arc<NodeClient> {

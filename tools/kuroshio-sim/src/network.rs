@@ -1,6 +1,7 @@
 //! The virtual network. A message takes half the round trip between its regions, plus a random delay, and may be
 //! lost, duplicated or held. A node with a capped link also queues its messages, by receiver and priority. The priorities
 //! that share a connection share its rate, and a message waits only for those of its own and of higher priorities.
+//! Between regions, large and bulk messages use a stream, which never drops them and which other messages overtake.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use kuroshio_catalog::RegionSpec;
 use kuroshio_core::LinkState;
 use kuroshio_proto::NodeId;
+use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_replica::MessagePriority;
 use rand::Rng;
 
@@ -56,6 +58,7 @@ struct CappedLink {
     bytes_per_s: u64,
     /// The time at which each queue has been sent.
     idle_times_us: BTreeMap<(NodeId, MessagePriority), u64>,
+    stream_idle_times_us: BTreeMap<(NodeId, MessagePriority), u64>,
 }
 
 pub(crate) struct Network {
@@ -82,7 +85,9 @@ impl Network {
     pub fn set_link_rate(&mut self, from: NodeId, bytes_per_s: Option<u64>) {
         match bytes_per_s {
             Some(bytes_per_s) => {
-                self.capped_links.insert(from, CappedLink { bytes_per_s, idle_times_us: BTreeMap::new() })
+                let (idle_times_us, stream_idle_times_us) = Default::default();
+                self.capped_links
+                    .insert(from, CappedLink { bytes_per_s, idle_times_us, stream_idle_times_us })
             }
             None => self.capped_links.remove(&from),
         };
@@ -131,14 +136,20 @@ impl Environment {
         }
         let mut queue_us = 0;
         if let Some(link) = self.network.capped_links.get_mut(&from) {
-            let idle_us = link.idle_times_us.entry((to, priority)).or_default();
-            if *idle_us > self.time_us + MAX_QUEUE_US {
+            let is_streamed = from.get_region() != to.get_region()
+                && (priority == MessagePriority::Bulk || message.len() > SMALL_RESULT_BYTES);
+            let idle_times_us =
+                if is_streamed { &mut link.stream_idle_times_us } else { &mut link.idle_times_us };
+            let idle_us = idle_times_us.entry((to, priority)).or_default();
+            if !is_streamed && *idle_us > self.time_us + MAX_QUEUE_US {
                 return;
             }
             let transfer_us = message.len() as u64 * 1_000_000 / link.bytes_per_s;
             *idle_us = self.time_us.max(*idle_us) + transfer_us;
             queue_us = *idle_us - self.time_us;
-            for lower_priority in PRIMARY_PRIORITIES.into_iter().filter(|&other| other > priority) {
+            for lower_priority in
+                PRIMARY_PRIORITIES.into_iter().filter(|&other| !is_streamed && other > priority)
+            {
                 let idle_us = link.idle_times_us.entry((to, lower_priority)).or_default();
                 *idle_us = self.time_us.max(*idle_us) + transfer_us;
                 if *idle_us > self.time_us + queue_us {
@@ -160,7 +171,7 @@ impl Environment {
         }
     }
 
-    fn transmit_copy(&mut self, from: NodeId, to: NodeId, queue_us: u64, message: Bytes) {
+    fn transmit_copy(&mut self, from: NodeId, to: NodeId, queue_us: u64, mut message: Bytes) {
         let conditions = self.network.conditions;
         if self.random.random_bool(conditions.loss_probability) {
             return;
@@ -170,6 +181,8 @@ impl Environment {
             + self.random.random_range(0..=conditions.jitter_us);
         if self.random.random_bool(conditions.late_probability) {
             delay_us += self.random.draw_logarithmic(LATE_DELAY_US);
+            // The sender's transport has released it.
+            message = message.to_vec().into();
         }
         self.schedule_event(delay_us, Event::Message { from, to, message });
     }

@@ -253,7 +253,8 @@ impl Simulation {
                 self.digest = xxh3_64_with_seed(&message, self.digest);
                 // A joining node is registered before it exists.
                 if self.nodes.contains_key(&to) {
-                    self.send_input(to, ProcessInput::Message(from, message));
+                    // The copy ends the sender's `TransitGuard`, whatever the receiver retains.
+                    self.send_input(to, ProcessInput::Message(from, message.to_vec().into()));
                 }
             }
             Event::Process(process, input) => {

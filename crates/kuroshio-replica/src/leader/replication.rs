@@ -12,6 +12,7 @@ use kuroshio_storage::LogReader;
 use raft::ProgressState;
 
 use super::Leader;
+use super::append_transit::AppendTransit;
 use super::append_window::AppendWindow;
 use super::catch_up::{CatchUp, THROTTLED_CHUNK_COUNT};
 use super::quorum_clock::ClockReading;
@@ -52,8 +53,10 @@ pub(super) struct Peer {
     pub installed_round: u64,
     pub catch_up: Option<CatchUp>,
     window: AppendWindow,
-    /// The time of the last acknowledgment, or of the last append that was sent with none in flight.
+    /// The time of the last acknowledgment, or of the last append that was sent with none in flight, or the last time at
+    /// which the next entry that the peer needs was in transit.
     progress_us: u64,
+    transit: AppendTransit,
     /// Consecutive entries from the disk, and the index of the first.
     fetched_entries: VecDeque<Entry>,
     fetched_index: u64,
@@ -82,6 +85,7 @@ impl Peer {
             catch_up: None,
             window: AppendWindow::default(),
             progress_us: time_us,
+            transit: AppendTransit::default(),
             fetched_entries: VecDeque::new(),
             fetched_index: 0,
             log_read_us: Some(0),
@@ -128,9 +132,13 @@ impl Peer {
         if progress.matched >= last_index {
             return None;
         }
-        let previous = log.get_position(progress.next_idx - 1)?;
+        let mut previous = log.get_position(progress.next_idx - 1)?;
         let is_probe = progress.state == ProgressState::Probe;
         let has_inflight = if is_probe { progress.paused } else { previous.index > progress.matched };
+        let awaited_index = if is_probe { progress.next_idx } else { progress.matched + 1 };
+        if self.transit.find_last_index(awaited_index).is_some() {
+            self.progress_us = time_us;
+        }
         let is_timed_out =
             has_inflight && time_us - self.progress_us >= context.config.timing.retransmit_timeout_us;
         let window_bytes = self
@@ -142,9 +150,18 @@ impl Peer {
 
         // An append without entries makes the follower acknowledge or reject what was sent before.
         let mut entries = Vec::new();
-        if !is_timed_out {
+        if is_timed_out {
+            previous = log
+                .get_position(self.transit.find_gap_end(awaited_index).min(previous.index))
+                .unwrap_or(previous);
+        } else {
             if !has_window || (!is_probe && previous.index >= last_index) {
                 return None;
+            }
+            // After a rejection, only the entries that are not in transit are sent again.
+            if let Some(sent_index) = self.transit.find_last_index(previous.index + 1) {
+                context.get_progress_mut(self.address.id).update_state(sent_index);
+                return self.build_append(context, reader, last_index);
             }
             let chunk_bytes = context.config.snapshot_chunk_bytes as u64;
             let is_throttled = log.measure_bytes(previous.index, context.raft.raft_log.committed)
@@ -154,7 +171,8 @@ impl Peer {
             }
             let max_bytes = if is_throttled { chunk_bytes } else { MAX_APPEND_BYTES };
             entries = self.collect_unsent_entries(context, reader, previous.index + 1, max_bytes)?;
-            entries.truncate(last_index.saturating_sub(previous.index) as usize);
+            let end_index = last_index.min(self.transit.find_gap_end(previous.index + 1));
+            entries.truncate(end_index.saturating_sub(previous.index) as usize);
             if is_throttled {
                 let sent_bytes = entries.iter().map(|entry| entry.0.len() as u64).sum();
                 context.record_bulk_message(sent_bytes);
@@ -265,14 +283,29 @@ impl Leader {
             _ => context.get_last_position().index,
         };
         for peer in self.peers.values_mut() {
+            peer.transit.remove_released_appends(context.clock.time_us, context.config.timing.round_trip_us);
             if peer.is_reachable(context.clock.time_us, context.detector.timeout_us)
                 && peer.find_snapshot_index(context).is_none()
             {
                 while let Some(append) = peer.build_append(context, &self.log_reader, last_index) {
-                    context.outbox.send_message(peer.address, self.term, &Body::Append(append));
+                    let guard = peer.transit.track_append(context.clock.time_us, &append);
+                    context.outbox.send_tracked_message(
+                        peer.address,
+                        self.term,
+                        &Body::Append(append),
+                        guard,
+                    );
                 }
             }
         }
+    }
+
+    /// Returns whether the entry at `index` is in transit to the member `id`.
+    pub fn is_entry_in_transit(&mut self, context: &Context, id: ReplicaId, index: u64) -> bool {
+        self.peers.get_mut(&id).is_some_and(|peer| {
+            peer.transit.remove_released_appends(context.clock.time_us, context.config.timing.round_trip_us);
+            peer.transit.find_last_index(index).is_some()
+        })
     }
 
     /// Records that `raft` has raised the matched index of `sender` from `matched_index` to `index`.

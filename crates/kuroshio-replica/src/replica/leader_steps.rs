@@ -58,6 +58,12 @@ impl Replica {
         if index <= matched_index || index > self.context.get_last_position().index {
             return;
         }
+        let is_overtaken = |leader: &mut Leader, context: &mut Context| {
+            leader.is_entry_in_transit(context, sender.id, hint.index + 1)
+        };
+        if self.with_leader(is_overtaken) == Some(true) {
+            return;
+        }
         let message = Message {
             index,
             reject: true,

@@ -98,10 +98,16 @@ impl Replica {
             }
         }
         let (context, incoming) = (&mut self.context, self.incoming_snapshot.as_mut());
-        let Some(incoming) = incoming.filter(|incoming| incoming.transfer == transfer) else {
-            let reply = Body::SnapshotReply(transfer, SnapshotReply::Finished);
-            return context.outbox.send_message(sender, context.raft.term, &reply);
+        let incoming = incoming.filter(|incoming| incoming.transfer == transfer);
+        let reply = match message {
+            // It may have overtaken the first offer.
+            SnapshotMessage::KeepAlive { .. } => Some(SnapshotReply::KeepAlive),
+            _ => incoming.is_none().then_some(SnapshotReply::Finished),
         };
+        if let Some(reply) = reply {
+            context.outbox.send_message(sender, context.raft.term, &Body::SnapshotReply(transfer, reply));
+        }
+        let Some(incoming) = incoming else { return };
         incoming.abandon_us = context.clock.time_us + ABANDON_TIMEOUT_US;
         match message {
             SnapshotMessage::Offer(SnapshotOffer { sent_number, is_idle, log_bytes, .. }) => {
@@ -109,6 +115,10 @@ impl Replica {
                 context.credit_log_growth(log_bytes.saturating_sub(incoming.log_bytes));
                 incoming.log_bytes = incoming.log_bytes.max(log_bytes);
             }
+            SnapshotMessage::KeepAlive { has_chunk_in_transit: true } => {
+                incoming.download.restart_timeout(sender, context.clock.time_us)
+            }
+            SnapshotMessage::KeepAlive { has_chunk_in_transit: false } => {}
             SnapshotMessage::Chunk(chunk) => {
                 context.record_chunk_size(chunk.items.len());
                 if incoming.download.accept_chunk(sender, &chunk, context.clock.time_us) {

@@ -377,14 +377,16 @@ impl Cluster {
     }
 
     fn send_message(&mut self, from: usize, to: usize, priority: MessagePriority, message: Bytes) {
-        self.recorded_messages.iter_mut().for_each(|messages| messages.push((from, to, message.clone())));
+        self.recorded_messages
+            .iter_mut()
+            .for_each(|messages| messages.push((from, to, message.to_vec().into())));
         if to < self.nodes.len()
             && !self.blocked_links.contains(&(from, to))
             && !self.random.random_bool(self.loss_probability)
         {
             if self.random.random_bool(self.duplicate_probability) {
                 let delay_us = self.random.random_range(0..2 * SECOND);
-                self.schedule_event(delay_us, to, Event::Message(from, message.clone()));
+                self.schedule_event(delay_us, to, Event::Message(from, message.to_vec().into()));
             }
             let delay_us = self.queue_message(from, to, priority, message.len());
             self.deliver_message_after(delay_us, from, to, message);
@@ -451,7 +453,8 @@ impl Cluster {
         let Some(process) = &mut self.nodes[index].process else { return };
         match event {
             Event::Message(from, message) => self.update_core(index, |core, now, outputs| {
-                core.handle_messages(now, get_node_id(from), vec![message], outputs);
+                // The copy ends the sender's `TransitGuard`, whatever the receiver retains.
+                core.handle_messages(now, get_node_id(from), vec![message.to_vec().into()], outputs);
             }),
             Event::Disconnect(peer) => {
                 self.update_core(index, |core, now, outputs| {

@@ -27,6 +27,9 @@ impl<C> Router<C> {
         relay: Option<Relay>,
         request: ShardRequest,
     ) {
+        if self.outgoing_results.is_in_transit(address) {
+            return;
+        }
         let Some(Relay { hop_count }) = relay else {
             if self.shards.get(&request.route.shard).is_some_and(|state| state.local_view.is_some()) {
                 self.outputs.push(RouterOutput::Request(address, request));
@@ -66,12 +69,12 @@ impl<C> Router<C> {
             let reason =
                 if target == Target::Parked { UnknownReason::Unavailable } else { UnknownReason::Overloaded };
             self.metrics.refused_count += 1;
-            return self.deliver_result(origin, None, encode_unknown(reason, message), None);
+            return self.deliver_result(now_us, origin, None, encode_unknown(reason, message), None);
         }
         let is_scheduled = is_scheduled(&origin, &request);
         if is_scheduled && !self.stages.check_admission(now_us, request.get_flow()) {
             self.metrics.shed_count += 1;
-            return self.deliver_result(origin, None, REFUSAL.clone(), Some(0));
+            return self.deliver_result(now_us, origin, None, REFUSAL.clone(), Some(0));
         }
         let token = self.next_token;
         self.next_token += 1;
@@ -91,6 +94,8 @@ impl<C> Router<C> {
             unsettled_count: 0,
             resend_at_us,
             check_at_us,
+            outgoing: None,
+            announcement: None,
         };
         self.pending.insert(token, pending);
         if is_scheduled {
@@ -102,11 +107,12 @@ impl<C> Router<C> {
 
     /// Removes the pending request `token`, and returns `result` to its origin.
     pub(super) fn finish_request(&mut self, now_us: u64, token: u64, leader: Option<NodeId>, result: Bytes) {
-        let pending = self.pending.remove(&token).expect("the request is pending");
+        let mut pending = self.pending.remove(&token).expect("the request is pending");
+        self.outputs.extend(pending.withdraw_request(token));
         self.pending_bytes -= pending.request.get_memory_bytes();
         self.share_bytes[get_share_index(&pending.request)] -= pending.request.get_memory_bytes();
         let credit_count = self.record_result(now_us, &pending, &result);
         let result = pending.qualify_refusal(result);
-        self.deliver_result(pending.origin, leader, result, credit_count);
+        self.deliver_result(now_us, pending.origin, leader, result, credit_count);
     }
 }

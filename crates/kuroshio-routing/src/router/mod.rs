@@ -6,6 +6,7 @@ mod leaders;
 mod replies;
 mod scheduling;
 mod timeouts;
+mod transit;
 mod transmission;
 
 use std::collections::HashSet;
@@ -21,9 +22,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::feed_offload::FeedOffload;
 use self::scheduling::{Permits, Stages};
+use self::transit::{Announcement, OutgoingRequest, OutgoingResults};
 use crate::ingress_table::IngressTable;
 use crate::leader_table::LeaderTable;
-use crate::message::{Header, RouterMessage};
+use crate::message::{Header, MessageId, RouterMessage};
 use crate::retry_budget::RetryBudget;
 use crate::timer_queue::TimerQueue;
 use crate::token_map::TokenMap;
@@ -38,8 +40,6 @@ const LONG_POLL_CHECK_US: u64 = 2_000_000;
 const SYSTEM_POLL_MARGIN_US: u64 = 500_000;
 /// The interval between queries about one shard, beyond the round trip to its members.
 const QUERY_INTERVAL_US: u64 = 10_000;
-/// The time that `ResultFollows` adds before the next retransmission.
-const LARGE_RESULT_US: u64 = 3_000_000;
 /// The bound on relays, which ends a loop between routers with stale views.
 const MAX_HOP_COUNT: u8 = 8;
 
@@ -79,6 +79,8 @@ impl Default for RouterConfig {
 pub enum RouterOutput<C> {
     /// Send the message to the router of the node.
     Send(NodeId, Bytes),
+    /// Remove the message from the send queue to the node, unless its transfer has begun.
+    Withdraw(NodeId, MessageId),
     /// Give the request to this node's replica of its shard.
     Request(ReplyAddress, ShardRequest),
     /// Tell this node's replica of the shard that a router has requests which the leader has not answered.
@@ -151,6 +153,8 @@ struct Pending<C> {
     resend_at_us: u64,
     /// The time of the request's live timer. A timer that fires earlier is stale.
     check_at_us: u64,
+    outgoing: Option<Box<OutgoingRequest>>,
+    announcement: Option<Announcement>,
 }
 
 /// Routes the requests of one node. See the crate documentation.
@@ -168,6 +172,8 @@ pub struct Router<C> {
     share_bytes: Box<[usize]>,
     /// The gateways' addresses of the pending requests, which identify retransmissions.
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
+    outgoing_results: OutgoingResults,
+    is_caller_cancelled: fn(&C) -> bool,
     timers: TimerQueue,
     retry_budget: RetryBudget,
     stages: Stages,
@@ -204,6 +210,8 @@ impl<C> Router<C> {
             pending_bytes: 0,
             share_bytes: vec![0; SHARE_COUNT].into(),
             relayed_addresses: HashSet::default(),
+            outgoing_results: OutgoingResults::default(),
+            is_caller_cancelled: |_| false,
             timers: TimerQueue::default(),
             retry_budget: RetryBudget::default(),
             stages: Stages::default(),
@@ -279,10 +287,9 @@ impl<C> Router<C> {
             Header::Done { token, leader } => self.handle_result(now_us, sender, token, leader, payload),
             Header::NotLeader { token, leader } => self.handle_not_leader(now_us, sender, token, leader),
             Header::Moved { token, forwarding } => self.handle_moved(now_us, sender, token, forwarding),
-            Header::ResultFollows { token } => {
-                if let Some(pending) = self.pending.get_mut(&token) {
-                    pending.resend_at_us = now_us + LARGE_RESULT_US;
-                }
+            Header::ResultFollows { token } => self.handle_announcement(now_us, sender, token),
+            Header::CancelResult { token } => {
+                self.outputs.push(RouterOutput::Withdraw(sender, MessageId::Result(token)))
             }
             Header::QueryGroup(shard) => self.handle_group_query(sender, shard),
             Header::Group(shard, view) => self.handle_group(now_us, sender, shard, &view),
@@ -294,6 +301,13 @@ impl<C> Router<C> {
     /// Handles the loss of the connection to `peer`, and with it the loss of the requests sent there.
     pub fn handle_peer_disconnected(&mut self, now: Now, peer: NodeId) {
         let now_us = now.monotonic_us;
+        let is_announced = |pending: &Pending<C>| {
+            pending.announcement.is_some_and(|announcement| announcement.sender == peer)
+        };
+        for token in self.find_tokens(is_announced) {
+            self.pending.get_mut(&token).expect("found above").announcement = None;
+            self.schedule_check(now_us, token);
+        }
         if peer.get_region() != self.node.get_region() {
             self.suspect_ingress(now_us, peer);
         }

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use kuroshio_proto::{
-    Forwarding, NodeId, Now, OperationResult, ReplyAddress, RequestClass, RequestError, ShardReply, codec,
+    Forwarding, NodeId, Now, OperationResult, RequestClass, RequestError, ShardReply, codec,
 };
 
 use super::admission::get_share_index;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
-use crate::message::encode_result;
+use crate::message::Header;
 use crate::{decode_result, is_ok_result};
 
 impl<C> Pending<C> {
@@ -69,11 +69,13 @@ impl<C> Router<C> {
         leader: Option<NodeId>,
     ) {
         let Some(pending) =
-            self.pending.get(&token).filter(|pending| pending.target == Target::Replica(sender))
+            self.pending.get_mut(&token).filter(|pending| pending.target == Target::Replica(sender))
         else {
             return;
         };
-        let state = self.shards.entry(pending.request.route.shard).or_default();
+        self.outputs.extend(pending.withdraw_request(token));
+        let shard = pending.request.route.shard;
+        let state = self.shards.entry(shard).or_default();
         if state.leader == Some(sender) {
             state.leader = None;
             // The hint of a replica in another region saves a slow query. In the region, a query is quick and
@@ -81,7 +83,7 @@ impl<C> Router<C> {
             if sender.get_region() != self.node.get_region() && leader.is_some_and(|leader| leader != sender)
             {
                 state.leader = leader;
-                return self.redirect_requests(now_us, pending.request.route.shard);
+                return self.redirect_requests(now_us, shard);
             }
         }
         if state.leader.is_some() {
@@ -103,6 +105,7 @@ impl<C> Router<C> {
         pending.request.follow_forwarding(forwarding);
         self.pending_bytes += pending.request.get_memory_bytes();
         self.share_bytes[get_share_index(&pending.request)] += pending.request.get_memory_bytes();
+        self.outputs.extend(pending.withdraw_request(token));
         pending.send_count = 0;
         pending.unsettled_count = pending.unsettled_count.saturating_sub(1);
         pending.hop_count = pending.hop_count.saturating_add(1).min(MAX_HOP_COUNT);
@@ -115,6 +118,7 @@ impl<C> Router<C> {
 
     pub(super) fn deliver_result(
         &mut self,
+        now_us: u64,
         origin: Origin<C>,
         leader: Option<NodeId>,
         result: Bytes,
@@ -122,10 +126,13 @@ impl<C> Router<C> {
     ) {
         match origin {
             Origin::Caller(caller) => self.outputs.push(RouterOutput::Result(caller, result, credit_count)),
-            Origin::Gateway(address @ ReplyAddress { node, token }) => {
+            Origin::Gateway(address) => {
                 self.relayed_addresses.remove(&address);
-                let messages = encode_result(token, leader, &result);
-                self.outputs.extend(messages.map(|message| RouterOutput::Send(node, message)));
+                self.send_result(
+                    now_us,
+                    address,
+                    Header::Done { token: address.token, leader }.encode_message(&result),
+                );
             }
         }
     }

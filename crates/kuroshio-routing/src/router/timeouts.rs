@@ -2,6 +2,7 @@
 
 use kuroshio_proto::{NodeId, Now, ShardId, UnknownReason};
 
+use super::transit::TRANSIT_CHECK_INTERVAL_US;
 use super::{
     LONG_POLL_CHECK_US, OVERLOAD_MARGIN_US, Origin, Pending, QUERY_INTERVAL_US, RELAY_MARGIN_US, Router,
     Target, encode_unknown, get_poll_check_us,
@@ -24,6 +25,7 @@ impl<C> Router<C> {
             }
         }
         self.sweep_queues(now.monotonic_us);
+        self.check_outgoing_results(now.monotonic_us);
         for peer in self.ingresses.take_ping_targets(now.monotonic_us, PING_INTERVAL_US) {
             self.send_header(peer, &Header::Ping);
         }
@@ -31,7 +33,12 @@ impl<C> Router<C> {
 
     /// Returns the time at which [`Self::handle_timeout`] has work.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        self.stages.get_sweep_deadline_us().into_iter().chain(self.timers.get_next_deadline_us()).min()
+        let deadlines_us = [
+            self.stages.get_sweep_deadline_us(),
+            self.timers.get_next_deadline_us(),
+            self.outgoing_results.next_check_us,
+        ];
+        deadlines_us.into_iter().flatten().min()
     }
 
     /// Ensures that a timer fires when the request next needs attention.
@@ -46,7 +53,13 @@ impl<C> Router<C> {
             Target::Replica(peer) => now_us + self.ingresses.get_rtt_us(peer) + LEADER_SILENCE_US / 2,
             Target::Parked => now_us + 2 * QUERY_INTERVAL_US,
         };
-        let check_at_us = next_query_us.max(min_check_us).min(pending.resend_at_us).min(pending.deadline_us);
+        let transit_check_us =
+            pending.get_outgoing_request().map_or(u64::MAX, |_| now_us + TRANSIT_CHECK_INTERVAL_US);
+        let check_at_us = next_query_us
+            .min(transit_check_us)
+            .max(min_check_us)
+            .min(pending.resend_at_us)
+            .min(pending.deadline_us);
         if check_at_us < pending.check_at_us {
             pending.check_at_us = check_at_us;
             self.timers.schedule_token(check_at_us, token);
@@ -59,6 +72,10 @@ impl<C> Router<C> {
             return;
         };
         pending.check_at_us = u64::MAX;
+        if self.await_announced_result(now_us, token) || !self.check_outgoing_request(now_us, token) {
+            return;
+        }
+        let pending = self.pending.get_mut(&token).expect("found above");
         let (shard, target) = (pending.request.route.shard, pending.target);
         if pending.deadline_us <= now_us {
             return self.expire_request(now_us, token);
@@ -160,7 +177,9 @@ impl<C> Router<C> {
     pub(super) fn suspect_ingress(&mut self, now_us: u64, peer: NodeId) {
         if !std::mem::replace(&mut self.ingresses.get_peer(peer).is_suspect, true) {
             for token in self.find_tokens(|pending| pending.target == Target::Ingress(peer)) {
-                self.resend_request(now_us, token);
+                if !self.await_announced_result(now_us, token) {
+                    self.resend_request(now_us, token);
+                }
             }
         }
     }

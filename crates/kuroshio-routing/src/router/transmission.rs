@@ -49,6 +49,14 @@ impl<C> Router<C> {
         let feed_follower = self.choose_feed_follower(now_us, token, target);
         let target = feed_follower.map_or(target, Target::Replica);
         let pending = self.pending.get_mut(&token).expect("only a pending request is transmitted");
+        // The request outlives its deadline only to receive a result that is in transit.
+        if pending.deadline_us < now_us && pending.unsettled_count > 0 {
+            return self.schedule_check(now_us, token);
+        }
+        if target != pending.target {
+            self.outputs.extend(pending.withdraw_request(token));
+            pending.announcement = None;
+        }
         let timeout_ms = pending.deadline_us.saturating_sub(now_us).div_ceil(1000);
         pending.request.timeout_ms = u32::try_from(timeout_ms).unwrap_or(u32::MAX);
         let follower_request =
@@ -80,19 +88,25 @@ impl<C> Router<C> {
                 (peer, Some(relay), RELAY_MARGIN_US, hold_us)
             }
         };
-        self.outputs.push(if peer == self.node {
-            RouterOutput::Request(ReplyAddress { node: peer, token }, request.clone())
-        } else {
-            RouterOutput::Send(peer, encode_request(token, relay, request))
-        });
         let rtt_us = self.ingresses.get_rtt_us(peer);
         let transfer_us = request.operation.len() as u64 * TRANSFER_NS_PER_BYTE / 1000;
         let backoff_us = (base_timeout_us + transfer_us) << pending.send_count.min(MAX_BACKOFF_EXPONENT);
+        pending.resend_at_us = now_us + rtt_us + hold_us + backoff_us;
+        if pending.get_outgoing_request().is_some() {
+            // A copy would wait behind the original. The count selects the next target.
+            pending.send_count += 1;
+            return self.schedule_check(now_us, token);
+        }
+        self.outputs.push(if peer == self.node {
+            RouterOutput::Request(ReplyAddress { node: peer, token }, request.clone())
+        } else {
+            let message = encode_request(token, relay, request);
+            RouterOutput::Send(peer, pending.track_request(now_us, peer, message))
+        });
         self.metrics.retransmitted_count += u64::from(pending.send_count > 0);
         pending.send_count += 1;
         pending.unsettled_count += 1;
         pending.target = target;
-        pending.resend_at_us = now_us + rtt_us + hold_us + backoff_us;
         self.schedule_check(now_us, token);
     }
 

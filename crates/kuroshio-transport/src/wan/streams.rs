@@ -1,7 +1,8 @@
 //! Reliable transfer of large and bulk messages, on one unidirectional QUIC stream per queue.
 //!
 //! quinn puts datagrams before stream data in every packet. Unacknowledged stream data is limited to
-//! half of the congestion window, so the window always has space for datagrams.
+//! half of the congestion window, so the window always has space for datagrams. A stream with a backlog gets a
+//! quarter of the bytes of the higher priorities, because senders regard a message in transit as progress.
 
 use std::collections::VecDeque;
 
@@ -24,6 +25,8 @@ struct OutgoingStream {
     id: Option<StreamId>,
     /// Frame headers and messages that quinn has not accepted yet.
     chunks: VecDeque<Bytes>,
+    /// While it is positive, this stream precedes those of a higher priority.
+    credit_bytes: isize,
 }
 
 pub(super) struct MessageStreams {
@@ -34,8 +37,15 @@ pub(super) struct MessageStreams {
 
 impl MessageStreams {
     pub fn new() -> Self {
-        let outgoing = [(QueueKind::LargeReplication, 2), (QueueKind::Large, 1), (QueueKind::Bulk, 0)]
-            .map(|(kind, priority)| OutgoingStream { kind, priority, id: None, chunks: VecDeque::new() });
+        let outgoing = [(QueueKind::LargeReplication, 2), (QueueKind::Large, 1), (QueueKind::Bulk, 0)].map(
+            |(kind, priority)| OutgoingStream {
+                kind,
+                priority,
+                id: None,
+                chunks: VecDeque::new(),
+                credit_bytes: 0,
+            },
+        );
         Self { outgoing, incoming: Vec::new() }
     }
 
@@ -47,26 +57,25 @@ impl MessageStreams {
         mut queues: Option<&mut PeerState>,
     ) -> Result<bool, ConnectionError> {
         let mut has_written = false;
-        for stream in &mut self.outgoing {
-            loop {
-                if let Some(state) = queues.as_mut().filter(|_| stream.chunks.is_empty()) {
-                    let mut batch = Vec::new();
-                    state.take_batch(stream.kind, BATCH_BYTES, &mut batch);
-                    for message in batch {
-                        stream.chunks.push_back(Bytes::copy_from_slice(&encode_frame_header(&message)));
-                        stream.chunks.extend(Some(message).filter(|message| !message.is_empty()));
-                    }
-                }
-                if stream.chunks.is_empty() {
-                    break;
-                }
-                if !stream.write_chunks(connection)? {
-                    return Ok(has_written);
-                }
-                has_written = true;
+        loop {
+            if let Some(state) = &mut queues {
+                self.outgoing.iter_mut().for_each(|stream| stream.take_messages(state));
+            }
+            let backlogged_streams =
+                self.outgoing.iter().enumerate().filter(|(_, stream)| !stream.chunks.is_empty());
+            let Some((index, _)) = backlogged_streams.min_by_key(|(_, stream)| stream.credit_bytes <= 0)
+            else {
+                return Ok(has_written);
+            };
+            let Some(written_bytes) = self.outgoing[index].write_chunks(connection)? else {
+                return Ok(has_written);
+            };
+            has_written = true;
+            for stream in &mut self.outgoing[index + 1..] {
+                stream.credit_bytes =
+                    if stream.chunks.is_empty() { 0 } else { stream.credit_bytes + written_bytes / 4 };
             }
         }
-        Ok(has_written)
     }
 
     /// Appends the messages that have arrived completely to `messages`.
@@ -95,19 +104,35 @@ impl MessageStreams {
 }
 
 impl OutgoingStream {
-    /// Returns `false` if flow control blocks the stream.
-    fn write_chunks(&mut self, connection: &mut Connection) -> Result<bool, ConnectionError> {
+    /// Takes the next messages from the queue, once quinn has accepted the earlier ones.
+    fn take_messages(&mut self, state: &mut PeerState) {
+        if self.chunks.is_empty() {
+            let mut batch = Vec::new();
+            state.take_batch(self.kind, BATCH_BYTES, &mut batch);
+            for message in batch {
+                self.chunks.push_back(Bytes::copy_from_slice(&encode_frame_header(&message)));
+                self.chunks.extend(Some(message).filter(|message| !message.is_empty()));
+            }
+        }
+    }
+
+    /// Returns the number of written bytes, or `None` if flow control blocks the stream.
+    fn write_chunks(&mut self, connection: &mut Connection) -> Result<Option<isize>, ConnectionError> {
         let window_bytes = connection.congestion_state().window() / 2;
         connection.set_send_window(window_bytes.min(STREAM_WINDOW_BYTES.into()));
         self.id = self.id.or_else(|| connection.streams().open(Dir::Uni));
         let mut stream = connection.send_stream(self.id.ok_or(ConnectionError::Closed)?);
-        stream.set_priority(self.priority).map_err(|_| ConnectionError::Closed)?;
+        let priority = if self.credit_bytes > 0 { i32::MAX } else { self.priority };
+        stream.set_priority(priority).map_err(|_| ConnectionError::Closed)?;
         match stream.write_chunks(self.chunks.make_contiguous()) {
             Ok(written) => {
                 self.chunks.drain(..written.chunks);
-                Ok(true)
+                if self.credit_bytes > 0 {
+                    self.credit_bytes -= written.bytes as isize;
+                }
+                Ok(Some(written.bytes as isize))
             }
-            Err(WriteError::Blocked) => Ok(false),
+            Err(WriteError::Blocked) => Ok(None),
             Err(WriteError::Stopped(_) | WriteError::ClosedStream) => Err(ConnectionError::Closed),
         }
     }

@@ -7,3 +7,4 @@ mod paths;
 mod pending_handshakes;
 mod priorities;
 mod reconnection;
+mod streams;

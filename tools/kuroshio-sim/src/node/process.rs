@@ -438,7 +438,9 @@ impl Process {
                     }
                 }
                 NodeOutput::DeliverResults(sink, results) => sink.deliver_results(results),
-                NodeOutput::RecordCommits(_) | NodeOutput::DeliverStatusMessage(..) => {}
+                NodeOutput::RecordCommits(_)
+                | NodeOutput::Withdraw(..)
+                | NodeOutput::DeliverStatusMessage(..) => {}
                 NodeOutput::DeliverControlMessage(sender, message) => {
                     if let Some(catalog) = &self.catalog {
                         catalog.handle_control_message(sender, message);

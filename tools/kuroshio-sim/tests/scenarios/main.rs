@@ -6,6 +6,7 @@ mod clocks;
 mod disks;
 mod domain_loss;
 mod feed;
+mod limited_links;
 mod lost_regions;
 mod membership;
 mod moves;

@@ -1,0 +1,87 @@
+//! Large results and requests that are in transit. A test ends the transit of a message by dropping it.
+
+use bytes::Bytes;
+use kuroshio_proto::*;
+use kuroshio_routing::*;
+
+const SHARD: ShardId = ShardId::new(RegionId(0), 1);
+const LEADER: NodeId = NodeId(0);
+const GATEWAY: NodeId = NodeId(1);
+const TIMEOUT_US: u64 = 10_000_000;
+
+/// Returns the routers of `GATEWAY` and `LEADER`. A caller is whether it has stopped waiting.
+fn create_routers() -> [Router<bool>; 2] {
+    [GATEWAY, LEADER].map(|node| {
+        let mut router = Router::new(node, RouterConfig::default(), 0);
+        router.set_local_group(Now::default(), SHARD, 1, Some(LEADER), vec![LEADER, GATEWAY]);
+        router.set_cancellation_check(|&is_cancelled| is_cancelled);
+        router
+    })
+}
+
+fn take_messages(router: &mut Router<bool>) -> Vec<Bytes> {
+    let get_message = |output| if let RouterOutput::Send(_, message) = output { Some(message) } else { None };
+    router.take_outputs().into_iter().filter_map(get_message).collect()
+}
+
+fn submit_request(gateway: &mut Router<bool>, is_cancelled: bool, operation_bytes: usize) -> Bytes {
+    let request =
+        ShardRequest::new(Route { shard: SHARD, database: DatabaseId::FIRST_TENANT }, &Operation::Describe);
+    let request = ShardRequest { operation: vec![0; operation_bytes].into(), ..request };
+    gateway.submit_request(Now::default(), is_cancelled, request, TIMEOUT_US);
+    take_messages(gateway).remove(0)
+}
+
+fn deliver_message(router: &mut Router<bool>, sender: NodeId, message: &Bytes) {
+    let Ok(Message::Router(message)) = decode_message(message.clone()) else {
+        panic!("expected a router message")
+    };
+    router.handle_message(Now::default(), sender, message);
+}
+
+/// Executes `request`, and returns the messages for a result of `result_bytes`.
+fn answer_request(leader: &mut Router<bool>, request: &Bytes, result_bytes: usize) -> Vec<Bytes> {
+    deliver_message(leader, GATEWAY, request);
+    let [RouterOutput::Request(address, _)] = leader.take_outputs()[..] else {
+        panic!("expected an execution")
+    };
+    let message = encode_reply(address.token, &ShardReply::Done(vec![0; result_bytes].into()));
+    leader.send_replica_result(Now::default(), address, message);
+    take_messages(leader)
+}
+
+#[test]
+fn copy_of_a_request_is_executed_only_after_its_result_was_lost() {
+    for result_bytes in [20_000, 1 << 20] {
+        let [mut gateway, mut leader] = create_routers();
+        let request = submit_request(&mut gateway, false, 10);
+        let messages = answer_request(&mut leader, &request, result_bytes);
+        deliver_message(&mut leader, GATEWAY, &request);
+        assert!(leader.take_outputs().is_empty());
+        drop(messages);
+        assert!(answer_request(&mut leader, &request, result_bytes).pop().unwrap().len() > result_bytes);
+    }
+}
+
+#[test]
+fn result_for_a_cancelled_caller_is_withdrawn() {
+    let [mut gateway, mut leader] = create_routers();
+    let request = submit_request(&mut gateway, true, 10);
+    let messages = answer_request(&mut leader, &request, 1 << 20);
+    deliver_message(&mut gateway, LEADER, &messages[0]);
+    deliver_message(&mut leader, GATEWAY, &take_messages(&mut gateway)[0]);
+    assert_eq!(leader.take_outputs(), [RouterOutput::Withdraw(GATEWAY, MessageId::Result(0))]);
+    assert_eq!([0, 1].map(|token| MessageId::Result(token).matches_message(&messages[1])), [true, false]);
+    assert_eq!(gateway.get_metrics().pending_count, 0);
+}
+
+#[test]
+fn request_is_withdrawn_at_its_deadline() {
+    let [mut gateway, _] = create_routers();
+    let request = submit_request(&mut gateway, false, 1 << 20);
+    gateway.handle_timeout(Now { monotonic_us: TIMEOUT_US, ..Now::default() });
+    assert!(gateway.take_outputs().contains(&RouterOutput::Withdraw(LEADER, MessageId::Request(0))));
+    assert!(
+        MessageId::Request(0).matches_message(&request) && !MessageId::Result(0).matches_message(&request)
+    );
+}
