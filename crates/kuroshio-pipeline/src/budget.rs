@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicUsize};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 
 use kuroshio_budget::{ByteBudget, compute_free_bytes};
 use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, NodeId, Operation};
@@ -48,6 +48,7 @@ pub struct NodeBudget {
     cache_bytes: AtomicUsize,
     pipeline_count: AtomicUsize,
     disk_state: AtomicU8,
+    available_disk_bytes: AtomicU64,
     results: Arc<ByteBudget>,
     bulk_rate: Arc<BulkRate>,
 }
@@ -67,6 +68,7 @@ impl NodeBudget {
             cache_bytes: AtomicUsize::new(0),
             pipeline_count: AtomicUsize::new(0),
             disk_state: AtomicU8::new(DiskState::Available as u8),
+            available_disk_bytes: AtomicU64::new(u64::MAX),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
         })
@@ -95,6 +97,16 @@ impl NodeBudget {
     /// Takes the result of a measurement of the free space.
     pub fn set_disk_state(&self, state: DiskState) {
         self.disk_state.store(state as u8, Relaxed);
+    }
+
+    /// Returns the free disk space beyond the reserve. It is `u64::MAX` until it is measured.
+    pub fn get_available_disk_bytes(&self) -> u64 {
+        self.available_disk_bytes.load(Relaxed)
+    }
+
+    /// Sets the result of [`Self::get_available_disk_bytes`].
+    pub fn set_available_disk_bytes(&self, available_bytes: u64) {
+        self.available_disk_bytes.store(available_bytes, Relaxed);
     }
 
     /// Returns whether the node's disk is at its free-space reserve.

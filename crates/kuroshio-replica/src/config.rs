@@ -90,7 +90,8 @@ pub struct ReplicaConfig {
     pub entry_cache_bytes: u64,
     /// The size of log that is retained for an unreachable member, so that it needs no snapshot.
     pub log_retention_bytes: u64,
-    /// The lag of a member above which it limits the rate of proposals or, if it makes no progress, loses the log.
+    /// The lag of a member above which it limits the rate of proposals. One that makes no progress loses the log once
+    /// its lag, or the log of all shards of the node, exceeds this size.
     pub max_log_bytes: u64,
     /// The size of the requests that wait for the pipeline.
     pub max_request_queue_bytes: usize,

@@ -95,6 +95,7 @@ impl Follower {
         self.is_promotion_deferred |= heartbeat.is_promotion_deferred;
         context.store.replicated_index = heartbeat.replicated_index;
         context.store.releasable_index = heartbeat.releasable_index;
+        context.store.urgent_releasable_index = heartbeat.urgent_releasable_index;
     }
 
     /// Acknowledges the durable entries, unless the store lags by more than `max_apply_lag_bytes`.

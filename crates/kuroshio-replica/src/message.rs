@@ -105,6 +105,8 @@ pub(crate) struct Heartbeat {
     pub replicated_index: u64,
     /// The index after which the log is retained for a member that is catching up.
     pub releasable_index: u64,
+    /// The same without the members that make no progress, for a replica whose node has too much log.
+    pub urgent_releasable_index: u64,
     /// Whether the next heartbeat may come a quiescent interval later, if every follower agrees.
     pub is_quiescent: bool,
     /// Whether the recipient, which is stopping, will need no answer from a dead member when it recovers.

@@ -24,6 +24,8 @@ pub(crate) struct Store {
     pub replicated_index: u64,
     /// The index after which the log is retained for a member that is catching up, as of the last heartbeat.
     pub releasable_index: u64,
+    /// The same without the members that make no progress.
+    pub urgent_releasable_index: u64,
     /// The durations of completed fsyncs and applies.
     write_durations: DecayingMaximum,
 }
@@ -39,6 +41,7 @@ impl Store {
             catch_up_index: None,
             replicated_index: 0,
             releasable_index: u64::MAX,
+            urgent_releasable_index: u64::MAX,
             write_durations: DecayingMaximum::default(),
         }
     }

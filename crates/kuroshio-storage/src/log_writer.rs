@@ -189,10 +189,15 @@ impl LogWriter {
         group.size_bytes += size_bytes;
         group.records.extend(records);
         group.callbacks.extend(on_durable);
-        if (!is_deferrable || group.size_bytes >= MAX_DEFERRED_BYTES) && !queue.is_ready && !queue.is_claimed
-        {
-            queue.is_ready = true;
-            self.shared.wake_thread(queue);
+        if !is_deferrable || group.size_bytes >= MAX_DEFERRED_BYTES {
+            self.shared.request_sync(queue);
+        }
+    }
+
+    /// Like [`Log::set_disk_full`], and starts a sync when the disk has become full. It does not wait for a disk.
+    pub fn set_disk_full(&self, is_disk_full: bool) {
+        if !self.reader.replace_disk_full(is_disk_full) && is_disk_full {
+            self.shared.request_sync(self.shared.queue.lock());
         }
     }
 
@@ -266,6 +271,14 @@ impl Drop for LogWriter {
 }
 
 impl Shared {
+    /// Makes the queued group ready, even if it is empty.
+    fn request_sync(&self, mut queue: MutexGuard<'_, Queue>) {
+        if !queue.is_ready && !queue.is_claimed {
+            queue.is_ready = true;
+            self.wake_thread(queue);
+        }
+    }
+
     /// Wakes a thread for a ready group, unless a timer or the end of a running sync will start that group.
     fn wake_thread(&self, queue: MutexGuard<'_, Queue>) {
         let needs_thread = queue.is_ready
@@ -328,6 +341,9 @@ impl Shared {
             let maintenance_job = {
                 let mut log = self.log.lock();
                 log.finish_sync(&sync_job, result)?;
+                if log.needs_confirmation() {
+                    self.request_sync(self.queue.lock());
+                }
                 log.begin_maintenance()
             };
             // The sync ends before the callbacks run, so that their submissions start a group at once.
@@ -340,7 +356,9 @@ impl Shared {
                 self.wake_thread(self.queue.lock());
                 let result = job.run_operations();
                 self.wait_for_fsync_delay();
-                self.log.lock().finish_maintenance(result)?;
+                if self.log.lock().finish_maintenance(result)? {
+                    self.request_sync(self.queue.lock());
+                }
             }
         }
         Ok(())

@@ -30,13 +30,13 @@ fn compacting_the_pinning_shard_frees_segments_and_keeps_its_state() {
     log.append_records(&[LogRecord::State { shard: IDLE_SHARD, payload: state.clone() }]).unwrap();
     log.append_records(&[create_entry(IDLE_SHARD, 1)]).unwrap();
     assert_eq!(log.get_pinning_shards(), []);
-    for index in 1..=100 {
+    for index in 1..=50 {
         let compaction = LogRecord::Compact { shard: BUSY_SHARD, index: index - 1 };
         log.append_records(&[create_entry(BUSY_SHARD, index), compaction]).unwrap();
         log.sync_records().unwrap();
     }
     assert_eq!(log.get_pinning_shards(), [IDLE_SHARD]);
-    assert!(log.get_size_bytes() > 50_000);
+    assert!(log.get_size_bytes() > 25_000);
 
     log.append_records(&[LogRecord::Compact { shard: IDLE_SHARD, index: 1 }]).unwrap();
     log.sync_records().unwrap();
@@ -47,7 +47,7 @@ fn compacting_the_pinning_shard_frees_segments_and_keeps_its_state() {
     drop(log);
     let (_, shards) = Log::open(file_system, OPTIONS).unwrap();
     assert_eq!(shards[&IDLE_SHARD].state, Some(state));
-    assert_eq!(shards[&BUSY_SHARD].entries, [(100, vec![100; 500].into())]);
+    assert_eq!(shards[&BUSY_SHARD].entries, [(50, vec![50; 500].into())]);
 }
 
 #[test]
@@ -132,4 +132,90 @@ fn default_log_reuses_every_segment_of_a_truncation_at_its_target_size() {
     log.sync_records().unwrap();
     assert!(log.get_size_bytes() < 2 * OPTIONS.segment_bytes);
     assert_eq!(file_system.list_files().unwrap().len(), file_count);
+}
+
+/// Appends 500 bytes of garbage for each of `indexes`, and for every tenth an entry that is never compacted.
+fn append_mixed_entries(log: &mut Log, indexes: std::ops::Range<u64>) -> Result<(), StorageError> {
+    for index in indexes {
+        log.append_records(&[
+            create_entry(BUSY_SHARD, index),
+            LogRecord::Compact { shard: BUSY_SHARD, index },
+        ])?;
+        if index % 10 == 0 {
+            log.append_records(&[create_entry(IDLE_SHARD, index / 10)])?;
+        }
+        log.sync_records()?;
+    }
+    Ok(())
+}
+
+fn list_expected_entries(entry_count: u64) -> Vec<(u64, Bytes)> {
+    (0..entry_count).map(|index| (index, vec![index as u8; 500].into())).collect()
+}
+
+#[test]
+fn entries_that_are_never_compacted_do_not_retain_the_garbage_of_other_shards() {
+    let file_system = MemoryFileSystem::new(0);
+    for round in 1..=10 {
+        let mut log = open_log(&file_system).unwrap();
+        for index in (round - 1) * 100..round * 100 {
+            append_mixed_entries(&mut log, index..index + 1).unwrap();
+            let max_bytes =
+                OPTIONS.target_size_bytes * 3 / 2 + 2 * 550 * (index / 10) + 2 * OPTIONS.segment_bytes;
+            assert!(
+                log.get_size_bytes() <= max_bytes,
+                "the log has {} bytes at entry {index}",
+                log.get_size_bytes()
+            );
+        }
+        let entries = log.get_reader().read_entries(IDLE_SHARD, 0, usize::MAX).unwrap();
+        assert_eq!(entries, list_expected_entries(round * 10));
+        file_system.simulate_power_loss();
+    }
+}
+
+#[test]
+fn power_loss_at_every_step_of_a_relocation_keeps_the_synced_entries() {
+    for operation_count in 0.. {
+        let file_system = MemoryFileSystem::new(operation_count);
+        let mut log = open_log(&file_system).unwrap();
+        file_system.fail_after_operations(operation_count);
+        let synced_count =
+            (0..200).take_while(|&index| append_mixed_entries(&mut log, index..index + 1).is_ok()).count();
+        file_system.simulate_power_loss();
+        file_system.clear_injected_errors();
+        let (_, mut shards) = Log::open(Arc::new(file_system), OPTIONS).unwrap();
+        let entries = shards.remove(&IDLE_SHARD).unwrap_or_default().entries;
+        assert_eq!(entries, list_expected_entries(entries.len().max(synced_count.div_ceil(10)) as u64));
+        if synced_count == 200 {
+            return assert!(log.get_relocation_count() >= 10);
+        }
+    }
+}
+
+#[test]
+fn log_without_garbage_relocates_nothing() {
+    let mut log = open_log(&MemoryFileSystem::new(0)).unwrap();
+    for index in 0..500 {
+        log.append_records(&[create_entry(IDLE_SHARD, index)]).unwrap();
+        log.sync_records().unwrap();
+    }
+    assert_eq!(log.get_relocation_count(), 0);
+}
+
+#[test]
+fn full_disk_removes_the_spare_segments() {
+    let file_system = MemoryFileSystem::new(0);
+    let options = LogOptions { max_spare_segment_count: 40, ..OPTIONS };
+    let (mut log, _) = Log::open(Arc::new(file_system.clone()), options).unwrap();
+    for _ in 0..2 {
+        log.set_disk_full(false);
+        append_mixed_entries(&mut log, 0..100).unwrap();
+        log.append_records(&[LogRecord::Reset { shard: IDLE_SHARD }]).unwrap();
+        log.sync_records().unwrap();
+        assert!(file_system.list_files().unwrap().len() > 8);
+        log.set_disk_full(true);
+        log.sync_records().unwrap();
+        assert_eq!(file_system.list_files().unwrap().len(), 3, "expected the manifest and two segments");
+    }
 }

@@ -32,6 +32,7 @@ fn apply_record(model: &mut Model, record: LogRecord) {
         }
         LogRecord::Reset { shard } => model.entry(shard).or_default().entries.clear(),
         LogRecord::Remove { shard } => drop(model.remove(&shard)),
+        LogRecord::Relocation { .. } => unreachable!("only the log appends a relocation"),
     }
     model.retain(|_, shard| *shard != RecoveredShard::default());
 }
@@ -52,7 +53,7 @@ impl Workload {
         let options = LogOptions {
             segment_bytes: random.random_range(1..1500),
             max_spare_segment_count: random.random_range(0..4),
-            ..LogOptions::default()
+            target_size_bytes: [0, 500, 2000, 256 << 20][random.random_range(0..4)],
         };
         Self { random, options, max_payload_bytes: 100, versions: vec![Model::new()] }
     }
@@ -92,6 +93,17 @@ impl Workload {
         for _ in 0..self.random.random_range(1..4) {
             records.push(self.generate_record(&model));
             apply_record(&mut model, records.last().unwrap().clone());
+        }
+        // The garbage of a busy shard makes the log relocate the entries of the others.
+        if self.options.target_size_bytes < LogOptions::default().target_size_bytes {
+            let shard = ShardId(SHARD_COUNT);
+            records.push(LogRecord::Entry {
+                shard,
+                index: 1,
+                payload: vec![0; self.random.random_range(0..800)].into(),
+            });
+            records.push(LogRecord::Remove { shard });
+            log.set_disk_full(self.random.random_bool(0.1));
         }
         self.versions.push(model);
         log.append_records(&records)

@@ -148,3 +148,30 @@ fn failed_sync_aborts_the_process() {
     assert_eq!(output.status.signal(), Some(libc::SIGABRT));
     assert!(String::from_utf8_lossy(&output.stderr).contains("injected failure of operation Sync"));
 }
+
+#[test]
+fn entries_are_relocated_during_overwrites_and_reads() {
+    const ENTRY_COUNT: u64 = 200;
+    let file_system = MemoryFileSystem::new(0);
+    let options = LogOptions { target_size_bytes: 8192, ..OPTIONS };
+    let (log, _) = Log::open(Arc::new(file_system.clone()), options).unwrap();
+    let writer = LogWriter::start(log, LogWriterOptions::default());
+    let (reader, (sender, receiver), mut expected) = (writer.get_reader(), mpsc::channel(), Vec::new());
+    for index in 1..=ENTRY_COUNT {
+        let (sender, shard) = (sender.clone(), ShardId(2));
+        let garbage = LogRecord::Entry { shard, index, payload: vec![0; 2000].into() };
+        let overwritten = LogRecord::Entry { shard: SHARD, index, payload: Bytes::new() };
+        writer.submit_records(vec![overwritten, garbage, LogRecord::Remove { shard }], None);
+        writer.submit_records(vec![create_entry(index)], Some(Box::new(move || sender.send(()).unwrap())));
+        receiver.recv_timeout(TIMEOUT).unwrap();
+        expected.push((index, create_payload(index)));
+        assert_eq!(recover_shard(file_system.take_image()).entries, expected);
+        assert_eq!(reader.read_entries(SHARD, 1, usize::MAX).unwrap(), expected);
+    }
+    // The writer finishes the relocations without another submission.
+    let start_time = Instant::now();
+    while reader.get_size_bytes() > ENTRY_COUNT * 1000 {
+        assert!(start_time.elapsed() < TIMEOUT, "the log has {} bytes", reader.get_size_bytes());
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}

@@ -30,6 +30,8 @@ pub enum RarePath {
     LogCompacted,
     LogReadForFollower,
     LogPinned,
+    /// The live entries of a log segment were copied to the end of the log.
+    LogRelocated,
     /// The live records of a history segment were copied to a new one.
     SegmentRewritten,
     AppendReordered,

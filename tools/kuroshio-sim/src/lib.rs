@@ -25,6 +25,7 @@ mod event;
 mod executor;
 mod fault;
 mod handle;
+mod lasting_fault;
 mod network;
 mod node;
 mod placement;

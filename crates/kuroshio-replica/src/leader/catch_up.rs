@@ -5,7 +5,8 @@
 //! - Every replica retains the log that the follower needs, so it catches up from any later leader.
 //! - Once that log has exceeded `max_log_bytes`, the leader proposes half as much as the follower receives, until it
 //!   has caught up. That begins earlier for a learner that replaces a failed voter.
-//!   A follower that makes no progress neither limits the proposals nor retains more log.
+//!   A follower that makes no progress neither limits the proposals nor retains more log, and it retains none on a
+//!   node that has too much.
 
 use raft::ProgressState;
 
@@ -81,8 +82,16 @@ impl Peer {
         }
     }
 
+    pub fn observe_replication(&mut self, context: &Context) {
+        let matched_index = context.get_matched_index(self.address.id);
+        self.lag_start.take_if(|(index, _)| *index != matched_index);
+        if matched_index < context.raft.raft_log.committed {
+            self.lag_start.get_or_insert((matched_index, context.clock.time_us));
+        }
+    }
+
     /// Returns the index up to which the log may be truncated in spite of the peer.
-    fn find_releasable_index(&self, context: &Context) -> u64 {
+    fn find_releasable_index(&self, context: &Context, is_urgent: bool) -> u64 {
         let (index, time_us) = (self.get_replicated_index(context), context.clock.time_us);
         let is_receiving =
             self.find_snapshot_index(context).is_some() && time_us - self.contact_us < ABANDON_TIMEOUT_US;
@@ -90,8 +99,12 @@ impl Peer {
             .catch_up
             .as_ref()
             .is_some_and(|catch_up| time_us - catch_up.progress_us < ABANDON_TIMEOUT_US);
+        let is_stalled = !is_progressing
+            && self.lag_start.is_some_and(|(_, start_us)| time_us - start_us >= ABANDON_TIMEOUT_US);
         if is_progressing && !context.budget.is_disk_full() {
             index
+        } else if is_stalled && is_urgent {
+            u64::MAX
         } else if is_progressing || is_receiving || self.is_reachable(time_us, context.detector.timeout_us) {
             index.max(context.raft.store().find_suffix_start(context.config.max_log_bytes))
         } else {
@@ -139,9 +152,14 @@ impl Leader {
         }
     }
 
-    /// Returns the index up to which the log may be truncated without harming a follower's catch-up.
-    pub fn get_releasable_index(&self, context: &Context) -> u64 {
-        self.peers.values().map(|peer| peer.find_releasable_index(context)).min().unwrap_or(u64::MAX)
+    /// Returns the index up to which the log may be truncated without harming a follower's catch-up. If
+    /// `is_urgent`, the followers that make no progress do not count.
+    pub fn get_releasable_index(&self, context: &Context, is_urgent: bool) -> u64 {
+        self.peers
+            .values()
+            .map(|peer| peer.find_releasable_index(context, is_urgent))
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     /// Begins a transfer to each follower that needs one.

@@ -21,8 +21,11 @@ impl Leader {
     /// Begins a round. `is_settled` tells whether the replica has no other work that depends on a timer.
     pub fn send_heartbeats(&mut self, context: &mut Context, is_settled: bool) {
         let time_us = context.clock.time_us;
-        context.store.releasable_index =
-            self.get_releasable_index(context).min(context.raft.raft_log.committed);
+        self.peers.values_mut().for_each(|peer| peer.observe_replication(context));
+        [context.store.releasable_index, context.store.urgent_releasable_index] =
+            [false, true].map(|is_urgent| {
+                self.get_releasable_index(context, is_urgent).min(context.raft.raft_log.committed)
+            });
         let is_quiescent = is_settled && self.can_quiesce(context);
         self.round += 1;
         self.round_started_us = time_us;
@@ -48,6 +51,7 @@ impl Leader {
                 leader_commit_index: (commit_index >= self.first_index).then_some(commit_index),
                 replicated_index: context.store.replicated_index,
                 releasable_index: context.store.releasable_index,
+                urgent_releasable_index: context.store.urgent_releasable_index,
                 is_quiescent,
                 permits_stop: peer.stop_round.is_some_and(|round| self.permits_stop(context, round)),
                 is_quorum_lagging,

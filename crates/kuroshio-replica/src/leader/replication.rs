@@ -52,6 +52,8 @@ pub(super) struct Peer {
     /// The round in which the last transfer from this replica ended.
     pub installed_round: u64,
     pub catch_up: Option<CatchUp>,
+    /// The peer's matched index while that is below the commit index, and the first round's time at which it was.
+    pub lag_start: Option<(u64, u64)>,
     window: AppendWindow,
     /// The time of the last acknowledgment, or of the last append that was sent with none in flight, or the last time at
     /// which the next entry that the peer needs was in transit.
@@ -83,6 +85,7 @@ impl Peer {
             install: InstallState::None,
             installed_round: 0,
             catch_up: None,
+            lag_start: None,
             window: AppendWindow::default(),
             progress_us: time_us,
             transit: AppendTransit::default(),

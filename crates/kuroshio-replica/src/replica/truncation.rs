@@ -14,6 +14,8 @@ pub(super) struct Truncation {
     observed_replicated_index: u64,
     replication_progress_us: u64,
     pub is_requested: bool,
+    /// The size of the log of all shards of the node at the request, or 0 without one.
+    node_log_bytes: u64,
 }
 
 impl Replica {
@@ -21,6 +23,13 @@ impl Replica {
     /// records keep the node from reusing a log segment.
     pub fn request_compaction(&mut self) {
         self.truncation.is_requested = true;
+        self.truncation.node_log_bytes = self.log_reader.get_size_bytes();
+    }
+
+    /// Returns whether the disk is at its reserve, or would be if the node's log doubled.
+    fn is_disk_space_low(&self) -> bool {
+        let budget = &self.context.budget;
+        budget.is_disk_full() || self.truncation.node_log_bytes > budget.get_available_disk_bytes()
     }
 
     pub(super) fn advance_truncation(&mut self) {
@@ -42,19 +51,19 @@ impl Replica {
     fn find_compaction_index(&self) -> u64 {
         let is_absence_long =
             self.context.clock.age_us - self.truncation.replication_progress_us >= MAX_SHORT_ABSENCE_US;
-        let retained_bytes =
-            if self.truncation.is_requested && (is_absence_long || self.context.budget.is_disk_full()) {
-                0
-            } else {
-                self.context.config.log_retention_bytes
-            };
+        let retained_bytes = if self.truncation.is_requested && (is_absence_long || self.is_disk_space_low())
+        {
+            0
+        } else {
+            self.context.config.log_retention_bytes
+        };
         let retained_index = self.context.raft.store().find_suffix_start(retained_bytes);
         self.context.store.replicated_index.max(retained_index).min(self.get_releasable_index())
     }
 
     pub(super) fn compact_log(&mut self) {
         let index = self.find_compaction_index().min(self.flush.get_durable_index());
-        self.truncation.is_requested = false;
+        (self.truncation.is_requested, self.truncation.node_log_bytes) = (false, 0);
         if index > self.context.raft.store().get_base().index {
             self.context.metrics.compaction_count += 1;
             self.context.raft.mut_store().compact_through(index);
@@ -65,11 +74,14 @@ impl Replica {
 
     /// Returns the index up to which this replica may truncate its log without harming a follower's catch-up.
     fn get_releasable_index(&self) -> u64 {
+        let is_urgent =
+            self.is_disk_space_low() || self.truncation.node_log_bytes > self.context.config.max_log_bytes;
         match self.role.as_leader() {
-            Some(leader) => leader.get_releasable_index(&self.context),
+            Some(leader) => leader.get_releasable_index(&self.context, is_urgent),
             None if self.context.budget.is_disk_full() || self.get_leaderless_us() >= ABANDON_TIMEOUT_US => {
                 u64::MAX
             }
+            None if is_urgent => self.context.store.urgent_releasable_index,
             None => self.context.store.releasable_index,
         }
     }

@@ -209,6 +209,25 @@ fn follower_without_progress_neither_delays_commits_nor_retains_the_log() {
 }
 
 #[test]
+fn follower_with_a_hung_disk_loses_the_log_after_10_s_if_disk_space_is_low() {
+    for (available_bytes, stall_us, is_retained) in
+        [(0, 12 * SECOND, false), (0, 5 * SECOND, true), (1 << 30, 12 * SECOND, true)]
+    {
+        let mut cluster = Cluster::start(3, |_| {});
+        cluster.commit_many(10);
+        cluster.nodes[LAGGING_NODE].fsync_us = 3_600 * SECOND;
+        cluster.commit_many(10);
+        cluster.run_for(stall_us);
+        for index in 0..2 {
+            cluster.nodes[index].budget.set_available_disk_bytes(available_bytes);
+            cluster.call_replica(index, |replica, _| replica.request_compaction());
+        }
+        cluster.run_for(SECOND);
+        assert_eq!([0, 1].map(|index| cluster.get_metrics(index).log_bytes > 0), [is_retained; 2]);
+    }
+}
+
+#[test]
 fn catch_up_from_the_log_keeps_the_configured_rate() {
     let mut cluster = start_with_lag(retain_log);
     let (start_us, expected_us) = (cluster.time_us, cluster.get_metrics(0).log_bytes * SECOND / 5_000);

@@ -1,5 +1,5 @@
-//! Frees obsolete segments and prepares the next one. It runs without the log's lock, so no append waits for
-//! a directory operation.
+//! Frees obsolete segments, prepares the next one, and reads the entries to relocate. It runs without the log's lock, so
+//! no append waits for a directory operation or a read.
 //!
 //! The manifest advances before an obsolete segment is touched. That segment is then renamed to a future
 //! number, or removed. A segment receives frames only after its name is durable.
@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::manifest::{Manifest, format_segment_name};
+use super::relocation::{RelocationSource, SegmentEntries};
 use crate::{File, FileSystem, StorageError};
 
 /// The size of each write of zeros. It sets the folio size in the page cache: smaller folios slow large
@@ -54,6 +55,18 @@ pub(super) struct Preparation {
     pub handle_count: usize,
 }
 
+impl Preparation {
+    fn prepare_segment(self, file_system: &dyn FileSystem) -> Result<Segment, StorageError> {
+        if self.is_new {
+            file_system.create_file(&format_segment_name(self.segment))?;
+        }
+        let segment = Segment::open(file_system, self.segment, self.handle_count)?;
+        segment.preallocate_blocks(self.preallocated_bytes)?;
+        file_system.sync_directory()?;
+        Ok(segment)
+    }
+}
+
 /// The file operations of one round of maintenance.
 pub(crate) struct MaintenanceJob {
     pub(super) file_system: Arc<dyn FileSystem>,
@@ -61,11 +74,17 @@ pub(crate) struct MaintenanceJob {
     pub(super) obsolete_segments: Range<u64>,
     /// The new numbers of the obsolete segments. Those beyond its length are removed.
     pub(super) recycled_segments: Range<u64>,
+    /// The spare segments to remove.
+    pub(super) excess_segments: Range<u64>,
     pub(super) preparation: Option<Preparation>,
+    pub(super) relocation: Option<RelocationSource>,
 }
 
-/// The segment that a [`MaintenanceJob`] prepared, if any.
-pub(crate) struct MaintenanceOutput(pub(super) Option<Segment>);
+/// The result of a [`MaintenanceJob`].
+pub(crate) struct MaintenanceOutput {
+    pub(super) next_segment: Option<Segment>,
+    pub(super) relocated_entries: Option<SegmentEntries>,
+}
 
 impl MaintenanceJob {
     pub(crate) fn run_operations(mut self) -> Result<MaintenanceOutput, StorageError> {
@@ -79,13 +98,14 @@ impl MaintenanceJob {
                 None => file_system.remove_file(&name)?,
             }
         }
-        let Some(preparation) = self.preparation else { return Ok(MaintenanceOutput(None)) };
-        if preparation.is_new {
-            file_system.create_file(&format_segment_name(preparation.segment))?;
-        }
-        let segment = Segment::open(file_system, preparation.segment, preparation.handle_count)?;
-        segment.preallocate_blocks(preparation.preallocated_bytes)?;
-        file_system.sync_directory()?;
-        Ok(MaintenanceOutput(Some(segment)))
+        self.excess_segments
+            .try_for_each(|segment| file_system.remove_file(&format_segment_name(segment)))?;
+        Ok(MaintenanceOutput {
+            next_segment: self
+                .preparation
+                .map(|preparation| preparation.prepare_segment(file_system))
+                .transpose()?,
+            relocated_entries: self.relocation.map(RelocationSource::read_entries).transpose()?,
+        })
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Each append writes one checksummed frame to the active segment file. When that segment is full and the
 //! next one has been prepared, a seal frame ends it, and the next segment begins with a copy of every shard's
-//! state. A segment is recycled once the durable records leave no live entry in it or before it.
+//! state. A segment is recycled once the durable records leave no live entry in it or before it. Old entries among
+//! garbage are [relocated](relocation).
 //!
 //! Guarantees:
 //! - After a crash the log holds a prefix of the appends, each one whole, that includes every synced append.
@@ -18,6 +19,7 @@ mod manifest;
 mod reader;
 mod record;
 mod recovery;
+mod relocation;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -50,7 +52,8 @@ pub struct LogOptions {
     /// The number of obsolete segments that are kept for reuse. A truncation frees a little more than
     /// `target_size_bytes`, and each segment that it removes must be filled with zeros again.
     pub max_spare_segment_count: u64,
-    /// The size above which [`Log::get_pinning_shards`] reports the shards with the oldest entries.
+    /// The size above which [`Log::get_pinning_shards`] reports the shards with the oldest entries. The log stays
+    /// below about 1.5 times this size plus twice that of its live entries.
     pub target_size_bytes: u64,
 }
 
@@ -101,6 +104,13 @@ pub struct Log {
     /// A moving average of the frame size.
     mean_frame_bytes: u64,
     is_maintenance_running: bool,
+    /// The segment of the last append of a caller, or 0. Only lower ones are relocated, so a start copies nothing, and
+    /// an idle log stops writing.
+    last_append_segment: u64,
+    /// Each relocated segment and the end of its copies, until a later frame reports those as durable. Before that, damage to
+    /// the copies would look like a torn tail, so the segment is still needed.
+    unconfirmed_relocations: VecDeque<(u64, SegmentPosition)>,
+    relocation_count: u64,
     buffer: Vec<u8>,
     failure: Option<StorageError>,
 }
@@ -128,7 +138,13 @@ impl Log {
         let Recovery { manifest: Manifest { salt, first_segment }, index, segment_sizes, end, .. } = recovery;
         let active_segment = Segment::open(&*file_system, end.segment, 1)?;
         active_segment.preallocate_blocks(options.get_segment_bytes(end.segment))?;
-        let shared = SharedState { index, first_segment, first_unpinned_segment: 0, size_bytes: 0 };
+        let shared = SharedState {
+            index,
+            first_segment,
+            first_unpinned_segment: 0,
+            size_bytes: 0,
+            is_disk_full: false,
+        };
         let mut log = Self {
             options,
             reader: LogReader { file_system, salt, shared: Arc::new(Mutex::new(shared)) },
@@ -142,6 +158,9 @@ impl Log {
             durable_position: end,
             mean_frame_bytes: 0,
             is_maintenance_running: false,
+            last_append_segment: 0,
+            unconfirmed_relocations: VecDeque::new(),
+            relocation_count: 0,
             buffer: Vec::new(),
             failure: None,
         };
@@ -154,6 +173,14 @@ impl Log {
 
     /// Writes `records`. A crash keeps all of them or none. They are durable after [`Self::sync_records`].
     pub fn append_records(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
+        self.append_frame(records)?;
+        if !records.is_empty() {
+            self.last_append_segment = self.end.segment;
+        }
+        Ok(())
+    }
+
+    fn append_frame(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
         self.check_failure()?;
         if self.end.offset >= self.options.get_segment_bytes(self.end.segment)
             && let Some(next_segment) = self.next_segment.take()
@@ -180,13 +207,19 @@ impl Log {
 
     /// Makes every appended record durable, and then frees the segments that are no longer needed.
     pub fn sync_records(&mut self) -> Result<(), StorageError> {
-        let job = self.begin_sync(0)?;
-        self.finish_sync(&job, job.sync_files())?;
         let file_system = self.reader.file_system.clone();
-        let _suspension = file_system.get_pacer().map(WritePacer::suspend_pacing);
-        match self.begin_maintenance() {
-            Some(job) => self.finish_maintenance(job.run_operations()),
-            None => Ok(()),
+        loop {
+            let job = self.begin_sync(0)?;
+            self.finish_sync(&job, job.sync_files())?;
+            let _suspension = file_system.get_pacer().map(WritePacer::suspend_pacing);
+            if self.needs_confirmation() {
+                self.append_frame(&[])?;
+                continue;
+            }
+            let Some(job) = self.begin_maintenance() else { return Ok(()) };
+            if !self.finish_maintenance(job.run_operations())? {
+                return Ok(());
+            }
         }
     }
 
@@ -205,6 +238,16 @@ impl Log {
         self.reader.get_size_bytes()
     }
 
+    /// Returns the number of segments whose entries were relocated since [`Self::open`].
+    pub fn get_relocation_count(&self) -> u64 {
+        self.relocation_count
+    }
+
+    /// While `is_disk_full`, each sync removes the spare segments except the next one, and relocates entries earlier.
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.reader.replace_disk_full(is_disk_full);
+    }
+
     /// Permits concurrent syncs with the handle indexes `0..handle_count`.
     pub(crate) fn set_handle_count(&mut self, handle_count: usize) -> Result<(), StorageError> {
         // A new handle would miss the errors of earlier writes.
@@ -218,12 +261,12 @@ impl Log {
     /// Starts a sync. No two unfinished jobs may have the same `handle_index`.
     pub(crate) fn begin_sync(&self, handle_index: usize) -> Result<SyncJob, StorageError> {
         self.check_failure()?;
-        let shared = self.reader.shared.lock();
-        let first_segments = shared.index.iter_first_spans().map(|(_, span)| span.start.segment);
+        let first_needed_segment = (self.unconfirmed_relocations.front().map(|&(segment, _)| segment))
+            .or_else(|| self.reader.shared.lock().index.find_first_live_segment());
         Ok(SyncJob {
             files: self.open_segments.iter().map(|segment| segment.handles[handle_index].clone()).collect(),
             end: self.end,
-            first_needed_segment: first_segments.min().unwrap_or(self.end.segment),
+            first_needed_segment: first_needed_segment.unwrap_or(self.end.segment),
         })
     }
 
@@ -243,17 +286,24 @@ impl Log {
         Ok(())
     }
 
-    /// Returns a job if a segment is obsolete or the next one is not prepared, unless a job is running.
+    /// Returns a job if a segment must be freed, prepared or relocated, unless a job is running.
     pub(crate) fn begin_maintenance(&mut self) -> Option<MaintenanceJob> {
+        if self.is_maintenance_running {
+            return None;
+        }
         let obsolete_segments = self.first_segment..self.first_needed_segment;
-        if self.is_maintenance_running || (obsolete_segments.is_empty() && self.next_segment.is_some()) {
+        let obsolete_count = obsolete_segments.end - obsolete_segments.start;
+        let spare_count = self.last_file_segment - self.end.segment;
+        let is_disk_full = self.reader.shared.lock().is_disk_full;
+        let max_spare_count = if is_disk_full { 1 } else { self.options.max_spare_segment_count };
+        let excess_count = spare_count.saturating_sub(max_spare_count.max(1));
+        let relocation = self.begin_relocation();
+        if obsolete_count + excess_count == 0 && relocation.is_none() && self.next_segment.is_some() {
             return None;
         }
         self.is_maintenance_running = true;
-        let obsolete_count = obsolete_segments.end - obsolete_segments.start;
-        let spare_count = self.last_file_segment - self.end.segment;
-        let recycled_count =
-            obsolete_count.min(self.options.max_spare_segment_count.saturating_sub(spare_count));
+        let excess_segments = self.last_file_segment + 1 - excess_count..self.last_file_segment + 1;
+        let recycled_count = obsolete_count.min(max_spare_count.saturating_sub(spare_count));
         let recycled_segments = self.last_file_segment + 1..self.last_file_segment + 1 + recycled_count;
         let segment = self.end.segment + 1;
         let has_small_frames = self.mean_frame_bytes <= MAX_PREALLOCATED_FRAME_BYTES;
@@ -263,7 +313,7 @@ impl Log {
             preallocated_bytes: if has_small_frames { self.options.get_segment_bytes(segment) } else { 0 },
             handle_count: self.open_segments[0].handles.len(),
         });
-        self.last_file_segment = segment.max(self.last_file_segment + recycled_count);
+        self.last_file_segment = segment.max(self.last_file_segment + recycled_count - excess_count);
         self.first_segment = self.first_needed_segment;
         self.segment_sizes.drain(..obsolete_count as usize);
         self.assert_invariants();
@@ -273,20 +323,24 @@ impl Log {
             manifest: Manifest { salt: self.reader.salt, first_segment: self.first_segment },
             obsolete_segments,
             recycled_segments,
+            excess_segments,
             preparation,
+            relocation,
         })
     }
 
-    /// Records the `result` of [`MaintenanceJob::run_operations`].
+    /// Records the `result` of [`MaintenanceJob::run_operations`]. Returns whether another sync would free a segment.
     pub(crate) fn finish_maintenance(
         &mut self,
         result: Result<MaintenanceOutput, StorageError>,
-    ) -> Result<(), StorageError> {
-        if let MaintenanceOutput(Some(segment)) = self.record_failure(result)? {
-            self.next_segment = Some(segment);
-        }
+    ) -> Result<bool, StorageError> {
+        let MaintenanceOutput { next_segment, relocated_entries } = self.record_failure(result)?;
+        self.next_segment = next_segment.or(self.next_segment.take());
         self.is_maintenance_running = false;
-        Ok(())
+        if let Some(entries) = &relocated_entries {
+            self.finish_relocation(entries)?;
+        }
+        Ok(relocated_entries.is_some() || self.first_segment < self.first_needed_segment)
     }
 
     fn write_frame(&mut self, records: &[LogRecord], is_seal: bool) -> Result<(), StorageError> {
@@ -299,6 +353,7 @@ impl Log {
         if let Some(pacer) = self.reader.file_system.get_pacer() {
             pacer.record_input(self.buffer.len());
         }
+        self.unconfirmed_relocations.retain(|&(_, end)| end > self.durable_position);
         let frame_bytes = self.buffer.len() as u64;
         self.buffer.clear();
         self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);

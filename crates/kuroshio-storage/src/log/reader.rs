@@ -11,8 +11,7 @@ use bytes::Bytes;
 use kuroshio_proto::ShardId;
 use parking_lot::Mutex;
 
-use super::LogRecord;
-use super::frame::FrameCodec;
+use super::frame::{FrameCodec, SegmentPosition};
 use super::index::{LogIndex, Span};
 use super::manifest::format_segment_name;
 use crate::{FileSystem, StorageError};
@@ -29,6 +28,8 @@ pub(super) struct SharedState {
     /// The shards with entries in lower segments are reported as pinning.
     pub first_unpinned_segment: u64,
     pub size_bytes: u64,
+    /// Whether the disk is at its reserve.
+    pub is_disk_full: bool,
 }
 
 /// A handle for reading a [`Log`](super::Log) from any thread.
@@ -54,7 +55,8 @@ impl LogReader {
             let spans: Vec<_> =
                 self.shared.lock().index.iter_spans(shard, first_index).take(MAX_SPANS_PER_READ).collect();
             let result = self.read_spans(shard, &spans, max_bytes);
-            if result.is_ok() || spans[0].0.start.segment >= self.shared.lock().first_segment {
+            let is_retained = |span: &Span| span.start.segment >= self.shared.lock().first_segment;
+            if result.is_ok() || spans.iter().all(is_retained) {
                 return result;
             }
         }
@@ -76,15 +78,21 @@ impl LogReader {
         self.shared.lock().size_bytes
     }
 
+    /// See [`Log::set_disk_full`](super::Log::set_disk_full). Returns the previous value, and never waits for a write.
+    pub(crate) fn replace_disk_full(&self, is_disk_full: bool) -> bool {
+        std::mem::replace(&mut self.shared.lock().is_disk_full, is_disk_full)
+    }
+
     fn read_spans(
         &self,
         shard: ShardId,
-        spans: &[(Span, u64)],
+        spans: &[Span],
         max_bytes: usize,
     ) -> Result<Vec<(u64, Bytes)>, StorageError> {
         let (mut entries, mut total_bytes) = (Vec::new(), 0);
-        for &(span, last_index) in spans {
-            for (index, payload) in self.read_span(shard, span, last_index)? {
+        for &Span { first_index, last_index, start, end_offset, .. } in spans {
+            let is_selected = |owner, index| owner == shard && (first_index..=last_index).contains(&index);
+            for ((_, index), payload) in self.read_frames(start, end_offset, is_selected)? {
                 total_bytes += payload.len();
                 if total_bytes > max_bytes && !entries.is_empty() {
                     return Ok(entries);
@@ -95,25 +103,23 @@ impl LogReader {
         Ok(entries)
     }
 
-    /// Returns the entries of `shard` from `span.first_index` to `last_index`.
-    fn read_span(
+    /// Returns the last payload of each selected shard and index in the frames from `start` to `end_offset`.
+    pub(super) fn read_frames(
         &self,
-        shard: ShardId,
-        span: Span,
-        last_index: u64,
-    ) -> Result<BTreeMap<u64, Bytes>, StorageError> {
-        let Span { first_index, start, end_offset } = span;
+        start: SegmentPosition,
+        end_offset: u64,
+        is_selected: impl Fn(ShardId, u64) -> bool,
+    ) -> Result<BTreeMap<(ShardId, u64), Bytes>, StorageError> {
         let file = self.file_system.open_file(&format_segment_name(start.segment))?;
         let content = file.read_range(start.offset, (end_offset - start.offset) as usize)?;
         let (mut entries, mut valid_end) = (BTreeMap::new(), start);
         for frame in FrameCodec::new(self.salt, start.segment).iter_frames(start.offset, &content) {
             valid_end.offset = frame.end_offset;
             for record in frame.decode_records()? {
-                if let LogRecord::Entry { shard: owner, index, payload } = record
-                    && owner == shard
-                    && (first_index..=last_index).contains(&index)
-                {
-                    entries.insert(index, payload);
+                for (shard, index, payload) in record.iter_entries() {
+                    if is_selected(shard, index) {
+                        entries.insert((shard, index), payload.clone());
+                    }
                 }
             }
         }

@@ -31,8 +31,8 @@ pub(super) struct Recovery {
     pub end: SegmentPosition,
     /// The highest position that a replayed frame reports as durable.
     durable_position: SegmentPosition,
-    /// For each shard, its replayed entries in ascending order. `index` determines which of them are live.
-    entries: BTreeMap<ShardId, Vec<(u64, Bytes)>>,
+    /// For each shard, its replayed entries by index. `index` determines which of them are live.
+    entries: BTreeMap<ShardId, BTreeMap<u64, Bytes>>,
 }
 
 impl Recovery {
@@ -76,7 +76,7 @@ impl Recovery {
         }
         self.discard_dead_entries();
         for (shard, entries) in std::mem::take(&mut self.entries) {
-            shards.entry(shard).or_default().entries = entries;
+            shards.entry(shard).or_default().entries = entries.into_iter().collect();
         }
         shards
     }
@@ -85,7 +85,7 @@ impl Recovery {
         let first_spans: BTreeMap<_, _> = self.index.iter_first_spans().collect();
         self.entries.retain(|shard, entries| {
             let Some(span) = first_spans.get(shard) else { return false };
-            entries.drain(..entries.partition_point(|(index, _)| *index < span.first_index));
+            *entries = entries.split_off(&span.first_index);
             true
         });
     }
@@ -107,10 +107,12 @@ impl Recovery {
             for frame in FrameCodec::new(self.manifest.salt, segment).iter_frames(0, &content) {
                 for record in frame.decode_records()? {
                     self.index.apply_record(&record, frame.position, frame.end_offset);
-                    if let LogRecord::Entry { shard, index, payload } = record {
+                    for (shard, index, payload) in record.iter_entries() {
                         let entries = self.entries.entry(shard).or_default();
-                        entries.truncate(entries.partition_point(|(earlier, _)| *earlier < index));
-                        entries.push((index, map_payload(shard, index, payload)?));
+                        if matches!(record, LogRecord::Entry { .. }) {
+                            entries.extract_if(index.., |_, _| true).for_each(drop);
+                        }
+                        entries.insert(index, map_payload(shard, index, payload.clone())?);
                     }
                 }
                 self.durable_position = self.durable_position.max(frame.header.durable_position);

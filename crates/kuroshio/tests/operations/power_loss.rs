@@ -56,6 +56,12 @@ impl VolatileCluster {
     }
 }
 
+fn build_large_bundle() -> BundleBuilder {
+    let set_value =
+        |bundle: BundleBuilder, index| bundle.set_value(key![index], Value::Bytes(vec![7; 60_000].into()));
+    (0..16).fold(BundleBuilder::new(), set_value)
+}
+
 #[tokio::test]
 async fn commits_survive_a_power_loss_just_after_the_installation() {
     let mut cluster = VolatileCluster::install_nodes();
@@ -103,6 +109,28 @@ async fn commits_survive_power_losses_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "writes several GB, because the sizes of the log have no setting"]
+async fn relocated_log_entries_survive_a_power_loss() {
+    let mut cluster = VolatileCluster::start_with_synced_files().await;
+    // The catalog's shard retains the creation for the absent node, and is idle afterwards.
+    cluster.deployment.stop_node(2).await;
+    let game = cluster.deployment.create_database("game").await;
+    let mut load = Load::default();
+    load.add_sdk_client(game.clone());
+    let segment_path = cluster.deployment.get_machine_directory(0).join("data/log/0000000000000001.log");
+    assert!(segment_path.exists());
+    while segment_path.exists() {
+        assert_committed(game.commit(build_large_bundle()).await);
+    }
+    cluster
+        .deployment
+        .spawn_node(2, cluster.disks[2].attach_command(cluster.deployment.build_node_command(2)));
+    cluster.cut_power().await;
+    cluster.start_nodes().await;
+    load.verify_counter(&game).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn sole_voter_survives_a_power_loss_during_a_sync_of_the_manifest() {
     let mut deployment = Deployment::found_cluster(&["east"], "");
     let mut disk = VolatileDisk::new(&deployment.get_machine_directory(0));
@@ -116,10 +144,7 @@ async fn sole_voter_survives_a_power_loss_during_a_sync_of_the_manifest() {
     disk.kill_at_sync("store/MANIFEST-");
     let fill_memtable = async {
         loop {
-            let set_value = |bundle: BundleBuilder, index| {
-                bundle.set_value(key![index], Value::Bytes(vec![7; 60_000].into()))
-            };
-            assert_committed(game.commit((0..16).fold(BundleBuilder::new(), set_value)).await);
+            assert_committed(game.commit(build_large_bundle()).await);
         }
     };
     tokio::select! {

@@ -65,6 +65,7 @@ impl LogAudit {
                     self.commit_index = 0;
                 }
                 LogRecord::State { .. } | LogRecord::Compact { .. } => {}
+                LogRecord::Relocation { .. } => unreachable!("only the log appends a relocation"),
             }
         }
     }

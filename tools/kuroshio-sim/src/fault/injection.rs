@@ -142,6 +142,19 @@ impl Simulation {
         tracing::info!(?duration, "stalling the log");
     }
 
+    /// Lets no fsync of the log of `node` complete until [`Self::end_faults`] or a restart, and if `includes_store`, no
+    /// job that writes to its store.
+    pub fn hang_disk(&mut self, node: NodeId, includes_store: bool) {
+        self.update_process(node, |process| {
+            process.log.stalled_until_us = u64::MAX;
+            if includes_store {
+                let kinds = [JobKind::Apply, JobKind::Flush, JobKind::Snapshot];
+                process.job_faults.extend(kinds.map(|kind| (kind, JobFault::StallAll(u64::MAX))));
+            }
+        });
+        tracing::info!(includes_store, "hanging the disk");
+    }
+
     /// Suspends the event loop of one replica, which runs its sequencers, for `duration`.
     pub fn stall_replica(&mut self, shard: ShardId, node: NodeId, duration: Duration) {
         let end_us = self.get_time_us() + duration.as_micros() as u64;
@@ -274,7 +287,12 @@ impl Simulation {
             self.set_cpu_slowdown(node, self.environment.config.cpu_slowdown);
             self.set_disk_state(node, DiskState::Available);
             self.set_link_rate(node, None);
-            self.update_process(node, |process| process.job_faults.clear());
+            self.update_process(node, |process| {
+                process.job_faults.clear();
+                if process.log.stalled_until_us == u64::MAX {
+                    process.log.stalled_until_us = 0;
+                }
+            });
             if self.nodes[&node].needs_restart || self.nodes[&node].has_corruption_fault {
                 self.kill_node(node);
             }

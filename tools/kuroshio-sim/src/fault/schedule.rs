@@ -41,12 +41,14 @@ pub enum FaultKind {
     Pause,
     SlowNode,
     Partition,
+    LastingPartition,
     OneWayPartition,
     LinkFailure,
     ConnectionReset,
     LossyNetwork,
     CappedLink,
     SyncStall,
+    HungDisk,
     LogError,
     StoreError,
     DiskAtReserve,
@@ -88,6 +90,7 @@ pub(crate) struct FaultSchedule {
     kinds: Vec<FaultKind>,
     max_gap_us: u64,
     max_duration_us: u64,
+    has_lasting_fault: bool,
 }
 
 /// The parameters that every kind of fault may use.
@@ -131,7 +134,8 @@ impl Simulation {
         let max_duration_us = random.choose_value(&[400_000, 2_000_000, *FAULT_DURATION_US.end()]);
         self.environment.transition_fault_probability = random.choose_value(&[0.0, 0.03, 0.1]);
         tracing::info!(?kinds, max_gap_us, max_duration_us, "starting the faults");
-        self.fault_schedule = Some(FaultSchedule { kinds, max_gap_us, max_duration_us });
+        self.fault_schedule =
+            Some(FaultSchedule { kinds, max_gap_us, max_duration_us, has_lasting_fault: false });
         self.schedule_next_fault();
     }
 
@@ -198,6 +202,7 @@ impl Simulation {
             BitFlip | StoreCorruption | EmptyDisk | RolledBackDisk => {
                 self.inject_destructive_fault(kind, target)?
             }
+            HungDisk | LastingPartition => self.inject_lasting_fault(kind, target)?,
             SecondFailure => self.inject_second_failure(target),
             StaggeredRestart => {
                 let image = self.choose_disk_image(target.node);
@@ -319,6 +324,21 @@ impl Simulation {
             self.disrupt_links(&senders, &receivers, fault);
             self.schedule_action(duration, move |simulation| simulation.restore_links(&senders, &receivers));
         }
+    }
+
+    /// A run has at most one, because more would usually stop every shard.
+    fn inject_lasting_fault(&mut self, kind: FaultKind, target: Target) -> Option<()> {
+        (!std::mem::replace(&mut self.fault_schedule.as_mut()?.has_lasting_fault, true)).then_some(())?;
+        if kind == FaultKind::HungDisk {
+            let includes_store = self.get_random().random();
+            self.hang_disk(target.node, includes_store);
+        } else {
+            self.inject_network_fault(
+                FaultKind::Partition,
+                Target { duration: Duration::from_hours(24), ..target },
+            );
+        }
+        Some(())
     }
 
     fn inject_disk_fault(&mut self, kind: FaultKind, Target { node, duration, .. }: Target) {

@@ -10,7 +10,11 @@ use kuroshio_storage::{Log, LogReader, LogRecord, StorageError};
 use rand::Rng;
 
 use super::{ProcessId, ProcessInput};
+use crate::RarePath;
 use crate::environment::Environment;
+
+/// The interval at which a stalled operation checks whether its fault has ended early.
+pub(super) const MAX_STALL_POLL_US: u64 = 500_000;
 
 struct Submission {
     records: Vec<LogRecord>,
@@ -45,6 +49,10 @@ impl LogHost {
         self.log.get_reader()
     }
 
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.log.set_disk_full(is_disk_full);
+    }
+
     /// Queues `records`. `waiter` names the replica and the write id to report once they are durable.
     pub fn submit_records(
         &mut self,
@@ -66,13 +74,17 @@ impl LogHost {
     ) -> Result<Vec<(Arc<ShardHandle>, u64)>, StorageError> {
         if environment.time_us < self.stalled_until_us {
             environment.schedule_input(
-                self.stalled_until_us - environment.time_us,
+                MAX_STALL_POLL_US.min(self.stalled_until_us - environment.time_us),
                 self.process,
                 ProcessInput::FinishSync,
             );
             return Ok(Vec::new());
         }
+        let relocation_count = self.log.get_relocation_count();
         self.log.sync_records()?;
+        if self.log.get_relocation_count() > relocation_count {
+            environment.coverage.record_path(RarePath::LogRelocated);
+        }
         self.written_count -= self.syncing_count;
         let mut waiters = Vec::new();
         for submission in self.submissions.drain(..std::mem::take(&mut self.syncing_count)) {

@@ -25,7 +25,7 @@ use rand::Rng;
 
 use super::cpu::{Cpu, TaskId};
 use super::disk::Disk;
-use super::log_host::LogHost;
+use super::log_host::{LogHost, MAX_STALL_POLL_US};
 use super::placement_host::SimulatedPlacementHost;
 use super::replica_host::ReplicaHost;
 use super::work::{Work, WorkMeter};
@@ -381,6 +381,7 @@ impl Process {
                 if !self.log.get_reader().get_pinning_shards().is_empty() {
                     environment.coverage.record_path(RarePath::LogPinned);
                 }
+                self.log.set_disk_full(self.budget.is_disk_full());
                 core.release_disk_space(self.budget.is_disk_full(), outputs);
                 self.store_watermarks();
                 self.store.maintain_tail()?;
@@ -524,7 +525,7 @@ impl Process {
             _ => 0,
         };
         if environment.time_us < start_us {
-            let delay_us = start_us - environment.time_us
+            let delay_us = MAX_STALL_POLL_US.min(start_us - environment.time_us)
                 + environment.random.random_range(0..=environment.config.max_job_delay_us);
             environment.schedule_input(delay_us, self.id, ProcessInput::RunJob(handle, job));
             return None;

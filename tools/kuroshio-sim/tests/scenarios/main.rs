@@ -7,6 +7,7 @@ mod disks;
 mod domain_loss;
 mod feed;
 mod limited_links;
+mod log_relocation;
 mod lost_regions;
 mod membership;
 mod moves;
