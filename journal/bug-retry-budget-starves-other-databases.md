@@ -1,15 +1,14 @@
-# Retries for one unavailable database keep the TypeScript SDK's other calls from leaving a dead gateway
+# Retries for one unavailable database kept other calls from leaving a dead gateway
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/retry-budget-starves-other-databases.mjs` shows it.
-- **Class:** other promise (commits to a healthy database end as `unknown` after 30 s, although two gateways work).
-- **Trigger:** default client settings. One of three local nodes is dead. Another region is paused, and the client keeps sending about 200 commits/s
-  to a database there. It also sends 10 commits/s to a healthy local database.
-- **Expected:** 0 of 400 local commits fail, as through a second client at the same time.
-- **Actual:** 6 to 17 of 400 end as `unknown` with `ECONNREFUSED` of the dead gateway.
-- **Cause:** `Call.#handleTimer` (`sdk/typescript/src/call.ts`) marks a gateway as suspected when the database is slow, so the two live gateways become suspected too.
-  `GatewayPool.chooseOtherGateway` then rotates over all three, including the dead one. `Call.#retryCall` needs a token even after a refused
-  connection, and thousands of calls of the unavailable database compete for the 100 tokens per second of the one `RetryBudget`.
-- **Repeats:** 4 of 4 runs. `--control` (the same faults without calls to the remote database): 3 of 3 pass.
-- **Elsewhere:** `rate-limited-tenant-blocks-failover.md` needs only one fault.
-- **Suggested fix:** take no token for the first attempt on an untried gateway after a network error, as the Rust SDK's `fail_over_from` does.
-  Keep the budget per database, and rank a gateway that refused a connection below one that was only slow.
+Found by model-run tests of the clients. Up to 17 of 400 commits to a healthy database ended as `unknown` in the TypeScript SDK.
+
+**Cause.** Every retry competed for the tokens of one budget, also after a refused connection. Timeouts of the slow database made the live gateways as
+suspect as the dead one.
+
+**Fix.** A change to an untried gateway after a network error needs no token, and a gateway that still sends replies ranks above one that does not. In
+both SDKs, a database leaves 5 tokens to the others for each that it owes, up to 500. A budget per database was rejected, because thousands of
+databases fail together and would multiply the retries.
+
+**Cost.** The burst of a single database is 9,500 retries instead of 10,000.
+
+**Test.** "a database that exhausts the retry budget stops no failover or retry of another", and `failing_databases_leave_tokens_to_another`.

@@ -1,7 +1,8 @@
 /**
  * The attempts of one call. Each sends the same body, and so the same request id. An attempt that times out stays
- * open, so a slow reply still completes the call. A call has its own timer, because in an edge runtime a shared one
- * would end with the incoming request that started it.
+ * open, so a slow reply still completes the call. One whose transfer makes progress does not time out, because a copy
+ * would share its link. A call has its own timer, because in an edge runtime a shared one would end with the incoming
+ * request that started it.
  */
 
 import type { ResolvedConfig } from "./config.js";
@@ -13,6 +14,8 @@ import { drawBackoffMs, type RetryBudget } from "./retry.js";
 
 /** A single URL can be a load balancer, behind which a new connection reaches another node. */
 const MIN_OPEN_ATTEMPT_LIMIT = 3;
+/** The part of the total timeout after which an attempt is copied despite progress: only its gateway may be slow. */
+const MAX_TRANSFER_RATIO = 2 / 3;
 
 export interface CallRequest extends HttpRequest {
   /** The database of a commit or a read, whose reply can name a preferred gateway. */
@@ -34,12 +37,19 @@ export interface CallOptions {
   waitMs?: number;
   /** Sends the request only once, because it is not idempotent. */
   isSingleAttempt?: boolean;
+  /** Restarts the total timeout whenever a part of the reply arrives, because the caller would repeat the call. */
+  extendsDeadline?: boolean;
   signal?: AbortSignal;
 }
 
 /** An HTTP request that carries an attempt of one or more calls. */
 export interface Carrier {
   readonly gateway: Gateway;
+  readonly startMs: number;
+  /** Returns the latest time at which the transfer of the request or of a reply was seen to continue. */
+  getProgressTimeMs(): number;
+  /** Records that one of its attempts has timed out. */
+  suspectGateway(): void;
   /** Records that one of its calls no longer waits for it. */
   releaseCall(): void;
 }
@@ -65,7 +75,9 @@ export class Call {
   attemptCount = 0;
   /** The carriers of the unanswered attempts, oldest first. */
   carriers: readonly Carrier[] = [];
-  readonly deadlineMs: number;
+  /** The latest network error or proxy's page of each gateway, since a node last refused the call. */
+  gatewayFailures: Map<Gateway, RequestError> | undefined;
+  deadlineMs: number;
   /** Set by its first wait for a credit. Later attempts use the batch route, whose replies carry credits. */
   throttleStartMs: number | undefined;
   /** The gateway that granted the credit for the queued attempt. */
@@ -76,6 +88,7 @@ export class Call {
   readonly #context: CallContext;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #failureCount = 0;
+  #hasTakenToken = false;
   /** The attempts whose refusal excludes an effect. */
   #ineffectiveAttemptCount = 0;
   #lastError: RequestError | undefined;
@@ -107,6 +120,11 @@ export class Call {
     this.#setTimer(isSingleAttempt ? Infinity : this.#context.config.attemptTimeoutMs + waitMs);
   }
 
+  /** Returns the gateways that have an open attempt or an element in `gatewayFailures`. */
+  listTriedGateways(): Gateway[] {
+    return [...new Set([...this.carriers.map(({ gateway }) => gateway), ...(this.gatewayFailures?.keys() ?? [])])];
+  }
+
   /** Handles the end of the attempt in `carrier`. The call must not be finished. */
   handleResult(
     carrier: Carrier,
@@ -114,21 +132,27 @@ export class Call {
     isFromNode: boolean,
     creditCount?: number,
   ): void {
-    carrier.gateway.isSuspected = !isFromNode;
+    carrier.gateway.setResponsive(isFromNode);
     if (!(result instanceof RequestError)) {
-      this.#context.retryBudget.recordAnswer(this.attemptCount > 1);
+      this.#context.retryBudget.recordAnswer(this.#getDatabase(), this.#hasTakenToken);
       this.#finishCall();
       return this.resolve(result.result as never);
     }
     if (excludesEffect(result)) this.#ineffectiveAttemptCount++;
-    // Another gateway may be reachable without the proxy that answered.
-    const hasUntriedGateway = !isFromNode && this.attemptCount < this.#context.config.gatewayUrls.length;
-    if (this.options.isSingleAttempt || !(result.retryable || hasUntriedGateway)) return this.#failCall(result);
+    if (this.options.isSingleAttempt || (isFromNode && !result.retryable)) return this.#failCall(result);
     this.carriers = this.carriers.filter((other) => other !== carrier);
     carrier.releaseCall();
     this.#lastError = result;
+    this.gatewayFailures = isFromNode ? undefined : new Map(this.gatewayFailures).set(carrier.gateway, result);
+    const gatewayCount = this.#context.config.gatewayUrls.length;
+    if (!result.retryable) {
+      const pageCount = [...this.gatewayFailures!.values()].filter(({ retryable }) => !retryable).length;
+      if (pageCount === gatewayCount && this.carriers.length === 0) return this.#failCall(result);
+      // A node may be reachable without the proxy that answered.
+      this.#lastError = new RequestError(result.reason, result.message, { retryable: true });
+    }
     if (this.state === "queued" || this.state === "throttled") return;
-    if (hasUntriedGateway) return this.#retryCall();
+    if (!isFromNode && this.listTriedGateways().length < gatewayCount) return this.#retryCall(true);
     if (creditCount === 0 && this.carriers.length === 0) {
       if (this.#context.throttleCall(this, result)) return;
       const waitMs = performance.now() - (this.throttleStartMs ??= performance.now());
@@ -158,17 +182,25 @@ export class Call {
 
   /** Sends the call to another gateway if its latest attempt waits for `gateway`. */
   leaveGateway(gateway: Gateway): void {
-    if (this.state === "sent" && this.carriers.at(-1)?.gateway === gateway) this.#retryCall();
+    if (this.state === "sent" && this.carriers.at(-1)?.gateway === gateway) this.#retryCall(false);
   }
 
-  #retryCall(): void {
+  #getDatabase(): string | undefined {
+    return this.request.database ?? this.request.feedDatabase;
+  }
+
+  /** A failover replaces an attempt that no node has answered or still holds, so it needs no token. */
+  #retryCall(isFailover: boolean): void {
     const { config, retryBudget } = this.#context;
     if (this.carriers.length >= Math.max(config.gatewayUrls.length, MIN_OPEN_ATTEMPT_LIMIT)) {
       // The next failure of an attempt schedules the retry.
       this.state = "waiting";
       return this.#setTimer(Infinity);
     }
-    if (performance.now() >= this.deadlineMs || !retryBudget.takeToken()) return this.#startBackoff();
+    if (performance.now() >= this.deadlineMs || !(isFailover || retryBudget.takeToken(this.#getDatabase()))) {
+      return this.#startBackoff();
+    }
+    this.#hasTakenToken ||= !isFailover;
     this.queueAttempt();
   }
 
@@ -185,9 +217,22 @@ export class Call {
   }
 
   #handleTimer(isDeadline: boolean): void {
-    if (this.state === "sent") this.carriers.at(-1)!.gateway.isSuspected = true;
-    if (!isDeadline) return this.#retryCall();
-    const message = `no reply within ${this.#context.config.totalTimeoutMs + (this.options.waitMs ?? 0)} ms`;
+    const { attemptTimeoutMs, totalTimeoutMs } = this.#context.config;
+    const progressTimeMs = Math.max(...this.carriers.map((carrier) => carrier.getProgressTimeMs()));
+    let retryTimeMs = progressTimeMs + attemptTimeoutMs;
+    if (!this.options.extendsDeadline) {
+      retryTimeMs = Math.min(
+        retryTimeMs,
+        (this.carriers.at(-1)?.startMs ?? 0) + MAX_TRANSFER_RATIO * totalTimeoutMs + (this.options.waitMs ?? 0),
+      );
+    } else if (progressTimeMs + totalTimeoutMs > this.deadlineMs) {
+      [this.deadlineMs, isDeadline] = [progressTimeMs + totalTimeoutMs, false];
+    }
+    const delayMs = retryTimeMs - performance.now();
+    if (!isDeadline && delayMs > 0) return this.#setTimer(delayMs);
+    if (this.state === "sent") this.carriers.at(-1)!.suspectGateway();
+    if (!isDeadline) return this.#retryCall(false);
+    const message = `no reply within ${totalTimeoutMs + (this.options.waitMs ?? 0)} ms`;
     this.#failCall(this.#lastError ?? new RequestError("timeout", message, { retryable: true }));
   }
 

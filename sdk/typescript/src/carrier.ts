@@ -3,17 +3,23 @@
 import type { Call, Carrier } from "./call.js";
 import { redactToken, RequestError } from "./errors.js";
 import type { Gateway, GatewayPool } from "./gateways.js";
-import type { Exchange, HttpResponse, StartExchange } from "./http.js";
+import type { Exchange, HttpRequest, HttpResponse, StartExchange } from "./http.js";
 import { parseJson } from "./json.js";
 import { describeBatchFailure, interpretReply, interpretResponse } from "./response.js";
+import { HAS_SHARED_IO } from "./runtime.js";
 
 /** Silence is counted in ticks of a timer, so that one pause of this process does not look like it. */
 const SILENCE_TICK_COUNT = 3;
+/** A shorter request body fits in the first packets of a connection. */
+const MIN_UPLOAD_LENGTH = 4096;
+/** The slowest link on which the uploads of a client are not copied: 256 kbit/s. */
+const MIN_UPLOAD_LENGTH_PER_MS = 32;
 
 export interface CarrierContext {
   readonly token: string;
   readonly pool: GatewayPool;
   readonly startExchange: StartExchange;
+  readonly attemptTimeoutMs: number;
   readonly silenceTimeoutMs: number;
   /** Handles the credits in the reply of `gateway` to `call`. */
   recordReply(call: Call, gateway: Gateway, creditCount: number | undefined, isAnswer: boolean): void;
@@ -30,6 +36,7 @@ interface ReplyLine {
 }
 
 export class HttpCarrier implements Carrier {
+  readonly startMs = performance.now();
   readonly #context: CarrierContext;
   readonly #isBatch: boolean;
   readonly #exchange: Exchange;
@@ -39,6 +46,11 @@ export class HttpCarrier implements Carrier {
   #waitingCount: number;
   #incompleteLine = "";
   #silenceTimer: ReturnType<typeof setInterval> | undefined;
+  readonly #initialReceiptCount: number;
+  /** The arrival of the latest part of an incomplete reply. */
+  #downloadTimeMs = -Infinity;
+  /** Set from the start of a large request until its response begins. */
+  #upload: { length: number; endTimeMs: number; probeTimer: ReturnType<typeof setInterval> } | undefined;
 
   /** Sends `calls`. If there are several, each must have a `batchLine`. */
   constructor(
@@ -51,21 +63,70 @@ export class HttpCarrier implements Carrier {
     this.#unansweredCount = this.#waitingCount = calls.length;
     for (const call of calls) call.startAttempt(this);
     this.#isBatch = calls.length > 1 || calls[0]!.throttleStartMs !== undefined || !!calls[0]!.request.isBatchOnly;
-    this.#exchange = this.#isBatch ? this.#startBatch(calls) : context.startExchange(gateway.url, calls[0]!.request);
+    this.#initialReceiptCount = gateway.receiptCount;
+    const request = this.#isBatch ? this.#prepareBatch(calls) : calls[0]!.request;
+    if (request.body && request.body.length >= MIN_UPLOAD_LENGTH) this.#startUpload(request.body.length);
+    this.#exchange = context.startExchange(
+      gateway.url,
+      request,
+      this.#isBatch ? (text) => this.#handleChunk(text) : undefined,
+      () => this.#recordInput(true),
+    );
     this.#exchange.response.then(
       (response) => this.#handleResponse(response),
       (error) => this.#handleNetworkError(error),
     );
   }
 
+  getProgressTimeMs(): number {
+    if (!this.#upload) return this.#downloadTimeMs;
+    return Math.min(this.gateway.readyTimeMs, this.#upload.endTimeMs - this.#context.attemptTimeoutMs);
+  }
+
+  suspectGateway(): void {
+    this.gateway.isSuspected = true;
+    this.gateway.isUnresponsive ||= this.gateway.receiptCount === this.#initialReceiptCount;
+  }
+
   releaseCall(): void {
     if (--this.#waitingCount > 0) return;
+    this.#finishUpload();
     clearInterval(this.#silenceTimer);
     // A response that has all its replies ends by itself, which keeps the connection.
     if (this.#unansweredCount > 0) this.#exchange.abort();
   }
 
-  #startBatch(calls: Call[]): Exchange {
+  /**
+   * Buffers hide the progress of an upload. It counts as continuing while its gateway answers readiness probes, for at
+   * most the time that all uploads of the client take on a slow link.
+   */
+  #startUpload(length: number): void {
+    const [{ pool, attemptTimeoutMs }, { startMs }] = [this.#context, this];
+    // An edge runtime can abandon a request, whose length would then never be subtracted.
+    if (HAS_SHARED_IO) pool.uploadLength += length;
+    const probeTimer = setInterval(() => {
+      const durationMs = Math.max(pool.uploadLength, length) / MIN_UPLOAD_LENGTH_PER_MS;
+      upload.endTimeMs = Math.max(upload.endTimeMs, startMs + durationMs);
+      if (performance.now() < upload.endTimeMs) pool.probeGateway(this.gateway);
+    }, attemptTimeoutMs / 4);
+    const upload = (this.#upload = { length, endTimeMs: startMs, probeTimer });
+  }
+
+  #finishUpload(): void {
+    if (!this.#upload) return;
+    clearInterval(this.#upload.probeTimer);
+    if (HAS_SHARED_IO) this.#context.pool.uploadLength -= this.#upload.length;
+    this.#upload = undefined;
+  }
+
+  #recordInput(isIncompleteReply: boolean): void {
+    this.gateway.receiptCount++;
+    this.#finishUpload();
+    if (isIncompleteReply) this.#downloadTimeMs = performance.now();
+  }
+
+  /** Starts the test for silence, and returns the request. */
+  #prepareBatch(calls: Call[]): HttpRequest {
     const { gateway } = this;
     let [receiptCount, tickCount] = [gateway.receiptCount, 0];
     this.#silenceTimer = setInterval(() => {
@@ -73,12 +134,11 @@ export class HttpCarrier implements Carrier {
       else if (++tickCount === SILENCE_TICK_COUNT) this.#context.handleSilence(gateway, calls);
     }, this.#context.silenceTimeoutMs / SILENCE_TICK_COUNT);
     const body = calls.map((call) => call.request.batchLine).join("\n");
-    const request = { method: "POST", path: "/v1/batch", body } as const;
-    return this.#context.startExchange(gateway.url, request, (text) => this.#handleChunk(text));
+    return { method: "POST", path: "/v1/batch", body };
   }
 
   #handleChunk(text: string): void {
-    this.gateway.receiptCount++;
+    this.#recordInput(!text.endsWith("\n"));
     clearInterval(this.#silenceTimer);
     const lines = text.split("\n");
     lines[0] = this.#incompleteLine + lines[0];

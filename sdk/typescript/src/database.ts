@@ -194,13 +194,17 @@ export class Database {
   /** Reads one page of the change feed. */
   async getChanges(options: ChangesOptions): Promise<FeedPage> {
     checkArgumentCount("getChanges", arguments.length, 1);
+    return await this.#requestChanges(options, false);
+  }
+
+  async #requestChanges(options: ChangesOptions, extendsDeadline: boolean): Promise<FeedPage> {
     const fields = parseFields("options", options, { after: parseFeedPosition }, CHANGES_FIELDS);
     const { after, prefix, limit, signal } = fields;
     const waitMs = Number(fields.waitMs ?? 0);
     const parameters = { after, limit, wait_ms: waitMs, prefix: prefix && JSON.stringify(prefix) };
     const path = appendQuery(`${this.#path}/changes`, parameters);
     const request = { method: "GET", path, feedDatabase: this.name } as const;
-    return await this.#dispatcher.sendRequest(request, decodeFeedPage, { waitMs, signal });
+    return await this.#dispatcher.sendRequest(request, decodeFeedPage, { waitMs, signal, extendsDeadline });
   }
 
   /**
@@ -209,7 +213,10 @@ export class Database {
    */
   async *watchChanges(options: WatchOptions): AsyncGenerator<FeedEvent, void> {
     checkArgumentCount("watchChanges", arguments.length, 1);
-    yield* this.#feedPoller.watchChanges(this, options);
+    yield* this.#feedPoller.watchChanges(
+      { name: this.name, getChanges: (poll) => this.#requestChanges(poll, true) },
+      options,
+    );
   }
 
   /**

@@ -42,6 +42,7 @@ export class Dispatcher implements CallContext {
       token: config.token,
       pool: this.#pool,
       startExchange,
+      attemptTimeoutMs: config.attemptTimeoutMs,
       silenceTimeoutMs: Math.max(config.attemptTimeoutMs * SILENCE_TIMEOUT_RATIO, MIN_SILENCE_TIMEOUT_MS),
       recordReply: (call, gateway, creditCount, isAnswer) => {
         const throttle = creditCount === 0 ? this.#startThrottle(call) : this.#findThrottle(call);
@@ -119,7 +120,7 @@ export class Dispatcher implements CallContext {
     // If every gateway is suspected, the cause is probably this process or its network, and moving is useless.
     if (this.#pool.gateways.every((other) => other === gateway || other.isSuspected)) return;
     const calls = HAS_SHARED_IO && !gateway.isSuspected ? this.#calls : batchCalls;
-    gateway.isSuspected = true;
+    gateway.setResponsive(false);
     for (const call of calls) if (call.request.batchLine) call.leaveGateway(gateway);
   }
 }

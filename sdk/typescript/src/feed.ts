@@ -39,6 +39,8 @@ export const parseSignal = allowUndefined((parameter, signal) => {
   return signal;
 });
 
+type FeedSource = Pick<Database, "name" | "getChanges">;
+
 interface Poll {
   prefix: Key;
   page: Promise<FeedPage>;
@@ -55,7 +57,7 @@ function findCommonPrefix(left: Key, right: Key): Key {
 }
 
 /** Retries through any outage. */
-async function pollChanges(database: Database, options: WatchOptions): Promise<FeedPage> {
+async function pollChanges(database: FeedSource, options: WatchOptions): Promise<FeedPage> {
   // `now` is resolved without waiting, so that a repeated poll cannot skip the events since the first.
   const waitMs = options.after === "now" ? 0 : WAIT_MS;
   for (;;) {
@@ -72,7 +74,7 @@ export class FeedPoller {
   /** The newest open poll of each database and position. */
   readonly #polls = new Map<string, Poll>();
 
-  async *watchChanges(database: Database, options: WatchOptions): AsyncGenerator<FeedEvent, void> {
+  async *watchChanges(database: FeedSource, options: WatchOptions): AsyncGenerator<FeedEvent, void> {
     const fields = parseFields(
       "options",
       options,
@@ -109,7 +111,7 @@ export class FeedPoller {
     }
   }
 
-  #joinPoll(database: Database, after: WatchOptions["after"], ownPrefix: Key): Poll {
+  #joinPoll(database: FeedSource, after: WatchOptions["after"], ownPrefix: Key): Poll {
     const position = `${database.name}/${after}`;
     const openPoll = this.#polls.get(position);
     const prefix = openPoll ? findCommonPrefix(openPoll.prefix, ownPrefix) : ownPrefix;

@@ -2,9 +2,12 @@
  * The choice of a gateway.
  *
  * Requests rotate over the gateways. One that fails or times out is suspected: it gets new requests only if all are,
- * until it answers a request or a readiness probe. Replies can name a database's preferred gateway, which saves a hop
- * between two nodes. In each window a gateway gets at most twice its even share of the calls by preference, plus a
- * number that a quiet client never reaches, so that a hot database is still spread.
+ * until it answers a request or a readiness probe. An unavailable database makes attempts time out on every gateway, so
+ * a suspected gateway that still sends replies ranks above one that does not.
+ *
+ * Replies can name a database's preferred gateway, which saves a hop between two nodes. In each window a gateway gets
+ * at most twice its even share of the calls by preference, plus a number that a quiet client never reaches, so that a
+ * hot database is still spread.
  */
 
 import type { StartExchange } from "./http.js";
@@ -20,17 +23,27 @@ export class Gateway {
   /** The node that last answered at `url`. */
   nodeId: number | undefined;
   isSuspected = false;
+  /** Whether it is suspected because of a network error, a proxy's page or silence. */
+  isUnresponsive = false;
   nextProbeTimeMs = 0;
+  /** The time of the latest successful readiness probe. */
+  readyTimeMs = -Infinity;
   /** Increases whenever something arrives from it. */
   receiptCount = 0;
   /** The calls that it got by preference in the current window. */
   preferredCallCount = 0;
 
   constructor(readonly url: string) {}
+
+  setResponsive(isResponsive: boolean): void {
+    this.isSuspected = this.isUnresponsive = !isResponsive;
+  }
 }
 
 export class GatewayPool {
   readonly gateways: readonly Gateway[];
+  /** The length of the large request bodies whose responses have not begun. Carriers maintain it. */
+  uploadLength = 0;
   readonly #startExchange: StartExchange;
   readonly #preferredNodeIds = new Map<string, number>();
   readonly #feedGateways = new Map<string, Gateway>();
@@ -89,22 +102,28 @@ export class GatewayPool {
   chooseOtherGateway(busyGateways: Gateway[]): Gateway {
     const idleGateways = this.gateways.filter((gateway) => !busyGateways.includes(gateway));
     const candidates = idleGateways.length > 0 ? idleGateways : this.gateways;
-    const unsuspected = candidates.filter((gateway) => !gateway.isSuspected);
-    if (unsuspected.length === 0) return candidates[this.#rotationIndex % candidates.length]!;
+    const getRank = (gateway: Gateway) => Number(gateway.isSuspected) + Number(gateway.isUnresponsive);
+    const bestRank = Math.min(...candidates.map(getRank));
     for (const gateway of candidates) {
-      if (gateway.isSuspected) this.#probeGateway(gateway);
+      if (getRank(gateway) > bestRank) this.probeGateway(gateway);
     }
-    return unsuspected[this.#rotationIndex % unsuspected.length]!;
+    const bestGateways = candidates.filter((gateway) => getRank(gateway) === bestRank);
+    return bestGateways[this.#rotationIndex % bestGateways.length]!;
   }
 
-  #probeGateway(gateway: Gateway): void {
+  /** Sends a readiness probe, unless `gateway` got one recently. */
+  probeGateway(gateway: Gateway): void {
     const nowMs = performance.now();
     if (nowMs < gateway.nextProbeTimeMs) return;
     gateway.nextProbeTimeMs = nowMs + PROBE_INTERVAL_MS;
     const { response, abort } = this.#startExchange(gateway.url, { method: "GET", path: "/readyz" });
     const timer = setTimeout(abort, PROBE_INTERVAL_MS);
     void response
-      .then(({ statusCode }) => (gateway.isSuspected &&= statusCode !== 200))
+      .then(({ statusCode }) => {
+        if (statusCode !== 200) return;
+        gateway.setResponsive(true);
+        gateway.readyTimeMs = performance.now();
+      })
       .catch(() => undefined)
       .finally(() => clearTimeout(timer));
   }

@@ -4,7 +4,7 @@
  */
 
 import type { ClientConfig } from "./config.js";
-import { loadNodeModule } from "./runtime.js";
+import { FETCH_OPTIONS, loadNodeModule } from "./runtime.js";
 
 export interface HttpRequest {
   method: "GET" | "POST" | "PUT" | "DELETE";
@@ -30,7 +30,13 @@ export interface Exchange {
 /** Receives the parts of a successful response to a batch as they arrive. It must not throw. */
 type ChunkHandler = (text: string) => void;
 
-export type StartExchange = (gatewayUrl: string, request: HttpRequest, handleChunk?: ChunkHandler) => Exchange;
+/** `handleProgress` is called for each part of a successful response that does not go to `handleChunk`. */
+export type StartExchange = (
+  gatewayUrl: string,
+  request: HttpRequest,
+  handleChunk?: ChunkHandler,
+  handleProgress?: () => void,
+) => Exchange;
 
 /** The used part of `node:http` and `node:https`. */
 interface NodeHttp {
@@ -75,12 +81,24 @@ function parseHead(
   };
 }
 
+function createBodyHandler(
+  response: HttpResponse,
+  handleChunk?: ChunkHandler,
+  handleProgress?: () => void,
+): ChunkHandler {
+  if (response.isStreamed) return handleChunk!;
+  return (text) => {
+    response.text += text;
+    if (response.statusCode === 200) handleProgress?.();
+  };
+}
+
 function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: object): StartExchange {
   const [http, https] = modules.map((module) => ({
     module,
     agent: new module.Agent({ keepAlive: true, maxFreeSockets: Infinity, timeout: IDLE_SOCKET_TIMEOUT_MS }),
   }));
-  return (gatewayUrl, { method, path, body }, handleChunk) => {
+  return (gatewayUrl, { method, path, body }, handleChunk, handleProgress) => {
     const { module, agent } = gatewayUrl.startsWith("https:") ? https! : http!;
     let request: NodeRequest | undefined;
     const response = new Promise<HttpResponse>((resolve, reject) => {
@@ -88,7 +106,7 @@ function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: ob
       request = module.request(gatewayUrl + path, options, (message) => {
         const response = parseHead(message.statusCode, (name) => message.headers[name], handleChunk !== undefined);
         message.setEncoding("utf8");
-        message.on("data", response.isStreamed ? handleChunk! : (chunk) => (response.text += chunk));
+        message.on("data", createBodyHandler(response, handleChunk, handleProgress));
         message.on("end", () => resolve(response));
         message.on("error", reject);
       });
@@ -113,10 +131,11 @@ export function createSender(config: ClientConfig): StartExchange {
     ? []
     : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name) ?? []);
   if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders);
-  return (gatewayUrl, { method, path, body }, handleChunk) => {
+  return (gatewayUrl, { method, path, body }, handleChunk, handleProgress) => {
     const controller = new AbortController();
     const sendRequest = async () => {
       const init = {
+        ...(!config.fetch && FETCH_OPTIONS),
         method,
         headers: handleChunk ? batchHeaders : headers,
         body,
@@ -125,8 +144,7 @@ export function createSender(config: ClientConfig): StartExchange {
       } as const;
       const message = await (config.fetch ?? fetch)(gatewayUrl + path, init);
       const response = parseHead(message.status, (name) => message.headers.get(name), handleChunk !== undefined);
-      if (response.isStreamed) await readChunks(message.body!, handleChunk!);
-      else response.text = await message.text();
+      if (message.body) await readChunks(message.body, createBodyHandler(response, handleChunk, handleProgress));
       return response;
     };
     return { response: sendRequest(), abort: () => controller.abort() };

@@ -3,9 +3,10 @@
 interface Runtime {
   process?: { versions?: { node?: string }; getBuiltinModule?: (name: string) => unknown };
   navigator?: { userAgent?: string };
+  Deno?: { createHttpClient?: (options: object) => object };
 }
 
-const { process, navigator } = globalThis as Runtime;
+const { process, navigator, Deno } = globalThis as Runtime;
 // Other runtimes emulate `process`, but name themselves in `navigator`, which Node.js 20 lacks.
 const runtimeName = navigator?.userAgent?.split("/")[0] ?? (process?.versions?.node ? "Node.js" : "");
 
@@ -14,6 +15,12 @@ const runtimeName = navigator?.userAgent?.split("/")[0] ?? (process?.versions?.n
  * created them: they end with it, and no other request may use them. An unknown runtime is treated like that.
  */
 export const HAS_SHARED_IO = ["Node.js", "Deno"].includes(runtimeName);
+
+/**
+ * With HTTP/2, Deno's `fetch` sends all requests to an origin on one connection and never replaces a silent one. The
+ * HTTP client is created on import, because `deno test` reports one that a test leaves open as a leak.
+ */
+export const FETCH_OPTIONS: object = Deno?.createHttpClient ? { client: Deno.createHttpClient({ http2: false }) } : {};
 
 /** Returns a module of Node.js 20.16 or later, without an import that a bundler would have to resolve. */
 export function loadNodeModule<Module>(name: string): Module | undefined {

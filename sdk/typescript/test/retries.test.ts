@@ -115,3 +115,15 @@ test("an invalid configuration names the field", () => {
   assert.throws(() => new Client({ ...config, token: undefined as never }), /token is empty/);
   assert.throws(() => new Client({ ...config, totalTimeoutMs: NaN }), /totalTimeoutMs is NaN/);
 });
+
+test(
+  "on Deno, requests do not share the HTTP/2 connection of the global client",
+  { skip: !("Deno" in globalThis) },
+  async (context) => {
+    const originalFetch = fetch;
+    context.after(() => (globalThis.fetch = originalFetch));
+    globalThis.fetch = (_, init) => Promise.resolve(new Response("client" in init! ? COMMIT : ""));
+    const database = new Client({ gatewayUrls: ["https://127.0.0.1:1"], token: "token" }).getDatabase("game");
+    assert.equal((await database.commit(new BundleBuilder())).status, "committed");
+  },
+);

@@ -210,6 +210,26 @@ test("an unknown outcome or a failed read ends the transaction without another r
   assert.equal(runCount, 2);
 });
 
+test("a refused commit of a stale run is repeated only if no copy of it can commit", async () => {
+  for (const [reason, hasEffect, expectedValue] of [
+    ["request_id_quota_exceeded", false, 7n],
+    ["permission_denied", false, 7n],
+    ["request_id_quota_exceeded", true, "created"],
+  ] as const) {
+    const refuseCommits = async (url: string, init: RequestInit) => {
+      if (!url.endsWith("/commit")) return await fetch(url, init);
+      if (hasEffect) await (await fetch(url, init)).text();
+      return Response.json({ status: "unknown", reason, retryable: false, message: "" }, { status: 403 });
+    };
+    const { database, otherDatabase } = await cluster.createDatabase({ fetch: refuseCommits });
+    await database.transact((transaction) => transaction.getValue(KEY));
+    if (!hasEffect) await setCounter(otherDatabase, 7n);
+    const readOrCreate = async (transaction: Transaction) =>
+      (await transaction.getValue(KEY)) ?? (transaction.setValue(KEY, 1n), "created");
+    assert.equal(await runFunction(database, readOrCreate), expectedValue);
+  }
+});
+
 test("a transaction cannot be used after its function has returned", async () => {
   const { database } = await cluster.createDatabase();
   const transaction = await runFunction(database, (transaction) => transaction);

@@ -41,6 +41,10 @@ export class ValueCache {
     }
   }
 
+  removeState(databaseName: string, key: KeyText): void {
+    this.#removeItem(`${databaseName}/${key}`);
+  }
+
   #removeItem(cacheKey: string): void {
     const state = this.#states.get(cacheKey);
     if (state === undefined) return;

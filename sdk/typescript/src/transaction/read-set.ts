@@ -163,6 +163,13 @@ export class ReadSet {
     return listUsed(this.#keys).map(([key, { content }]) => [key, content]);
   }
 
+  /** Removes the values from the cache that the run used without a confirmation. Returns whether there were any. */
+  evictUnconfirmedKeys(): boolean {
+    const observations = listUsed(this.#keys).filter(([, { confirmedSequence }]) => confirmedSequence === undefined);
+    for (const [key] of observations) this.cache.removeState(this.database.name, key);
+    return observations.length > 0;
+  }
+
   /** Learns from a rejection of the checks. It lists every failed check, so the others held. */
   applyRejection({ failedChecks, sequence }: Rejected): void {
     const failures = new Map(failedChecks.map(({ index, entry }) => [index, entry]));

@@ -8,7 +8,8 @@
  */
 
 import type { Database } from "../database.js";
-import { CommitError, type Committed } from "../outcome.js";
+import type { ErrorReason } from "../errors.js";
+import { CommitError, type CommitOutcome, type Committed, type Unknown } from "../outcome.js";
 import { drawBackoffMs, sleepFor } from "../retry.js";
 import type { ValueCache } from "./cache.js";
 import { ReadSet } from "./read-set.js";
@@ -18,6 +19,8 @@ import { TransactionRun, type Transaction } from "./transaction.js";
 const UNDELAYED_RUN_COUNT = 3;
 /** The limit on the checks of a bundle. */
 const MAX_CHECKED_READ_COUNT = 100;
+/** The reasons with which a database refuses commits while it serves reads and has capacity for them. */
+const WRITE_REFUSALS: ErrorReason[] = ["rate_limited", "permission_denied", "disk_full", "request_id_quota_exceeded"];
 
 export type TransactionFunction<T> = (transaction: Transaction) => T | Promise<T>;
 
@@ -35,6 +38,24 @@ export class TooManyConflictsError extends Error {
   constructor(readonly runCount: number) {
     super(`the transaction met a conflict in each of its ${runCount} runs`);
   }
+}
+
+/**
+ * Handles the `outcome` of a run that may have written only because the cache was stale. Returns `undefined` if it was,
+ * and no copy of the bundle can commit.
+ */
+async function resolveUnknownOutcome(
+  database: Database,
+  reads: ReadSet,
+  outcome: Unknown,
+): Promise<CommitOutcome | undefined> {
+  if (!reads.evictUnconfirmedKeys() || !WRITE_REFUSALS.includes(outcome.reason)) return outcome;
+  if (await reads.refreshReads().catch(() => true)) return outcome;
+  // A token that is denied a commit and can still read has never been able to write.
+  if (outcome.reason === "permission_denied") return undefined;
+  const recorded = await database.cancel(outcome.requestId);
+  if (recorded.status === "not_committed") return undefined;
+  return recorded.status === "committed" ? recorded : outcome;
 }
 
 export async function runTransaction<T>(
@@ -64,7 +85,9 @@ export async function runTransaction<T>(
       if (run.readError.reason !== "invalid_request") throw run.readError;
       result = { error: run.readError };
     } else if (bundle && "value" in result) {
-      const outcome = await database.commit(bundle);
+      const reply = await database.commit(bundle);
+      const outcome = reply.status === "unknown" ? await resolveUnknownOutcome(database, reads, reply) : reply;
+      if (!outcome) continue;
       if (outcome.status === "committed") {
         run.recordCommit(outcome);
         return { value: result.value, commit: outcome };

@@ -1,0 +1,116 @@
+/** One failing database, one failing gateway or a slow link does not stall a client. A `fetch` plays the gateways. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+
+import { BundleBuilder, Client, type ClientConfig } from "@kuroshio/client";
+
+const STAMP = { sequence: 1, versionstamp: "0".repeat(20), time_ms: 0 };
+const COMMIT = JSON.stringify({ status: "committed", ...STAMP, results: [] });
+const PAGE = JSON.stringify({ events: [{ ...STAMP, changes: [] }], next_after: 1 });
+const REFUSAL = { status: "unknown", retryable: true, reason: "unavailable", message: "" };
+
+const TICK_MS = 10;
+
+const sleepFor = (delayMs: number) => new Promise((resolve) => setTimeout(resolve, delayMs));
+
+/** Defines a test whose timers and clock advance by `TICK_MS` in each turn of the event loop. */
+function testInVirtualTime(name: string, runTest: () => Promise<void>): void {
+  test(name, async (context) => {
+    let [nowMs, isFinished] = [0, false];
+    context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    performance.now = () => nowMs;
+    context.after(() => Reflect.deleteProperty(performance, "now"));
+    const advanceTime = async () => {
+      for (; !isFinished; await setImmediate()) {
+        assert.ok((nowMs += TICK_MS) < 300_000, "the test has not finished in 300 s of virtual time");
+        context.mock.timers.tick(TICK_MS);
+      }
+    };
+    await Promise.all([runTest().finally(() => (isFinished = true)), advanceTime()]);
+  });
+}
+
+/** The gateway at `index` has the port `index + 1`. All answer readiness probes. */
+function createClient(
+  handleRequest: (index: number, path: string, body: string) => Response | Promise<Response>,
+  config?: Partial<ClientConfig>,
+): Client {
+  const sendRequest = async (url: string, { body }: RequestInit) => {
+    const { port, pathname } = new URL(url);
+    return pathname === "/readyz" ? new Response() : await handleRequest(Number(port) - 1, pathname, body as string);
+  };
+  const gatewayUrls = ["http://127.0.0.1:1", "http://127.0.0.1:2"];
+  return new Client({ gatewayUrls, token: "token", fetch: sendRequest, ...config });
+}
+
+testInVirtualTime("a database that exhausts the retry budget stops no failover or retry of another", async () => {
+  let healthyRequestCount = 0;
+  const client = createClient(
+    (index, path, body) => {
+      if (path.includes("healthy")) {
+        if (index === 0) throw new TypeError("connection refused");
+        if (++healthyRequestCount % 2 === 0) return new Response(COMMIT);
+      }
+      if (path !== "/v1/batch") return Response.json(REFUSAL, { status: 503 });
+      const lines = body
+        .split("\n")
+        .map((_, index) => `${JSON.stringify({ index, status_code: 503, body: REFUSAL })}\n`);
+      return new Response(lines.join(""), { headers: { "content-type": "application/x-ndjson" } });
+    },
+    { minRetriesPerS: 1 },
+  );
+  const commitTo = (name: string) => client.getDatabase(name).commit(new BundleBuilder());
+  const failingCommits = Array.from({ length: 2000 }, () => commitTo("failing"));
+  while (client.getMetrics().retryCount < 9500) await sleepFor(50);
+  await sleepFor(1000);
+  for (let index = 0; index < 10; index++) assert.equal((await commitTo("healthy")).status, "committed");
+  assert.equal(client.getMetrics().pendingCallCount, failingCommits.length);
+});
+
+testInVirtualTime("a proxy's page ends a call only if every gateway has sent one", async () => {
+  let pageCount = 0;
+  const sendPage = () => (pageCount++, new Response("no route", { status: 404 }));
+  const client = createClient(
+    async (index) => {
+      if (index === 0) return sendPage();
+      for (let waitCount = 0; pageCount < 3 && waitCount < 300; waitCount++) await sleepFor(10);
+      return new Response(COMMIT);
+    },
+    { attemptTimeoutMs: 20 },
+  );
+  assert.equal((await client.getDatabase("game").commit(new BundleBuilder())).status, "committed");
+
+  pageCount = 0;
+  const outcome = await createClient(sendPage).getDatabase("game").commit(new BundleBuilder());
+  assert.deepEqual([outcome.status === "unknown" && !outcome.retryable, pageCount], [true, 2]);
+});
+
+testInVirtualTime("a page that arrives for longer than the total timeout is requested once", async () => {
+  let pollCount = 0;
+  const sendPageSlowly = () => {
+    const parts = [...Array<string>(100).fill(" "), PAGE];
+    const pull = async (controller: ReadableStreamDefaultController<Uint8Array>) => {
+      await sleepFor(1000);
+      controller.enqueue(new TextEncoder().encode(parts.shift()));
+      if (parts.length === 0) controller.close();
+    };
+    pollCount++;
+    return new Response(new ReadableStream({ pull }));
+  };
+  const database = createClient(sendPageSlowly).getDatabase("game");
+  const { value } = await database.watchChanges({ after: 0 }).next();
+  assert.deepEqual([value?.sequence, pollCount], [1n, 1]);
+});
+
+testInVirtualTime("only a large request may take longer than the attempt timeout on a ready gateway", async () => {
+  const countRetries = async (valueLength: number) => {
+    const client = createClient(() => sleepFor(9000).then(() => new Response(COMMIT)));
+    const bundle = new BundleBuilder();
+    for (let index = 0; index < 10; index++) bundle.setValue([index], "x".repeat(valueLength));
+    await client.getDatabase("game").commit(bundle);
+    return client.getMetrics().retryCount;
+  };
+  assert.deepEqual(await Promise.all([1, 50_000].map(countRetries)), [2, 0]);
+});
