@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 
+use super::SendWindow;
 use super::client_settings::PREFACE_TEXT_BYTES;
 use super::frame_scanner::FrameScanner;
 
@@ -29,15 +30,16 @@ pub struct FrameCounters {
 pub struct FrameLimiter<'a, T> {
     socket: BufReader<T>,
     counters: &'a Mutex<FrameCounters>,
+    window: &'a SendWindow,
     /// The part of the connection preface that precedes the first frame and has not been read.
     missing_preface_bytes: usize,
     scanner: FrameScanner,
 }
 
 impl<'a, T: AsyncRead> FrameLimiter<'a, T> {
-    pub fn new(socket: T, counters: &'a Mutex<FrameCounters>) -> Self {
+    pub fn new(socket: T, counters: &'a Mutex<FrameCounters>, window: &'a SendWindow) -> Self {
         let (socket, scanner) = (BufReader::new(socket), FrameScanner::default());
-        Self { socket, counters, missing_preface_bytes: PREFACE_TEXT_BYTES, scanner }
+        Self { socket, counters, window, missing_preface_bytes: PREFACE_TEXT_BYTES, scanner }
     }
 
     fn record_output<R>(&self, result: Poll<R>) -> Poll<R> {
@@ -52,7 +54,7 @@ impl<T: AsyncRead + Unpin> AsyncRead for FrameLimiter<'_, T> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, counters, missing_preface_bytes, scanner } = self.get_mut();
+        let Self { socket, counters, window, missing_preface_bytes, scanner } = self.get_mut();
         let mut counters = counters.lock();
         let max_bytes = match (*missing_preface_bytes, counters.permitted_frame_count) {
             (0, 0) => return Poll::Pending,
@@ -70,7 +72,11 @@ impl<T: AsyncRead + Unpin> AsyncRead for FrameLimiter<'_, T> {
         scanner.scan_bytes(input, |frame| {
             counters.permitted_frame_count =
                 if frame.ends_header_block { 0 } else { counters.permitted_frame_count - 1 };
-            counters.backlog_frame_count += usize::from(!frame.is_window_update);
+            match frame.window_increment {
+                Some(size_bytes) if frame.stream_id == 0 => window.record_increment(size_bytes),
+                Some(_) => {}
+                None => counters.backlog_frame_count += 1,
+            }
         });
         Poll::Ready(Ok(()))
     }

@@ -2,6 +2,8 @@
 
 /// A frame starts with its payload length (3 bytes), type, flags and stream id (4 bytes): RFC 9113, 4.1.
 pub const FRAME_HEADER_BYTES: usize = 9;
+const INCREMENT_BYTES: usize = 4;
+const DATA_FRAME_TYPE: u8 = 0x0;
 const HEADERS_FRAME_TYPE: u8 = 0x1;
 const WINDOW_UPDATE_FRAME_TYPE: u8 = 0x8;
 const CONTINUATION_FRAME_TYPE: u8 = 0x9;
@@ -10,13 +12,17 @@ const END_HEADERS_FLAG: u8 = 0x4;
 pub struct ScannedFrame {
     pub stream_id: u32,
     pub ends_header_block: bool,
-    pub is_window_update: bool,
+    /// The payload of a WINDOW_UPDATE frame.
+    pub window_increment: Option<usize>,
+    /// The payload length of a DATA frame.
+    pub data_bytes: Option<usize>,
 }
 
 /// Finds the ends of frames in a sequence that arrives in arbitrary pieces.
 #[derive(Default)]
 pub struct FrameScanner {
     header: [u8; FRAME_HEADER_BYTES],
+    payload_start: [u8; INCREMENT_BYTES],
     /// The bytes of the current frame that have been scanned.
     scanned_bytes: usize,
 }
@@ -39,6 +45,11 @@ impl FrameScanner {
                 self.header[self.scanned_bytes] = *byte;
                 self.scanned_bytes += 1;
             }
+            let payload_offset = self.scanned_bytes - FRAME_HEADER_BYTES;
+            let payload_bytes = payload_offset + self.count_missing_bytes();
+            for (target, byte) in self.payload_start.iter_mut().skip(payload_offset).zip(bytes) {
+                *target = *byte;
+            }
             let Some(following_bytes) = bytes.get(self.count_missing_bytes()..) else {
                 self.scanned_bytes += bytes.len();
                 return;
@@ -49,7 +60,9 @@ impl FrameScanner {
                 stream_id: u32::from_be_bytes(stream_id),
                 ends_header_block: matches!(frame_type, HEADERS_FRAME_TYPE | CONTINUATION_FRAME_TYPE)
                     && flags & END_HEADERS_FLAG != 0,
-                is_window_update: frame_type == WINDOW_UPDATE_FRAME_TYPE,
+                window_increment: (frame_type == WINDOW_UPDATE_FRAME_TYPE)
+                    .then(|| (u32::from_be_bytes(self.payload_start) & (u32::MAX >> 1)) as usize),
+                data_bytes: (frame_type == DATA_FRAME_TYPE).then_some(payload_bytes),
             });
         }
     }

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
+use super::SendWindow;
 use super::frame_scanner::FrameScanner;
 
 /// The streams of one connection that wait for a receipt.
@@ -75,8 +76,17 @@ impl ReceiptTracker {
     }
 
     /// Wraps the `writer` of the connection, to which nothing has been written yet.
-    pub fn observe_writer<W>(self: &Arc<Self>, writer: W) -> ObservedWriter<W> {
-        ObservedWriter { writer, tracker: self.clone(), scanner: FrameScanner::default() }
+    pub fn observe_writer<W>(self: &Arc<Self>, writer: W, window: Arc<SendWindow>) -> ObservedWriter<W> {
+        ObservedWriter { writer, window, tracker: self.clone(), scanner: FrameScanner::default() }
+    }
+
+    /// Completes once the client has received everything that has been written.
+    pub async fn confirm_output(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.lock().written.push(sender);
+        self.has_written_headers.notify_one();
+        // An error means that the connection has failed.
+        let _ = receiver.await;
     }
 
     /// Sends the PINGs of the connection until one fails.
@@ -107,9 +117,10 @@ impl ReceiptTracker {
     }
 }
 
-/// A writer that reports each header block to its tracker once `writer` has accepted all of it.
+/// A writer that reports each header block to `tracker`, and each DATA frame to `window`, once `writer` has accepted all of it.
 pub struct ObservedWriter<W> {
     writer: W,
+    window: Arc<SendWindow>,
     tracker: Arc<ReceiptTracker>,
     scanner: FrameScanner,
 }
@@ -124,7 +135,7 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for ObservedWriter<W> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { writer, tracker, scanner } = self.get_mut();
+        let Self { writer, window, tracker, scanner } = self.get_mut();
         let written_bytes = ready!(Pin::new(writer).poll_write_vectored(context, slices))?;
         let mut unscanned_bytes = written_bytes;
         for slice in slices {
@@ -132,6 +143,8 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for ObservedWriter<W> {
             scanner.scan_bytes(written_part, |frame| {
                 if frame.ends_header_block {
                     tracker.handle_headers_written(frame.stream_id);
+                } else if let Some(size_bytes) = frame.data_bytes {
+                    window.record_data(size_bytes);
                 }
             });
             unscanned_bytes -= written_part.len();

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use axum::body::Body;
@@ -26,7 +27,7 @@ use super::frame_limiter::{FrameCounters, FrameLimiter};
 use super::header_receipt::ReceiptTracker;
 use super::request_body::split_body;
 use super::stream_table::{StreamTable, TableEntry};
-use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, STALL_TIMEOUT};
+use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, STALL_TIMEOUT, SendWindow};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -48,11 +49,14 @@ pub async fn serve_http2(
     writer: impl AsyncWrite + Unpin,
     handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
+    needs_quick_ack: &AtomicBool,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     let (settings, preface) = timeout(HANDSHAKE_TIMEOUT, ClientSettings::read_preface(&mut reader)).await??;
     let reader = io::Cursor::new(preface).chain(reader);
     let tracker = ReceiptTracker::new();
+    let window = SendWindow::new();
+    let writer = tracker.observe_writer(writer, window.clone());
     let counters = Mutex::default();
     let mut table = StreamTable::new(handler.service.identify_sender(&HeaderMap::new()));
     let handshake = h2::server::Builder::new()
@@ -64,10 +68,11 @@ pub async fn serve_http2(
         .max_concurrent_reset_streams(MAX_RESET_STREAM_COUNT)
         // The body of a forgotten stream causes such a reset. `StreamTable` bounds their memory.
         .max_local_error_reset_streams(None)
-        .handshake(FrameLimiter::new(tokio::io::join(reader, tracker.observe_writer(writer)), &counters));
+        .handshake(FrameLimiter::new(tokio::io::join(reader, writer), &counters, &window));
     let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)?;
     let ping_pong = connection.ping_pong().expect("ping_pong is taken once");
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());
+    let mut retirement = pin!(window.retire_when_exhausted(&tracker).fuse());
     let mut shutdown = pin!(shutdown.cancelled().fuse());
     loop {
         tokio::select! {
@@ -76,12 +81,14 @@ pub async fn serve_http2(
                 let Some((mut request, responder)) = accepted.transpose().map_err(io::Error::other)? else { return Ok(()) };
                 request.extensions_mut().insert(tracker.create_receipt(responder.stream_id().into()));
                 request.extensions_mut().insert(settings.clone());
+                request.extensions_mut().insert(window.clone());
                 slot.attach_to_request(request.extensions_mut());
-                if !start_stream(&handler, &mut table, (request, responder)) {
+                if !start_stream(&handler, &mut table, needs_quick_ack, (request, responder)) {
                     tokio::task::yield_now().await;
                 }
             }
             result = &mut confirmations => result.map_err(io::Error::other)?,
+            () = &mut retirement => connection.graceful_shutdown(),
             () = &mut shutdown => connection.graceful_shutdown(),
         }
     }
@@ -125,9 +132,12 @@ fn poll_stream(
 fn start_stream(
     handler: &RequestHandler,
     table: &mut StreamTable,
+    needs_quick_ack: &AtomicBool,
     (request, responder): AcceptedStream,
 ) -> bool {
     let (mut head, stream) = request.into_parts();
+    // gRPC libraries disable Nagle's algorithm.
+    needs_quick_ack.store(!matches!(Protocol::from_head(&head), Protocol::Grpc), Ordering::Relaxed);
     let admission = handler
         .admit_request(&head, table.count_open_streams() == 0)
         .and_then(|reservation| Ok((table.add_stream(&reservation)?, reservation)));
@@ -288,7 +298,8 @@ mod tests {
             (tokio::io::duplex(input.len()), tokio::io::duplex(100));
         client_writer.write_all(&input).await.unwrap();
         let counters = Mutex::default();
-        let socket = FrameLimiter::new(tokio::io::join(reader, writer), &counters);
+        let window = SendWindow::new();
+        let socket = FrameLimiter::new(tokio::io::join(reader, writer), &counters, &window);
         let mut connection = h2::server::handshake(socket).await.unwrap();
         let mut table = StreamTable::new(ByteBudget::new("tests", 100 << 10).create_reservation(None));
         let mut refuse_stream = async || {

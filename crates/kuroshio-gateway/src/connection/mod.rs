@@ -10,14 +10,17 @@ mod frame_scanner;
 mod header_receipt;
 mod http1;
 mod http2;
+mod quick_ack;
 mod refusal_pacer;
 mod request_body;
+mod send_window;
 mod slots;
 mod stream_table;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -31,6 +34,8 @@ use tokio_util::sync::CancellationToken;
 pub use self::admission::{MAX_UNRESERVED_REPLY_BYTES, RequestHandler, ReservedReply};
 pub use self::client_settings::ClientSettings;
 pub use self::header_receipt::HeaderReceipt;
+use self::quick_ack::QuickAckReader;
+pub use self::send_window::SendWindow;
 pub use self::slots::ConnectionSlot;
 use self::slots::SlotTable;
 use crate::GatewayLimits;
@@ -142,12 +147,15 @@ async fn serve_tcp_stream(
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(TCP_KEEP_ALIVE_TIME))?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
+    let needs_quick_ack = Arc::<AtomicBool>::default();
+    let (reader, writer) = stream.into_split();
+    let stream = tokio::io::join(QuickAckReader::new(reader, needs_quick_ack.clone()), writer);
     match tls_acceptor {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            Box::pin(serve_http(stream, handler, slot, shutdown)).await
+            Box::pin(serve_http(stream, handler, slot, &needs_quick_ack, shutdown)).await
         }
-        None => Box::pin(serve_http(stream, handler, slot, shutdown)).await,
+        None => Box::pin(serve_http(stream, handler, slot, &needs_quick_ack, shutdown)).await,
     }
 }
 
@@ -155,6 +163,7 @@ async fn serve_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
+    needs_quick_ack: &AtomicBool,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     let mut first_bytes = [0; HTTP2_PREFACE_START.len()];
@@ -166,7 +175,7 @@ async fn serve_http(
     let (reader, writer) = tokio::io::split(stream);
     let reader = io::Cursor::new(first_bytes).chain(reader);
     if first_bytes == HTTP2_PREFACE_START {
-        Box::pin(http2::serve_http2(reader, writer, handler, slot, shutdown)).await
+        Box::pin(http2::serve_http2(reader, writer, handler, slot, needs_quick_ack, shutdown)).await
     } else {
         http1::serve_http1(tokio::io::join(reader, writer), handler, slot, shutdown)
             .await

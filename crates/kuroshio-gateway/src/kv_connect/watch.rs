@@ -5,7 +5,7 @@
 //! value that did not change.
 //!
 //! The stream always ends cleanly, whatever the cause: both clients then reconnect, and learn of a lasting error from
-//! the status of that request.
+//! the status of that request. Deno's delay grows with each reconnection of a watch, to 12 s, so ends must be rare.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ use prost::Message;
 use tokio::time::Instant;
 
 use super::{AdmittedRequest, KvError, admit_request, encode_entry, measure_conversion};
+use crate::connection::SendWindow;
 use crate::service::{FeedPage, PageStream, Reservation, Service, Session, convert_result};
 
 const MAX_WATCHED_KEY_COUNT: usize = 10;
@@ -37,6 +38,7 @@ pub(super) async fn watch_keys(
     Path(name): Path<String>,
     request: Request,
 ) -> Result<Response, KvError> {
+    let window = request.extensions().get::<Arc<SendWindow>>().cloned();
     let AdmittedRequest { session, database, message: Watch { keys }, reservation: _reservation } =
         admit_request(&service, &name, Access::Read, request).await?;
     if keys.len() > MAX_WATCHED_KEY_COUNT {
@@ -55,14 +57,22 @@ pub(super) async fn watch_keys(
         cache_reservation: key_reservation.create_sibling(),
         _key_reservation: key_reservation,
         read_sequence: 0,
+        window,
     };
     let mut reservation = service.create_stream_reservation(&session);
     watcher.read_states(&mut reservation).await?;
     let first_frame = watcher.encode_frame(reservation).await?;
     let subscription = PageStream::new(&service, session, &name, watcher.read_sequence, None);
+    let retirement = watcher.window.as_ref().map(|window| window.get_retirement_token()).unwrap_or_default();
+    // A client starts a watch only for a consumer that waits, so the first frame needs no admission.
     let later_frames = stream::unfold((watcher, subscription), |(mut watcher, mut subscription)| async {
-        Some((watcher.receive_frame(&mut subscription).await?, (watcher, subscription)))
-    });
+        let mut frame = watcher.receive_frame(&mut subscription).await?;
+        if let Some(window) = &watcher.window {
+            frame = window.admit_frame(frame).await;
+        }
+        Some((frame, (watcher, subscription)))
+    })
+    .take_until(retirement.cancelled_owned());
     let body = Body::from_stream(stream::iter([first_frame]).chain(later_frames).map(Ok::<_, Infallible>));
     Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }
@@ -120,6 +130,8 @@ struct Watcher {
     _key_reservation: Reservation,
     /// The sequence number of the last read. `states` already includes the events up to it.
     read_sequence: u64,
+    /// `None` with HTTP/1.1, where a watch has its own connection.
+    window: Option<Arc<SendWindow>>,
 }
 
 impl Watcher {

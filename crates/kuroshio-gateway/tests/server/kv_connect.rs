@@ -184,3 +184,22 @@ async fn calls_that_were_cancelled_during_a_pause_leave_the_connection_open() {
     };
     assert_eq!(AtomicWriteOutput::decode(&payload[..]).unwrap().status(), AtomicWriteStatus::AwSuccess);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn body_that_follows_its_headers_does_not_wait_for_a_delayed_acknowledgment() {
+    let gateway = TestGateway::start().await;
+    let mut client = FrameClient::connect(&gateway).await;
+    let mut durations = Vec::new();
+    for stream_id in (1..200).step_by(2) {
+        let (frames, start_time) =
+            (encode_sum_frames(stream_id, Some("repeated")), std::time::Instant::now());
+        let (headers, data) = frames.split_at(9 + usize::from(frames[2]));
+        client.0.write_all(headers).await.unwrap();
+        client.0.write_all(data).await.unwrap();
+        while client.read_frame().await.0 != DATA {}
+        durations.push(start_time.elapsed());
+    }
+    // The kernel acknowledges the first segments of a connection at once.
+    assert!(durations[50..].iter().any(|duration| duration.as_millis() < 35), "durations are {durations:?}");
+}
