@@ -1,14 +1,12 @@
-# While commits are refused, a stale cache makes a transaction that needs no write fail on every call
+# While commits were refused, a stale cache made a transaction fail that needed no write
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/transact-stale-cache-refused-commit.mjs` shows it.
-- **Class:** other promise, low severity. Nothing commits. It was an unproven lead.
-- **Trigger:** server A reads `["profile"]` as absent in a transaction, and server B creates it. The database reaches `max_request_bytes`.
-  A then runs "return the profile, or create it".
-- **Expected:** the stored profile, as with a cold cache.
-- **Actual:** each of three calls throws `CommitError` with `unknown` and `request_id_quota_exceeded`. The stale item stays in the cache.
-- **Cause:** `runTransaction` (`sdk/typescript/src/transaction/run.ts`) throws on an unknown outcome, and neither validates nor evicts the cached items that the run used.
-  Using the cache only in the first run, as `transact-stale-cache-conflicts.md` suggests, does not fix this.
-- **Repeats:** 2 of 2 runs. `--control` (cold cache) passes.
-- **Elsewhere (by reading):** `disk_full`, where reads are promised to work (C42), `permission_denied` and `overloaded`; the Rust SDK's `transact`.
-- **Suggested fix:** after an unknown outcome, evict the used keys, which corrects later calls. For the first call, a strong read that shows another versionstamp
-  than a checked one proves that the bundle cannot commit later, except for checks of absence; otherwise only `cancel` makes another run safe.
+Found by model-run tests of the clients. "Return the profile, or create it" threw `request_id_quota_exceeded` on every call.
+
+**Cause.** After an unknown outcome, `transact` neither validated nor evicted the cached values.
+
+**Fix.** Both SDKs evict them. After a refusal under which reads work, they also read the keys again. If one has changed, they cancel the commit, and
+run again only after a recorded `not_committed`: the change could be the commit's own effect. A read-only token needs no cancellation. `overloaded`
+only evicts, because a read and a cancellation would add to the overload.
+
+**Test.** "a refused commit of a stale run is repeated only if no copy of it can commit", and
+`refused_commit_of_a_stale_run_is_repeated_only_if_no_copy_can_commit`.

@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use kuroshio_grpc::{parse_status, v1};
+use kuroshio_grpc::v1;
 use kuroshio_proto::{DatabaseSettings, RequestError, Unknown, UnknownReason};
-use tokio::time::{sleep, timeout};
-use tonic::{Response, Status};
+use tokio::time::sleep;
 
 pub use kuroshio_grpc::v1::{DatabaseSettings as SettingsUpdate, Survive};
 
 use crate::Client;
 use crate::connection::GatewayStub;
-use crate::retry::{UNSETTLED_ATTEMPT_CAUSE, draw_backoff};
 
 const CREATION_CHUNK_LENGTH: usize = 1000;
 const CONCURRENT_DESCRIPTION_COUNT: usize = 64;
@@ -208,7 +206,9 @@ impl Client {
             revision,
             instance_id,
             min_next_time_ms,
-        } = self.call_unary(v1::DatabaseName { name: name.into(), allows_stale_record }, send).await?;
+        } = self
+            .run_attempts(Duration::ZERO, v1::DatabaseName { name: name.into(), allows_stale_record }, send)
+            .await?;
         let record = definition.unwrap_or_default().into();
         Ok(DatabaseDescription {
             record,
@@ -236,7 +236,7 @@ impl Client {
     ) -> Result<(Vec<DatabaseRecord>, Option<String>), RequestError> {
         let request = v1::ListDatabasesRequest { after: after.map(Into::into), limit: Some(limit) };
         let send = |mut stub: GatewayStub, request| async move { stub.list_databases(request).await };
-        let page = self.call_unary(request, send).await?;
+        let page = self.run_attempts(Duration::ZERO, request, send).await?;
         Ok((page.databases.into_iter().map(Into::into).collect(), page.next_after))
     }
 
@@ -292,63 +292,5 @@ impl Client {
             }
             result => result.map(drop),
         }
-    }
-
-    /// Calls `send` until it succeeds or fails for good. The request must be safe to repeat.
-    pub(crate) async fn call_unary<Request: Clone, Reply, Call>(
-        &self,
-        request: Request,
-        send: impl Fn(GatewayStub, Request) -> Call,
-    ) -> Result<Reply, RequestError>
-    where
-        Call: Future<Output = Result<Response<Reply>, Status>>,
-    {
-        let (stubs, total_timeout) = (&self.0.stubs, self.0.config.total_timeout);
-        let mut last_failure = self.describe_timeout();
-        let mut unsettled_attempt_count = 0u32;
-        let attempts = async {
-            let (mut index, mut failure_count) = (rand::random_range(0..stubs.len()), 0);
-            loop {
-                let connected_index = self.0.shared.dispatcher.lock().choose_gateway(index + 1);
-                index = connected_index.unwrap_or((index + 1) % stubs.len());
-                unsettled_attempt_count += 1;
-                match send(stubs[index].clone(), request.clone())
-                    .await
-                    .map_err(|status| parse_status(&status))
-                {
-                    Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
-                        unsettled_attempt_count -= u32::from(cause.reason.excludes_effect());
-                        last_failure = cause;
-                    }
-                    result => return result.map(Response::into_inner),
-                }
-                sleep(draw_backoff(failure_count)).await;
-                failure_count += 1;
-            }
-        };
-        match timeout(total_timeout, attempts).await {
-            Ok(result) => result,
-            Err(_) if unsettled_attempt_count == 0 => Err(last_failure.into()),
-            Err(_) => Err(last_failure.mark_possible_effect(UNSETTLED_ATTEMPT_CAUSE).into()),
-        }
-    }
-
-    /// Calls `send` once, for a request that is not safe to repeat.
-    pub(crate) async fn call_unary_once<Reply, Call>(
-        &self,
-        send: impl FnOnce(GatewayStub) -> Call,
-    ) -> Result<Reply, RequestError>
-    where
-        Call: Future<Output = Result<Response<Reply>, Status>>,
-    {
-        let index = self.0.shared.dispatcher.lock().choose_gateway(0).unwrap_or(0);
-        let call = timeout(self.0.config.total_timeout, send(self.0.stubs[index].clone()));
-        let result = call.await.map_err(|_| self.describe_timeout())?;
-        result.map(Response::into_inner).map_err(|status| parse_status(&status))
-    }
-
-    fn describe_timeout(&self) -> Unknown {
-        let message = format!("no reply within the total_timeout of {:?}", self.0.config.total_timeout);
-        Unknown::new(UnknownReason::Timeout, message)
     }
 }

@@ -11,12 +11,15 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::connection::{Connection, GatewayStub, SharedState, build_stub, run_timers};
+use crate::dispatcher::CallOptions;
 use crate::throttle::ThrottleKey;
 use crate::transaction::ValueCache;
 use crate::{ClientConfig, ClientMetrics, Database};
 
 /// The field number and length that precede a request in a batch.
 const BATCH_FRAMING_BYTES: usize = 5;
+/// The size of a request from which its call is a bulk call.
+const MIN_BULK_REQUEST_BYTES: usize = 4096;
 
 /// The reason that [`Client::connect`] failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -50,9 +53,14 @@ impl Client {
         if config.gateway_urls.is_empty() {
             return Err(ConnectError::InvalidConfig("gateway_urls is empty, expected at least 1 URL".into()));
         }
-        let stubs: Vec<_> =
-            config.gateway_urls.iter().map(|url| build_stub(url, &config)).collect::<Result<_, _>>()?;
         let shared = Arc::new(SharedState::new(config.clone()));
+        let mut stubs = Vec::new();
+        for (index, url) in config.gateway_urls.iter().enumerate() {
+            let shared = shared.clone();
+            stubs.push(build_stub(url, &config, move |size_bytes| {
+                shared.dispatcher.lock().record_input(shared.read_clock_ms(), index, size_bytes);
+            })?);
+        }
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(run_timers(shared.clone()));
         for (gateway_index, stub) in stubs.iter().cloned().enumerate() {
@@ -93,11 +101,12 @@ impl Client {
     }
 
     /// Sends `operation` until it is answered or its deadline passes. The returned future does not hold
-    /// `operation`, which keeps the future of a call small.
+    /// `operation`, which keeps the future of a call small. `total_timeout` applies only with `has_deadline`.
     pub(crate) fn start_call(
         &self,
         database: &Arc<str>,
         operation: stream_request::Operation,
+        has_deadline: bool,
     ) -> Result<impl Future<Output = OperationResult> + use<>, RequestError> {
         let wait_ms =
             if let stream_request::Operation::Changes(request) = &operation { request.wait_ms } else { 0 };
@@ -110,6 +119,10 @@ impl Client {
             stream_request::Operation::Read(_) | stream_request::Operation::Lookup(_) => RequestClass::Read,
             stream_request::Operation::Changes(_) => RequestClass::Feed,
         };
+        let can_have_large_reply = match &operation {
+            stream_request::Operation::Read(request) => request.keys.len() > 1 || !request.ranges.is_empty(),
+            _ => class == RequestClass::Feed,
+        };
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
         let request = StreamRequest { tag, operation: Some(operation) }.encode_to_vec();
         let max_bytes = MAX_REQUEST_MESSAGE_BYTES - BATCH_FRAMING_BYTES;
@@ -117,6 +130,7 @@ impl Client {
             let message = format!("the request has {} bytes, expected at most {max_bytes}", request.len());
             return Err(InvalidRequest::new_too_large(message).into());
         }
+        let is_bulk = can_have_large_reply || request.len() >= MIN_BULK_REQUEST_BYTES;
         let (sender, receiver) = oneshot::channel();
         let shared = &self.0.shared;
         let now_ms = shared.read_clock_ms();
@@ -125,7 +139,7 @@ impl Client {
             tag,
             ThrottleKey { database: database.clone(), class },
             request.into(),
-            wait_ms,
+            CallOptions { wait_ms, is_bulk, has_deadline },
             sender,
         )?;
         if was_idle {

@@ -17,11 +17,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
 use crate::dispatcher::{Dispatcher, convert_to_ms};
 use crate::retry::draw_backoff;
+use crate::transport::{GatewayChannel, create_channel};
 use crate::{ClientConfig, ConnectError, is_remote_plaintext_url};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -35,7 +36,7 @@ const STABLE_STREAM_DURATION: Duration = Duration::from_secs(1);
 const STREAM_PAUSE: Duration = Duration::from_millis(1);
 
 /// The generated client of one gateway. It connects on first use, and again after a failure.
-pub(crate) type GatewayStub = KuroshioClient<InterceptedService<Channel, TokenInterceptor>>;
+pub(crate) type GatewayStub = KuroshioClient<InterceptedService<GatewayChannel, TokenInterceptor>>;
 
 /// Adds the bearer token to each call.
 #[derive(Clone)]
@@ -48,7 +49,12 @@ impl Interceptor for TokenInterceptor {
     }
 }
 
-pub(crate) fn build_stub(url: &str, config: &ClientConfig) -> Result<GatewayStub, ConnectError> {
+/// `record_input` gets the size of each read from the connection.
+pub(crate) fn build_stub(
+    url: &str,
+    config: &ClientConfig,
+    record_input: impl Fn(usize) + Clone + Send + Unpin + 'static,
+) -> Result<GatewayStub, ConnectError> {
     let describe_error = |error: tonic::transport::Error| {
         let cause = std::error::Error::source(&error).map_or_else(|| error.to_string(), ToString::to_string);
         ConnectError::InvalidConfig(format!("cannot use the gateway URL {url:?}: {cause}"))
@@ -76,9 +82,7 @@ pub(crate) fn build_stub(url: &str, config: &ClientConfig) -> Result<GatewayStub
                 Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
                 None => ClientTlsConfig::new().with_native_roots(),
             };
-            // The endpoint's `connect_timeout` covers only TCP, and its keepalive starts after the handshake.
-            endpoint =
-                endpoint.tls_config(tls_config.timeout(config.connect_timeout)).map_err(describe_error)?;
+            endpoint = endpoint.tls_config(tls_config).map_err(describe_error)?;
         }
         _ => {
             let message = format!("the gateway URL is {url:?}, expected the scheme http or https");
@@ -88,8 +92,11 @@ pub(crate) fn build_stub(url: &str, config: &ClientConfig) -> Result<GatewayStub
     let mut authorization = AsciiMetadataValue::try_from(format!("Bearer {}", config.token.trim()))
         .map_err(|_| ConnectError::InvalidConfig("token has a control character".into()))?;
     authorization.set_sensitive(true);
-    Ok(KuroshioClient::with_interceptor(endpoint.connect_lazy(), TokenInterceptor(authorization))
-        .max_decoding_message_size(MAX_REPLY_MESSAGE_BYTES))
+    Ok(KuroshioClient::with_interceptor(
+        create_channel(&endpoint, record_input),
+        TokenInterceptor(authorization),
+    )
+    .max_decoding_message_size(MAX_REPLY_MESSAGE_BYTES))
 }
 
 /// The state that callers and background tasks share.
@@ -220,8 +227,8 @@ mod tests {
     #[tokio::test]
     async fn remote_plaintext_url_requires_allow_plaintext() {
         let (url, config) = ("http://gateway.invalid:4500", ClientConfig::new([""], "token"));
-        let message = build_stub(url, &config).map(drop).unwrap_err().to_string();
+        let message = build_stub(url, &config, drop).map(drop).unwrap_err().to_string();
         assert!(message.contains(url) && message.contains("allow_plaintext"), "{message}");
-        assert!(build_stub(url, &ClientConfig { allow_plaintext: true, ..config }).is_ok());
+        assert!(build_stub(url, &ClientConfig { allow_plaintext: true, ..config }, drop).is_ok());
     }
 }

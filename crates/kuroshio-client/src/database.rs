@@ -18,7 +18,8 @@ use crate::{Client, CommitOutcome};
 
 const LIST_PAGE_ENTRY_COUNT: u32 = 1000;
 const WATCH_PAGE_EVENT_COUNT: u32 = limits::MAX_FEED_EVENT_COUNT;
-const WATCH_WAIT_MS: u32 = 20_000;
+/// Short, because a poll leaves a gateway that cannot reach the shard only after this time and the attempt timeout.
+const WATCH_WAIT_MS: u32 = 5000;
 
 /// A handle to one database. It is cheap to clone. Dropping the future of a call stops its retries, but a
 /// commit that was already sent can still take effect.
@@ -64,6 +65,7 @@ impl Database {
         self.client.start_call(
             &self.name,
             Operation::Commit(v1::CommitRequest::new(self.name.to_string(), request_id, bundle)),
+            true,
         )
     }
 
@@ -85,9 +87,10 @@ impl Database {
     ) -> CommitOutcome {
         let request =
             v1::OutcomeRequest { database: self.name.to_string(), request_id: request_id.to_string() };
-        let result =
-            async { extract_outcome(self.client.start_call(&self.name, build_operation(request))?.await?) }
-                .await;
+        let result = async {
+            extract_outcome(self.client.start_call(&self.name, build_operation(request), true)?.await?)
+        }
+        .await;
         // An invalid cancellation or lookup proves nothing about the commit that it asks about.
         let result = result.map_err(|error| match error {
             RequestError::Invalid(error) => Unknown::new(UnknownReason::Conflict, error.message).into(),
@@ -102,9 +105,11 @@ impl Database {
         require_default("is_unpaged", request.is_unpaged)?;
         require_default("min_revision", request.min_revision)?;
         let expected_lengths = (request.keys.len(), request.ranges.len());
-        let call = self
-            .client
-            .start_call(&self.name, Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)))?;
+        let call = self.client.start_call(
+            &self.name,
+            Operation::Read(v1::ReadRequest::new(self.name.to_string(), request)),
+            true,
+        )?;
         match call.await? {
             Response::Read(response)
                 if (response.entries.len(), response.ranges.len()) == expected_lengths =>
@@ -144,11 +149,20 @@ impl Database {
 
     /// Reads one page of the change feed.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse, RequestError> {
+        self.request_changes(request, true).await
+    }
+
+    async fn request_changes(
+        &self,
+        request: ChangesRequest,
+        has_deadline: bool,
+    ) -> Result<ChangesResponse, RequestError> {
         request.validate_limits()?;
         require_default("min_revision", request.min_revision)?;
         let call = self.client.start_call(
             &self.name,
             Operation::Changes(v1::ChangesRequest::new(self.name.to_string(), request)),
+            has_deadline,
         )?;
         match call.await? {
             Response::Changes(response) => Ok(response),
@@ -175,7 +189,8 @@ impl Database {
         };
         let pages = stream::try_unfold((self.clone(), request), |(database, mut request)| async move {
             let page = loop {
-                match database.get_changes(request.clone()).await {
+                // A deadline would discard every page that takes longer to arrive.
+                match database.request_changes(request.clone(), false).await {
                     // The call has already backed off, unless the client itself refused it.
                     Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
                         sleep(draw_backoff(2)).await

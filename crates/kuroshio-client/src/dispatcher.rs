@@ -6,6 +6,9 @@
 //! - after `attempt_timeout`, or after a backoff that follows a retryable refusal, if the retry budget permits;
 //! - after a refusal that names credits, when the [`Throttle`] of its database releases it.
 //!
+//! A copy of a bulk call would share the link with the transfer that delays it. Its attempt timeout therefore restarts
+//! while its stream is busy with transfers, and no gateway has two unanswered attempts of it.
+//!
 //! Every call ends by its deadline. Timers are entries in per-millisecond buckets, and are never removed: an
 //! entry counts only if its call still exists and still names that bucket.
 
@@ -40,6 +43,26 @@ const MIN_PACED_GATEWAY_COUNT: usize = 4;
 const MAX_TIMER_DELAY_MS: u64 = 10;
 /// The throttles that one run of the timers visits, so that its cost does not grow with the number of databases.
 const MAX_RESUMED_THROTTLE_COUNT: usize = 256;
+/// More input than this without a complete batch is a part of a message, and not only control frames of a proxy.
+const MAX_CONTROL_INPUT_BYTES: usize = 1024;
+/// A stream is busy if transfers take more than one part in this many of the attempt timeout.
+const BUSY_LINK_DIVISOR: u64 = 4;
+
+/// The properties of a call that determine its timers.
+#[derive(Clone, Copy)]
+pub(crate) struct CallOptions {
+    /// The time for which the gateway may hold the request by design.
+    pub(crate) wait_ms: u32,
+    /// Whether the request is large, or its reply can be.
+    pub(crate) is_bulk: bool,
+    pub(crate) has_deadline: bool,
+}
+
+impl Default for CallOptions {
+    fn default() -> Self {
+        Self { wait_ms: 0, is_bulk: false, has_deadline: true }
+    }
+}
 
 /// Receives the reply that completes a call, or the reason that there is none.
 pub(crate) type CallSender = oneshot::Sender<Result<StreamReply, Unknown>>;
@@ -91,10 +114,31 @@ struct Call {
     /// Whether an attempt took a token of the retry budget.
     has_taken_token: bool,
     last_refusal: Option<Box<Unknown>>,
+    bulk_state: Option<Box<BulkState>>,
     _poll_guard: Option<PollGuard>,
 }
 
+#[derive(Default)]
+struct BulkState {
+    /// The gateways that owe a reply to an attempt.
+    open_indexes: Vec<usize>,
+    /// The part of [`Gateway::transfer_ms`] that precedes the latest attempt, or its latest timer.
+    counted_transfer_ms: u64,
+    /// The latest attempt times out at this time despite transfers, because only its gateway may be slow.
+    max_timer_ms: u64,
+}
+
 impl Call {
+    fn has_open_bulk_attempt(&self, index: usize) -> bool {
+        self.bulk_state.as_ref().is_some_and(|bulk| bulk.open_indexes.contains(&index))
+    }
+
+    fn close_attempt(&mut self, index: usize) {
+        if let Some(bulk) = &mut self.bulk_state {
+            bulk.open_indexes.retain(|&open_index| open_index != index);
+        }
+    }
+
     /// Ends the call with `cause`, which excludes an effect only if the refusals of all attempts did.
     fn send_failure(self, mut cause: Unknown) {
         if self.throttle_key.class.can_have_effect() && self.ineffective_attempt_count < self.attempt_count {
@@ -117,7 +161,11 @@ struct Gateway {
     queue: VecDeque<u64>,
     queue_waker: Option<Waker>,
     unanswered_count: usize,
-    /// The later of the latest batch from the gateway and the time at which `unanswered_count` left zero.
+    /// The input since the latest complete batch.
+    input_bytes: usize,
+    /// The total time for which a message of either direction had arrived only in part.
+    transfer_ms: u64,
+    /// The later of the latest part of a batch from the gateway and the time at which `unanswered_count` left zero.
     silence_start_ms: u64,
     silence_limit_ms: u64,
 }
@@ -180,23 +228,39 @@ impl Dispatcher {
         self.gateways.iter().map(|gateway| gateway.last_failure.clone()).collect()
     }
 
-    /// Returns the first responsive gateway from `first_index` on, or else the first connected one.
-    pub(crate) fn choose_gateway(&self, first_index: usize) -> Option<usize> {
-        let mut indexes =
-            (first_index..first_index + self.gateways.len()).map(|index| index % self.gateways.len());
-        let responsive_index = indexes.clone().find(|&index| self.gateways[index].is_responsive());
-        responsive_index.or_else(|| indexes.find(|&index| self.gateways[index].is_connected))
+    fn rotate_indexes(&self, first_index: usize) -> impl Iterator<Item = usize> {
+        (first_index..first_index + self.gateways.len()).map(|index| index % self.gateways.len())
     }
 
-    /// Starts the call with `tag`, which the gateway may hold for `wait_ms` by design. Returns whether the
-    /// client was idle, in which case no call of `handle_timers` is scheduled.
+    /// Returns the first responsive gateway from `first_index` on that satisfies `predicate`.
+    pub(crate) fn find_responsive_gateway(
+        &self,
+        first_index: usize,
+        predicate: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        self.rotate_indexes(first_index)
+            .find(|&index| self.gateways[index].is_responsive() && predicate(index))
+    }
+
+    /// Returns the first responsive gateway from `first_index` on, or else the first connected one.
+    pub(crate) fn choose_gateway(&self, first_index: usize) -> Option<usize> {
+        self.find_responsive_gateway(first_index, |_| true)
+            .or_else(|| self.rotate_indexes(first_index).find(|&index| self.gateways[index].is_connected))
+    }
+
+    pub(crate) fn is_silent(&self, index: usize) -> bool {
+        self.gateways[index].is_silent
+    }
+
+    /// Starts the call with `tag`. Returns whether the client was idle, in which case no call of `handle_timers` is
+    /// scheduled.
     pub(crate) fn start_call(
         &mut self,
         now_ms: u64,
         tag: u64,
         throttle_key: ThrottleKey,
         request: Bytes,
-        wait_ms: u32,
+        CallOptions { wait_ms, is_bulk, has_deadline }: CallOptions,
         sender: CallSender,
     ) -> Result<bool, Unknown> {
         let max_count = self.config.max_pending_call_count;
@@ -206,8 +270,9 @@ impl Dispatcher {
         }
         let was_idle = self.timers.is_empty();
         let (feed_index, poll_guard) = (throttle_key.class == RequestClass::Feed)
-            .then(|| self.feed_affinity.start_poll(&throttle_key.database))
+            .then(|| self.feed_affinity.start_poll(now_ms, &throttle_key.database))
             .unzip();
+        let total_timeout = if has_deadline { self.config.total_timeout } else { Duration::MAX };
         let call = Call {
             throttle_key,
             request,
@@ -215,13 +280,14 @@ impl Dispatcher {
             state: CallState::Unassigned,
             attempt_timeout_ms: convert_to_ms(self.config.attempt_timeout).max(1) + u64::from(wait_ms),
             start_ms: now_ms,
-            deadline_ms: now_ms + convert_to_ms(self.config.total_timeout) + u64::from(wait_ms),
+            deadline_ms: now_ms + convert_to_ms(total_timeout) + u64::from(wait_ms),
             timer_ms: 0,
             attempt_count: 0,
             ineffective_attempt_count: 0,
             backoff_count: 0,
             has_taken_token: false,
             last_refusal: None,
+            bulk_state: is_bulk.then(Box::default),
             _poll_guard: poll_guard,
         };
         self.metrics.call_count += 1;
@@ -244,13 +310,25 @@ impl Dispatcher {
         Ok(was_idle)
     }
 
-    /// Queues an attempt on the gateway that `choose_gateway(first_index)` returns, and returns that gateway.
+    /// Queues an attempt on the gateway that `choose_gateway(first_index)` returns, and returns that gateway. A bulk call
+    /// skips the gateways that owe it a reply, and waits for such a reply if there is no other.
     fn assign_call(&mut self, now_ms: u64, tag: u64, first_index: usize) -> Option<usize> {
-        let index = self.choose_gateway(first_index);
+        let call = &self.calls[&tag];
+        let index = self
+            .find_responsive_gateway(first_index, |index| !call.has_open_bulk_attempt(index))
+            .or_else(|| self.choose_gateway(first_index));
         let call = self.calls.get_mut(&tag).expect("the caller found the call");
         call.state = index.map_or(CallState::Unassigned, CallState::Queued);
         set_timer(&mut self.timers, tag, call, now_ms + call.attempt_timeout_ms);
         let gateway = &mut self.gateways[index?];
+        if let Some(bulk) = &mut call.bulk_state {
+            bulk.counted_transfer_ms = gateway.transfer_ms;
+            bulk.max_timer_ms = now_ms + (call.deadline_ms - call.start_ms) / 3 * 2;
+        }
+        if call.has_open_bulk_attempt(index?) {
+            call.state = CallState::Sent(index?);
+            return index;
+        }
         gateway.queue.push_back(tag);
         gateway.wake_sender();
         index
@@ -306,6 +384,9 @@ impl Dispatcher {
                 }
                 call.state = CallState::Sent(index);
                 call.attempt_count += 1;
+                if let Some(bulk) = &mut call.bulk_state {
+                    bulk.open_indexes.push(index);
+                }
                 deadline_ms = deadline_ms.max(call.deadline_ms);
                 requests.push(call.request.clone());
             }
@@ -357,7 +438,20 @@ impl Dispatcher {
                 let _ = call.sender.send(Err(failure.clone()));
             }
         } else if was_connected {
+            self.calls.values_mut().for_each(|call| call.close_attempt(index));
             self.fail_over_from(now_ms, index);
+        }
+    }
+
+    /// Records a read of `size_bytes` from the connection to gateway `index`.
+    pub(crate) fn record_input(&mut self, now_ms: u64, index: usize, size_bytes: usize) {
+        let gateway = &mut self.gateways[index];
+        if gateway.input_bytes > MAX_CONTROL_INPUT_BYTES {
+            gateway.transfer_ms += now_ms.saturating_sub(gateway.silence_start_ms);
+        }
+        gateway.input_bytes += size_bytes;
+        if gateway.input_bytes > MAX_CONTROL_INPUT_BYTES {
+            gateway.silence_start_ms = now_ms;
         }
     }
 
@@ -368,12 +462,14 @@ impl Dispatcher {
         index: usize,
         batch: ReplyBatch,
     ) -> Vec<(CallSender, StreamReply)> {
-        let ReplyBatch { replies, gateway_id } = batch;
+        let ReplyBatch { replies, gateway_id, upload_ms } = batch;
         if let Some(gateway_id) = gateway_id {
             self.affinity.record_gateway(index, gateway_id);
         }
         let gateway = &mut self.gateways[index];
         gateway.is_silent = false;
+        gateway.input_bytes = 0;
+        gateway.transfer_ms += u64::from(upload_ms);
         gateway.silence_start_ms = now_ms;
         gateway.unanswered_count = gateway.unanswered_count.saturating_sub(replies.len());
         let mut completions = Vec::with_capacity(replies.len());
@@ -382,7 +478,10 @@ impl Dispatcher {
                 self.handle_refusal(now_ms, index, &reply, refusal);
             } else if let Some(call) = self.calls.remove(&reply.tag) {
                 self.affinity.record_reply(&call.throttle_key.database, &reply);
-                self.retry_budget.record_answer(call.has_taken_token);
+                self.retry_budget.record_answer(&call.throttle_key.database, call.has_taken_token);
+                if call.throttle_key.class == RequestClass::Feed {
+                    self.feed_affinity.record_answer(&call.throttle_key.database, index);
+                }
                 if let Some(throttle_index) =
                     self.find_throttle(now_ms, call.throttle_key, reply.credit_count)
                 {
@@ -401,6 +500,10 @@ impl Dispatcher {
         let StreamReply { tag, credit_count, .. } = *reply;
         let Some(call) = self.calls.get_mut(&tag) else { return };
         self.metrics.refusal_count += 1;
+        call.close_attempt(index);
+        if call.throttle_key.class == RequestClass::Feed {
+            self.feed_affinity.record_failure(now_ms, &call.throttle_key.database, index);
+        }
         // In any other state, a later attempt is already under way.
         let is_latest_attempt = call.state == CallState::Sent(index);
         call.ineffective_attempt_count += u32::from(refusal.reason.excludes_effect());
@@ -470,7 +573,8 @@ impl Dispatcher {
                 while self.release_call(now_ms, throttle_index).is_some() {}
                 self.throttles.swap_remove_index(throttle_index);
             } else if self.throttles[throttle_index].take_probe(now_ms)
-                && self.retry_budget.take_token(now_ms)
+                && let Some((key, _)) = self.throttles.get_index(throttle_index)
+                && self.retry_budget.take_token(now_ms, &key.database)
                 && let Some(call) = self.release_call(now_ms, throttle_index)
             {
                 call.has_taken_token = true;
@@ -531,13 +635,49 @@ impl Dispatcher {
             };
             return call.send_failure(cause);
         }
-        match call.state {
-            CallState::Sent(index) | CallState::Refused(index) if self.retry_budget.take_token(now_ms) => {
-                call.has_taken_token = true;
-                self.assign_call(now_ms, tag, index + 1);
+        let next_timer_ms = now_ms + call.attempt_timeout_ms;
+        let (CallState::Queued(index) | CallState::Sent(index) | CallState::Refused(index)) = call.state
+        else {
+            return set_timer(&mut self.timers, tag, call, next_timer_ms);
+        };
+        if call.state == CallState::Sent(index) {
+            if let Some(bulk) = &mut call.bulk_state {
+                let transfer_ms = self.gateways[index].transfer_ms;
+                let recent_transfer_ms =
+                    transfer_ms - std::mem::replace(&mut bulk.counted_transfer_ms, transfer_ms);
+                let timeout_ms = convert_to_ms(self.config.attempt_timeout);
+                let extended_timer_ms = bulk.max_timer_ms.min(now_ms + timeout_ms);
+                if recent_transfer_ms > timeout_ms / BUSY_LINK_DIVISOR && extended_timer_ms > now_ms {
+                    return set_timer(&mut self.timers, tag, call, extended_timer_ms);
+                }
             }
-            CallState::Refused(_) => start_backoff(&mut self.timers, now_ms, tag, call),
-            _ => set_timer(&mut self.timers, tag, call, now_ms + call.attempt_timeout_ms),
+            if call.throttle_key.class == RequestClass::Feed {
+                self.feed_affinity.record_failure(now_ms, &call.throttle_key.database, index);
+            }
+        }
+        let is_retry_useful = self.is_retry_useful(&self.calls[&tag]);
+        let call = self.calls.get_mut(&tag).expect("found above");
+        if !is_retry_useful {
+            return set_timer(&mut self.timers, tag, call, next_timer_ms);
+        }
+        if call.state != CallState::Queued(index) {
+            if !self.retry_budget.take_token(now_ms, &call.throttle_key.database) {
+                return start_backoff(&mut self.timers, now_ms, tag, call);
+            }
+            call.has_taken_token = true;
+        }
+        self.assign_call(now_ms, tag, index + 1);
+    }
+
+    /// Returns whether `call`, whose timer has expired, should be assigned to the next gateway.
+    fn is_retry_useful(&self, call: &Call) -> bool {
+        let find_next_gateway =
+            |index| self.find_responsive_gateway(index + 1, |other| !call.has_open_bulk_attempt(other));
+        match call.state {
+            CallState::Queued(index) => find_next_gateway(index)
+                .is_some_and(|other| self.gateways[other].queue.len() < self.gateways[index].queue.len()),
+            CallState::Sent(index) => call.bulk_state.is_none() || find_next_gateway(index).is_some(),
+            _ => true,
         }
     }
 
@@ -596,6 +736,9 @@ fn get_refusal(reply: &StreamReply) -> Option<Unknown> {
 }
 
 #[cfg(test)]
+mod transfer_tests;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
@@ -608,7 +751,9 @@ mod tests {
         for tag in 0..database_count {
             let key = ThrottleKey { database: tag.to_string().into(), class: RequestClass::Commit };
             dispatcher.throttles.insert(key.clone(), Throttle::new(0, 700));
-            dispatcher.start_call(0, tag, key, Bytes::new(), 0, oneshot::channel().0).unwrap();
+            dispatcher
+                .start_call(0, tag, key, Bytes::new(), CallOptions::default(), oneshot::channel().0)
+                .unwrap();
         }
         dispatcher
     }
@@ -632,10 +777,14 @@ mod tests {
             for throttle_index in 0..dispatcher.throttles.len() {
                 dispatcher.release_call(10, throttle_index);
             }
-            while dispatcher.retry_budget.take_token(1) {}
+            // A database without a debt can take the last token.
+            let take_token = |dispatcher: &mut Dispatcher| {
+                dispatcher.retry_budget.take_token(1, &rand::random::<u64>().to_string().into())
+            };
+            while take_token(&mut dispatcher) {}
             let replies = (0..100).map(|tag| StreamReply { tag, ..StreamReply::default() }).collect();
             dispatcher.handle_replies(1, 0, ReplyBatch { replies, ..ReplyBatch::default() });
-            let token_count = (0..200).filter(|_| dispatcher.retry_budget.take_token(1)).count();
+            let token_count = (0..200).filter(|_| take_token(&mut dispatcher)).count();
             assert!(token_count.abs_diff(expected_count) <= 1, "token_count is {token_count}");
         }
     }
@@ -646,7 +795,9 @@ mod tests {
         (0..3).for_each(|index| dispatcher.handle_connected(0, index, 0));
         let indexes = [0, 1, 2, 3].map(|tag| {
             let key = ThrottleKey { database: "game".into(), class: RequestClass::Feed };
-            dispatcher.start_call(0, tag, key, Bytes::new(), 0, oneshot::channel().0).unwrap();
+            dispatcher
+                .start_call(0, tag, key, Bytes::new(), CallOptions::default(), oneshot::channel().0)
+                .unwrap();
             let index = (0..3).find(|&index| dispatcher.gateways[index].queue.pop_front().is_some()).unwrap();
             dispatcher.calls.remove(&tag);
             dispatcher.next_gateway = index + 1;
@@ -660,7 +811,9 @@ mod tests {
     fn start_commit(dispatcher: &mut Dispatcher, now_ms: u64, tag: u64) -> CallReceiver {
         let (sender, receiver) = oneshot::channel();
         let key = ThrottleKey { database: "game".into(), class: RequestClass::Commit };
-        dispatcher.start_call(now_ms, tag, key, tag.to_string().into(), 0, sender).unwrap();
+        dispatcher
+            .start_call(now_ms, tag, key, tag.to_string().into(), CallOptions::default(), sender)
+            .unwrap();
         receiver
     }
 
@@ -673,7 +826,7 @@ mod tests {
 
     fn send_reply(dispatcher: &mut Dispatcher, now_ms: u64, reply: StreamReply, credit_count: Option<u32>) {
         let replies = vec![StreamReply { credit_count, ..reply }];
-        dispatcher.handle_replies(now_ms, 0, ReplyBatch { replies, gateway_id: None });
+        dispatcher.handle_replies(now_ms, 0, ReplyBatch { replies, ..ReplyBatch::default() });
     }
 
     /// Returns a dispatcher whose call 0 is in flight, and whose call 1 was refused with `credit_count` before 2 and 3 started.

@@ -37,6 +37,8 @@ mod retry;
 mod throttle;
 mod token;
 mod transaction;
+mod transport;
+mod unary;
 
 pub use admin::*;
 pub use builder::BundleBuilder;

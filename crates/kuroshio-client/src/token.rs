@@ -1,5 +1,7 @@
 //! The administration of tokens, which requires the admin token.
 
+use std::time::Duration;
+
 use kuroshio_grpc::v1;
 pub use kuroshio_grpc::v1::Access;
 use kuroshio_proto::RequestError;
@@ -70,7 +72,13 @@ impl Client {
     /// Lists all tokens.
     pub async fn list_tokens(&self) -> Result<Vec<TokenRecord>, RequestError> {
         let send = |mut stub: GatewayStub, request| async move { stub.list_tokens(request).await };
-        Ok(self.call_unary(v1::Empty {}, send).await?.tokens.into_iter().map(Into::into).collect())
+        Ok(self
+            .run_attempts(Duration::ZERO, v1::Empty {}, send)
+            .await?
+            .tokens
+            .into_iter()
+            .map(Into::into)
+            .collect())
     }
 
     /// Replaces the secret of the token `id`, or returns `None` if there is no such token. It is not retried. The
@@ -78,7 +86,9 @@ impl Client {
     pub async fn rotate_token(&self, id: &str) -> Result<Option<IssuedToken>, RequestError> {
         let request = v1::TokenId { id: id.into(), issued_at_ms: None };
         let send = |mut stub: GatewayStub, request| async move { stub.describe_token(request).await };
-        let Some(record) = self.call_unary(request.clone(), send).await?.record else { return Ok(None) };
+        let Some(record) = self.run_attempts(Duration::ZERO, request.clone(), send).await?.record else {
+            return Ok(None);
+        };
         let request = v1::TokenId { issued_at_ms: Some(record.issued_at_ms), ..request };
         let response =
             self.call_unary_once(|mut stub| async move { stub.rotate_token(request).await }).await?;

@@ -43,6 +43,10 @@ impl ValueCache {
         self.0.get(&(database_name.clone(), key.clone()))
     }
 
+    pub(crate) fn remove_state(&self, database_name: &Arc<str>, key: &Key) {
+        self.0.remove(&(database_name.clone(), key.clone()));
+    }
+
     /// Stores copies, because a slice of a reply would keep the buffer of its whole batch alive.
     pub(crate) fn insert_state(&self, database_name: &Arc<str>, key: &Key, mut state: KeyState) {
         if let Some((Value::Bytes(bytes) | Value::V8(bytes), _)) = &mut state {

@@ -248,7 +248,7 @@ impl Database {
     ///
     /// It costs one round trip if the client's cache holds the current value of each key that it reads, and two
     /// if the cache is cold or stale. A run may see stale or mutually inconsistent values, and is then discarded,
-    /// so `function` must have no other effects. It is never run again after a commit with an unknown outcome.
+    /// so `function` must have no other effects. It is never run again while an earlier run can still commit.
     /// A run that writes may read at most 100 keys and range pages.
     pub async fn transact<T, E>(
         &self,
@@ -283,7 +283,9 @@ impl Database {
                     Ok(TransactionOutput { value, commit: None })
                 }
                 (None, Ok(value)) => {
-                    match transaction.commit_writes(self).await {
+                    let outcome = transaction.commit_writes(self).await;
+                    let Some(outcome) = transaction.reads.resolve_outcome(outcome).await else { continue };
+                    match outcome {
                         CommitOutcome::Committed(commit) => {
                             transaction.record_commit(&commit);
                             return Ok(TransactionOutput { value, commit: Some(commit) });

@@ -16,7 +16,7 @@ use kuroshio_proto::{
 };
 
 use super::cache::{KeyState, convert_to_state};
-use crate::Database;
+use crate::{CommitOutcome, Database};
 
 const FEED_PAGE_EVENT_COUNT: u64 = 1000;
 
@@ -141,6 +141,44 @@ impl ReadSet {
         let page_checks =
             self.iter_used_pages().map(|page| Check::RangeUnchanged(page.content.token.clone()));
         key_checks.chain(page_checks).collect()
+    }
+
+    /// Removes the values from the cache that the run used without a confirmation. Returns whether there were any.
+    fn evict_unconfirmed_keys(&self) -> bool {
+        let mut has_evicted = false;
+        for (key, _) in
+            self.iter_used_keys().filter(|(_, observation)| observation.confirmed_sequence.is_none())
+        {
+            self.database.client.0.cache.remove_state(&self.database.name, key);
+            has_evicted = true;
+        }
+        has_evicted
+    }
+
+    /// Handles the `outcome` of a run that may have written only because the cache was stale. Returns `None` if it was,
+    /// and the commit was refused, and no copy of it can commit.
+    pub(super) async fn resolve_outcome(&mut self, outcome: CommitOutcome) -> Option<CommitOutcome> {
+        use UnknownReason::{DiskFull, PermissionDenied, RateLimited, RequestIdQuotaExceeded};
+        let CommitOutcome::Unknown { request_id, cause } = &outcome else { return Some(outcome) };
+        let can_read =
+            matches!(cause.reason, RateLimited | PermissionDenied | DiskFull | RequestIdQuotaExceeded);
+        let checks = self.build_checks();
+        if !self.evict_unconfirmed_keys()
+            || !can_read
+            || self.refresh_reads().await.is_err()
+            || self.build_checks() == checks
+        {
+            return Some(outcome);
+        }
+        // A token that is denied a commit and can still read has never been able to write.
+        if cause.reason == PermissionDenied {
+            return None;
+        }
+        match self.database.cancel(request_id.clone()).await {
+            CommitOutcome::NotCommitted(_) => None,
+            CommitOutcome::Unknown { .. } => Some(outcome),
+            committed => Some(committed),
+        }
     }
 
     /// Learns from a rejection of [`Self::build_checks`]. It lists every failed check, so the others held.

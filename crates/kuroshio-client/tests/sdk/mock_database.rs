@@ -5,6 +5,8 @@ use kuroshio_proto::*;
 
 pub struct MockDatabase {
     serial: SerialDatabase,
+    /// A cancellation concerns the latest commit.
+    last_outcome: Option<Outcome>,
     /// Ends a page before its `limit`, as the size limit of a page does.
     pub max_page_length: Option<usize>,
     /// Applies each commit and answers it with this reason.
@@ -13,7 +15,12 @@ pub struct MockDatabase {
 
 impl Default for MockDatabase {
     fn default() -> Self {
-        Self { serial: SerialDatabase::new(1), max_page_length: None, commit_refusal: None }
+        Self {
+            serial: SerialDatabase::new(1),
+            last_outcome: None,
+            max_page_length: None,
+            commit_refusal: None,
+        }
     }
 }
 
@@ -21,10 +28,12 @@ impl MockDatabase {
     pub fn apply_operation(&mut self, operation: &Operation) -> OperationResult {
         match operation {
             Operation::Commit { bundle, .. } => {
-                let response = Response::Outcome(self.apply_bundle(bundle));
+                let outcome = self.apply_bundle(bundle);
+                let response = Response::Outcome(self.last_outcome.insert(outcome).clone());
                 self.commit_refusal
                     .map_or(Ok(response), |reason| Err(Unknown::new(reason, "from the mock").into()))
             }
+            Operation::Cancel(_) => Ok(Response::Outcome(self.last_outcome.clone().unwrap())),
             Operation::Read(request) => {
                 Ok(Response::Read(self.serial.serve_read(request, self.max_page_length)))
             }

@@ -36,7 +36,8 @@ impl Attempt {
 
     /// The id of each gateway is its index.
     fn send_reply(&self, reply: StreamReply) {
-        let batch = ReplyBatch { replies: vec![reply], gateway_id: Some(self.gateway_index as u32) };
+        let batch =
+            ReplyBatch { replies: vec![reply], gateway_id: Some(self.gateway_index as u32), upload_ms: 0 };
         let _ = self.batches.unbounded_send(Ok(batch));
     }
 

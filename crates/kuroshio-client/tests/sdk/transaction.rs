@@ -163,6 +163,24 @@ async fn unknown_outcome_is_not_run_again() {
 }
 
 #[tokio::test]
+async fn refused_commit_of_a_stale_run_is_repeated_only_if_no_copy_can_commit() {
+    for (reason, is_stale, expected) in [
+        (UnknownReason::RequestIdQuotaExceeded, true, Err(TransactionError::Aborted("too little gold"))),
+        (UnknownReason::PermissionDenied, true, Err(TransactionError::Aborted("too little gold"))),
+        (UnknownReason::RequestIdQuotaExceeded, false, Ok(900)),
+    ] {
+        let fixture = Fixture::start(|_| {}).await;
+        fixture.set_value(key!["gold"], 1000);
+        assert_eq!(fixture.count_trips(read_gold).await.0, Ok(1000));
+        if is_stale {
+            fixture.set_value(key!["gold"], 0);
+        }
+        fixture.model.lock().commit_refusal = Some(reason);
+        assert_eq!(fixture.count_trips(spend_gold).await.0, expected);
+    }
+}
+
+#[tokio::test]
 async fn ignored_read_error_prevents_the_commit() {
     let fixture = Fixture::start(|_| {}).await;
     let (result, trip_count) = fixture

@@ -1,12 +1,14 @@
 //! The messages of the batching stream, around an [`Exchange`].
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use kuroshio_grpc::{RequestBatch, convert_to_status, decode_stream_request, v1};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use kuroshio_grpc::{HEARTBEAT_INTERVAL, RequestBatch, convert_to_status, decode_stream_request, v1};
 use kuroshio_proto::Unknown;
+use parking_lot::Mutex;
 use prost::Message;
 use tonic::Status;
 
@@ -38,9 +40,24 @@ pub fn open_exchange(
     session: Session,
     body: RequestBody,
 ) -> impl Stream<Item = Result<Bytes, Status>> {
-    let batches = body.read_batches(service.create_request_reservation(&session));
-    Exchange::new(service, session, batches.map_ok(convert_requests).boxed())
+    let reservation = service.create_request_reservation(&session);
+    let upload_duration = Arc::<Mutex<Duration>>::default();
+    let batches = body.read_batches(reservation.create_sibling(), upload_duration.clone());
+    let mut messages = Exchange::new(service, session, batches.map_ok(convert_requests).boxed())
         .and_then(|batch| convert_result(batch.get_conversion_bytes(), || encode_replies(batch)).map(Ok))
+        .boxed();
+    // Only a poll of `messages` increases `upload_duration`, so it needs no waker.
+    let take_upload_report = move || {
+        let mut duration = upload_duration.lock();
+        let upload_ms =
+            (*duration >= HEARTBEAT_INTERVAL).then(|| std::mem::take(&mut *duration))?.as_millis();
+        let report = v1::ReplyBatch { upload_ms: upload_ms as u32, ..v1::ReplyBatch::default() };
+        Some(Poll::Ready(Some(Ok(encode_message(&report, reservation.create_sibling())))))
+    };
+    stream::poll_fn(move |context| match messages.poll_next_unpin(context) {
+        Poll::Pending => take_upload_report().unwrap_or(Poll::Pending),
+        message => message,
+    })
 }
 
 fn convert_requests(RequestBatch { requests, timeout_ms }: RequestBatch) -> CallBatch<Bytes> {
@@ -74,7 +91,7 @@ fn encode_replies(mut batch: ReplyBatch) -> Bytes {
     };
     let replies = batch.replies.into_iter().map(convert_reply).collect();
     encode_message(
-        &v1::ReplyBatch { replies, gateway_id: batch.local_gateway.map(|node| node.0) },
+        &v1::ReplyBatch { replies, gateway_id: batch.local_gateway.map(|node| node.0), upload_ms: 0 },
         batch.reservation,
     )
 }

@@ -5,6 +5,7 @@
 //! extension of the request. Each message of that body has its own buffer, which is reserved as it fills.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use bytes::{Buf, Bytes};
@@ -13,6 +14,7 @@ use kuroshio_budget::Reservation;
 use kuroshio_grpc::{MAX_REQUEST_MESSAGE_BYTES, RequestBatch, convert_to_status};
 use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::reply_body::MESSAGE_PREFIX_BYTES;
@@ -26,10 +28,18 @@ impl RequestBody {
         Self(Arc::new(Mutex::new(body)))
     }
 
-    /// An incomplete message counts toward the empty `reservation`.
-    pub fn read_batches(self, reservation: Reservation) -> impl Stream<Item = Result<RequestBatch, Status>> {
-        let reader =
-            MessageReader { body: std::mem::take(&mut self.0.lock()), input: Bytes::new(), reservation };
+    /// An incomplete message counts toward the empty `reservation`. The waits for its parts add to `upload_duration`.
+    pub fn read_batches(
+        self,
+        reservation: Reservation,
+        upload_duration: Arc<Mutex<Duration>>,
+    ) -> impl Stream<Item = Result<RequestBatch, Status>> {
+        let reader = MessageReader {
+            body: std::mem::take(&mut self.0.lock()),
+            input: Bytes::new(),
+            reservation,
+            upload_duration,
+        };
         stream::try_unfold(reader, async |mut reader| {
             Ok(reader.read_batch().await?.map(|batch| (batch, reader)))
         })
@@ -42,6 +52,7 @@ struct MessageReader {
     /// The rest of the latest chunk of `body`.
     input: Bytes,
     reservation: Reservation,
+    upload_duration: Arc<Mutex<Duration>>,
 }
 
 impl MessageReader {
@@ -74,11 +85,13 @@ impl MessageReader {
                 return Ok(content.into());
             }
             self.reservation.resize_by_size_class(content.len())?;
+            let start_time = Instant::now();
             if !self.fill_input().await? {
                 let message =
                     format!("the request stream ended after {} of {size_bytes} bytes", content.len());
                 return Err(Unknown::new(UnknownReason::Unavailable, message));
             }
+            *self.upload_duration.lock() += start_time.elapsed();
         }
     }
 

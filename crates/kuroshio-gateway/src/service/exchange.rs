@@ -38,6 +38,8 @@ pub const MIN_REPLY_BYTES: usize = 256;
 const ROUTED_OVERHEAD_BYTES: usize = MIN_REPLY_BYTES;
 /// The same for a request with a task.
 const TASK_OVERHEAD_BYTES: usize = 4096;
+/// From this number of tasks, the polls of a stream leave half of the node's budget to requests that do not wait.
+const MIN_LIMITED_TASK_COUNT: usize = 1024;
 /// The requests and replies after which the task lets others on its thread run.
 const YIELD_WORK_COUNT: usize = 512;
 /// The interval at which an idle stream authenticates its token again.
@@ -228,9 +230,9 @@ impl<C: EncodedCall> Exchange<C> {
                             ROUTED_OVERHEAD_BYTES,
                             affinity.as_ref().and_then(|affinity| affinity.choose_gateway(request.route)),
                         ),
-                        Dispatch::Unresolved(_) | Dispatch::Read(_) | Dispatch::Feed(_) => {
-                            (TASK_OVERHEAD_BYTES, None)
-                        }
+                        Dispatch::Unresolved(_) | Dispatch::Read(_) => (TASK_OVERHEAD_BYTES, None),
+                        // `spawn_feed_request` reserves the rest.
+                        Dispatch::Feed(_) => (MIN_REPLY_BYTES, None),
                     };
                     let size_bytes = encoded_bytes + overhead_bytes;
                     let small_read = if let Dispatch::SmallRead(read) = &dispatch {
@@ -337,8 +339,17 @@ impl<C: EncodedCall> Exchange<C> {
     fn spawn_feed_request(&mut self, tag: u64, name: String, request: ChangesRequest) {
         let (service, session, queue) = (self.service.clone(), self.session.clone(), self.queue.clone());
         let reservation = service.create_reservation(&session);
+        let mut task_reservation = reservation.create_sibling();
+        let divisor = if self.tasks.len() < MIN_LIMITED_TASK_COUNT { 1 } else { 2 };
+        let limit_bytes = reservation.get_budget().get_max_bytes() / divisor;
+        if let Err(refusal) =
+            task_reservation.add_bytes_within(TASK_OVERHEAD_BYTES - MIN_REPLY_BYTES, limit_bytes)
+        {
+            return queue.deliver_result(tag, Err(refusal.into()), None, reservation);
+        }
         self.tasks.spawn(async move {
             let result = service.poll_changes(session, &name, request).await;
+            drop(task_reservation);
             match result.map(FeedPage::into_response) {
                 Ok((page, reservation)) => {
                     queue.deliver_result(tag, Ok(Response::Changes(page)), None, reservation)

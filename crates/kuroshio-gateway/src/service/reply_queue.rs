@@ -15,10 +15,9 @@ use parking_lot::Mutex;
 use super::Reservation;
 use super::exchange::{MIN_REPLY_BYTES, describe_discarded_result};
 
-/// The stream is not read while this many requests are unanswered.
-const MAX_UNANSWERED_COUNT: usize = 131_072;
-/// The stream is not read while the requests in flight and the unsent results have this size.
-const MAX_UNANSWERED_BYTES: usize = 64 << 20;
+/// The stream is not read while its unsent results have this size. Requests in flight do not count, because those of an
+/// unreachable shard would delay all others. The node's budget and the router refuse their excess.
+const MAX_UNSENT_RESULT_BYTES: usize = 64 << 20;
 /// A larger result is copied, because it can hold a reservation of a local replica, which must not wait for the client.
 const MAX_SHARED_RESULT_BYTES: usize = 1024;
 /// The memory of a queued result besides its encoding.
@@ -116,9 +115,7 @@ impl ReplyQueue {
 
     /// Returns whether the stream may read more requests.
     pub fn has_capacity(&self) -> bool {
-        let state = self.0.lock();
-        state.pending_requests.len() + state.results.len() < MAX_UNANSWERED_COUNT
-            && state.reservation.get_size_bytes() < MAX_UNANSWERED_BYTES
+        self.0.lock().result_bytes < MAX_UNSENT_RESULT_BYTES
     }
 
     /// Takes the results for one batch. If there are none, the next delivery wakes `waker`.

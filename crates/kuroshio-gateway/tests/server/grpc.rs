@@ -238,36 +238,6 @@ async fn byte_budget_refuses_a_batch_and_is_released_by_results() {
 }
 
 #[tokio::test]
-async fn stream_is_not_read_beyond_its_bound() {
-    const MAX_UNANSWERED_COUNT: usize = 131_072;
-    const BATCH_LENGTH: usize = 4096;
-    let mut fixture = Fixture::start(GatewayLimits::default()).await;
-    let mut stream = fixture.open_stream(ADMIN_TOKEN).await;
-    let mut other_stream = fixture.open_stream(ADMIN_TOKEN).await;
-    let cluster = &fixture.gateway.cluster;
-    cluster.set_paused(true);
-    let read = Operation::Read(build_read("game", Vec::new()));
-    for _ in 0..MAX_UNANSWERED_COUNT / BATCH_LENGTH {
-        stream.send_batch(vec![read.clone(); BATCH_LENGTH]);
-    }
-    wait_until("the bound is reached", async || cluster.count_held_results() == MAX_UNANSWERED_COUNT).await;
-    // The streams share a connection, so the gateway receives the read before the commit.
-    stream.send_batch([read]);
-    other_stream.send_batch([Operation::Commit(build_commit("game", build_addition()))]);
-    wait_until("the commit is answered", async || {
-        fixture.gateway.count_commits() == 1 && cluster.count_held_results() > MAX_UNANSWERED_COUNT
-    })
-    .await;
-    let read_count =
-        cluster.count_operations(|operation| matches!(operation, kuroshio_proto::Operation::Read(_)));
-    assert_eq!(read_count, MAX_UNANSWERED_COUNT);
-    cluster.set_paused(false);
-    assert!(other_stream.receive_results(1).await[0].is_ok());
-    let request_count = MAX_UNANSWERED_COUNT + 1;
-    assert_eq!(stream.receive_results(request_count).await.iter().flatten().count(), request_count);
-}
-
-#[tokio::test]
 async fn shutdown_answers_requests_in_flight_and_refuses_new_ones() {
     let limits = GatewayLimits { shutdown_timeout: Duration::from_secs(60), ..GatewayLimits::default() };
     let mut fixture = Fixture::start(limits).await;

@@ -13,6 +13,7 @@ mod memory;
 mod open_requests;
 mod refusals;
 mod revocation;
+mod shared_connections;
 mod shares;
 mod stale_catalog;
 mod stored_tokens;

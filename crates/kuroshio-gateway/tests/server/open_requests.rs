@@ -25,7 +25,11 @@ impl Http2Client {
         Self::connect_with_windows(gateway, window_bytes, 1 << 30).await
     }
 
-    async fn connect_with_windows(gateway: &TestGateway, stream_bytes: u32, connection_bytes: u32) -> Self {
+    pub async fn connect_with_windows(
+        gateway: &TestGateway,
+        stream_bytes: u32,
+        connection_bytes: u32,
+    ) -> Self {
         let socket = TcpStream::connect(gateway.address).await.unwrap();
         socket.set_nodelay(true).unwrap();
         let mut builder = h2::client::Builder::new();

@@ -1,0 +1,102 @@
+//! Bulk calls on slow links, and polls on a gateway that cannot reach their shard.
+
+use std::ops::Range;
+
+use super::*;
+
+const BULK_OPTIONS: CallOptions = CallOptions { wait_ms: 0, is_bulk: true, has_deadline: true };
+
+struct Fixture {
+    dispatcher: Dispatcher,
+    receivers: Vec<oneshot::Receiver<Result<StreamReply, Unknown>>>,
+    /// The gateway of each attempt.
+    attempt_indexes: Vec<usize>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut dispatcher = Dispatcher::new(ClientConfig::new(["http://127.0.0.1:1"; 3], "token"));
+        (0..3).for_each(|index| dispatcher.handle_connected(0, index, 0));
+        Self { dispatcher, receivers: Vec::new(), attempt_indexes: Vec::new() }
+    }
+
+    fn start_call(&mut self, now_ms: u64, class: RequestClass, options: CallOptions) {
+        let ((sender, receiver), tag) = (oneshot::channel(), self.receivers.len() as u64);
+        let key = ThrottleKey { database: "game".into(), class };
+        self.dispatcher.start_call(now_ms, tag, key, Bytes::new(), options, sender).unwrap();
+        self.receivers.push(receiver);
+    }
+
+    /// Calls `receive_input` every 100 ms for each gateway that has got an attempt.
+    fn advance_time(&mut self, times_ms: Range<u64>, receive_input: fn(&mut Dispatcher, u64, usize)) {
+        for now_ms in times_ms.step_by(100) {
+            self.attempt_indexes.iter().for_each(|&index| receive_input(&mut self.dispatcher, now_ms, index));
+            self.dispatcher.handle_timers(now_ms);
+            let has_batch =
+                |&index: &usize| self.dispatcher.poll_batch(now_ms, index, 0, Waker::noop()).is_ready();
+            self.attempt_indexes.extend((0..3).filter(has_batch));
+        }
+    }
+}
+
+fn receive_reply_part(dispatcher: &mut Dispatcher, now_ms: u64, index: usize) {
+    dispatcher.record_input(now_ms, index, 1400);
+}
+
+fn receive_upload_report(dispatcher: &mut Dispatcher, now_ms: u64, index: usize) {
+    dispatcher.handle_replies(now_ms, index, ReplyBatch { upload_ms: 100, ..ReplyBatch::default() });
+}
+
+fn receive_heartbeat(dispatcher: &mut Dispatcher, now_ms: u64, index: usize) {
+    dispatcher.record_input(now_ms, index, 40);
+    dispatcher.handle_replies(now_ms, index, ReplyBatch::default());
+}
+
+#[test]
+fn transfer_is_copied_only_after_two_thirds_of_the_total_timeout() {
+    for receive_input in [receive_reply_part, receive_upload_report] {
+        let mut fixture = Fixture::new();
+        fixture.start_call(0, RequestClass::Read, BULK_OPTIONS);
+        fixture.advance_time(0..19_000, receive_input);
+        assert_eq!(fixture.attempt_indexes.len(), 1);
+        fixture.advance_time(19_000..31_000, receive_input);
+        assert_eq!((fixture.attempt_indexes.len(), fixture.dispatcher.calls.len()), (2, 0));
+    }
+}
+
+#[test]
+fn page_of_a_stream_may_take_any_time_until_its_transfer_stops() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(0, RequestClass::Feed, CallOptions { has_deadline: false, ..BULK_OPTIONS });
+    fixture.advance_time(0..100_000, receive_reply_part);
+    assert_eq!(fixture.attempt_indexes.len(), 1);
+    fixture.advance_time(100_000..100_400, |_, _, _| {});
+    assert_eq!(fixture.attempt_indexes.len(), 2);
+}
+
+#[test]
+fn gateway_has_at_most_one_attempt_of_a_bulk_call() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(0, RequestClass::Commit, BULK_OPTIONS);
+    fixture.advance_time(0..10_000, receive_heartbeat);
+    let refusal = StreamReply::new(0, Err(Unknown::new(UnknownReason::Timeout, "no reply").into()));
+    fixture.dispatcher.handle_replies(
+        10_000,
+        1,
+        ReplyBatch { replies: vec![refusal], ..ReplyBatch::default() },
+    );
+    fixture.advance_time(10_000..20_000, receive_heartbeat);
+    assert_eq!(fixture.attempt_indexes[3..], [1]);
+}
+
+#[test]
+fn polls_avoid_a_gateway_that_sent_only_heartbeats() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(0, RequestClass::Feed, BULK_OPTIONS);
+    fixture.advance_time(0..2100, receive_heartbeat);
+    let answer = ReplyBatch { replies: vec![StreamReply::default()], ..ReplyBatch::default() };
+    fixture.dispatcher.handle_replies(2100, fixture.attempt_indexes[1], answer);
+    fixture.start_call(2100, RequestClass::Feed, BULK_OPTIONS);
+    fixture.advance_time(2100..2200, receive_heartbeat);
+    assert_eq!(fixture.attempt_indexes[2], fixture.attempt_indexes[1]);
+}
