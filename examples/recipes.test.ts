@@ -211,6 +211,19 @@ test("cache invalidation from the feed", async (context) => {
   assert.equal(await cache.getSetting("price"), 23n);
 });
 
+test("the settings cache is not used after the runtime has dropped its timers", async (context) => {
+  const { game, expectTrips } = await createGame();
+  const [cache, controller] = [new SettingsCache(game), new AbortController()];
+  context.mock.method(globalThis, "setInterval", () => undefined, { times: 1 });
+  const following = cache.followFeed(controller.signal);
+  context.after(() => (controller.abort(), following));
+  await waitUntil("the cache follows the feed", () => cache.getSequence() !== undefined);
+  await cache.getSetting("price");
+  const laterTimeMs = Date.now() + 6000;
+  context.mock.method(Date, "now", () => laterTimeMs);
+  await expectTrips(1, () => cache.getSetting("price"));
+});
+
 test("the settings cache returns copies, and no value of a deleted database", async (context) => {
   const { game, network } = await createGame();
   await game.commit(new BundleBuilder().setValue(["settings", "maps"], { json: ["harbor"] }));

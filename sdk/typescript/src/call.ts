@@ -46,6 +46,7 @@ export interface CallOptions {
 export interface Carrier {
   readonly gateway: Gateway;
   readonly startMs: number;
+  readonly hasNewConnection: boolean;
   /** Returns the latest time at which the transfer of the request or of a reply was seen to continue. */
   getProgressTimeMs(): number;
   /** Records that one of its attempts has timed out. */
@@ -192,7 +193,8 @@ export class Call {
   /** A failover replaces an attempt that no node has answered or still holds, so it needs no token. */
   #retryCall(isFailover: boolean): void {
     const { config, retryBudget } = this.#context;
-    if (this.carriers.length >= Math.max(config.gatewayUrls.length, MIN_OPEN_ATTEMPT_LIMIT)) {
+    const isAtLimit = this.carriers.length >= Math.max(config.gatewayUrls.length, MIN_OPEN_ATTEMPT_LIMIT);
+    if (isAtLimit && !this.#isLatestAttemptSilent()) {
       // The next failure of an attempt schedules the retry.
       this.state = "waiting";
       return this.#setTimer(Infinity);
@@ -201,7 +203,17 @@ export class Call {
       return this.#startBackoff();
     }
     this.#hasTakenToken ||= !isFailover;
+    if (isAtLimit) {
+      this.carriers.at(-1)!.releaseCall();
+      this.carriers = this.carriers.slice(0, -1);
+    }
     this.queueAttempt();
+  }
+
+  /** Returns whether the latest attempt may wait on an old connection that was lost without an error. */
+  #isLatestAttemptSilent(): boolean {
+    const { gateway, hasNewConnection } = this.carriers.at(-1)!;
+    return gateway.isUnresponsive && !hasNewConnection;
   }
 
   #startBackoff(): void {

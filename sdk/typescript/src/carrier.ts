@@ -37,6 +37,7 @@ interface ReplyLine {
 
 export class HttpCarrier implements Carrier {
   readonly startMs = performance.now();
+  readonly hasNewConnection: boolean;
   readonly #context: CarrierContext;
   readonly #isBatch: boolean;
   readonly #exchange: Exchange;
@@ -63,11 +64,12 @@ export class HttpCarrier implements Carrier {
     this.#unansweredCount = this.#waitingCount = calls.length;
     for (const call of calls) call.startAttempt(this);
     this.#isBatch = calls.length > 1 || calls[0]!.throttleStartMs !== undefined || !!calls[0]!.request.isBatchOnly;
+    this.hasNewConnection = gateway.isUnresponsive;
     this.#initialReceiptCount = gateway.receiptCount;
     const request = this.#isBatch ? this.#prepareBatch(calls) : calls[0]!.request;
     if (request.body && request.body.length >= MIN_UPLOAD_LENGTH) this.#startUpload(request.body.length);
     this.#exchange = context.startExchange(
-      gateway.url,
+      gateway,
       request,
       this.#isBatch ? (text) => this.#handleChunk(text) : undefined,
       () => this.#recordInput(true),
@@ -189,7 +191,7 @@ export class HttpCarrier implements Carrier {
     if (!call) return;
     this.#calls[index] = undefined;
     this.#unansweredCount--;
-    if (call.state === "finished") return;
+    if (call.state === "finished" || !call.carriers.includes(this)) return;
     if (!(result instanceof RequestError)) {
       const { database, feedDatabase } = call.request;
       if (database) this.#context.pool.recordPreference(database, preferredId);

@@ -116,7 +116,7 @@ export class GatewayPool {
     const nowMs = performance.now();
     if (nowMs < gateway.nextProbeTimeMs) return;
     gateway.nextProbeTimeMs = nowMs + PROBE_INTERVAL_MS;
-    const { response, abort } = this.#startExchange(gateway.url, { method: "GET", path: "/readyz" });
+    const { response, abort } = this.#startExchange(gateway, { method: "GET", path: "/readyz" });
     const timer = setTimeout(abort, PROBE_INTERVAL_MS);
     void response
       .then(({ statusCode }) => {

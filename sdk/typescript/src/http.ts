@@ -4,7 +4,7 @@
  */
 
 import type { ClientConfig } from "./config.js";
-import { FETCH_OPTIONS, loadNodeModule } from "./runtime.js";
+import { loadNodeModule, POOLED_FETCH_OPTIONS, UNPOOLED_FETCH_OPTIONS } from "./runtime.js";
 
 export interface HttpRequest {
   method: "GET" | "POST" | "PUT" | "DELETE";
@@ -30,9 +30,12 @@ export interface Exchange {
 /** Receives the parts of a successful response to a batch as they arrive. It must not throw. */
 type ChunkHandler = (text: string) => void;
 
-/** `handleProgress` is called for each part of a successful response that does not go to `handleChunk`. */
+/**
+ * A request to a gateway that `isUnresponsive` uses a new connection, because its idle ones may be silent too.
+ * `handleProgress` is called for each part of a successful response that does not go to `handleChunk`.
+ */
 export type StartExchange = (
-  gatewayUrl: string,
+  gateway: { url: string; isUnresponsive: boolean },
   request: HttpRequest,
   handleChunk?: ChunkHandler,
   handleProgress?: () => void,
@@ -40,8 +43,12 @@ export type StartExchange = (
 
 /** The used part of `node:http` and `node:https`. */
 interface NodeHttp {
-  Agent: new (options: object) => object;
+  Agent: new (options: object) => NodeAgent;
   request(url: string, options: object, handleResponse: (response: NodeResponse) => void): NodeRequest;
+}
+
+interface NodeAgent {
+  freeSockets: Record<string, { destroy(): void }[]>;
 }
 
 interface NodeRequest {
@@ -94,16 +101,19 @@ function createBodyHandler(
 }
 
 function createNodeSender(modules: NodeHttp[], headers: object, batchHeaders: object): StartExchange {
-  const [http, https] = modules.map((module) => ({
-    module,
-    agent: new module.Agent({ keepAlive: true, maxFreeSockets: Infinity, timeout: IDLE_SOCKET_TIMEOUT_MS }),
-  }));
-  return (gatewayUrl, { method, path, body }, handleChunk, handleProgress) => {
-    const { module, agent } = gatewayUrl.startsWith("https:") ? https! : http!;
+  const agents: Record<string, NodeAgent> = {};
+  return ({ url, isUnresponsive }, { method, path, body }, handleChunk, handleProgress) => {
+    const module = modules[Number(url.startsWith("https:"))]!;
+    const agent = (agents[url] ??= new module.Agent({
+      keepAlive: true,
+      maxFreeSockets: Infinity,
+      timeout: IDLE_SOCKET_TIMEOUT_MS,
+    }));
+    if (isUnresponsive) for (const socket of Object.values(agent.freeSockets).flat()) socket.destroy();
     let request: NodeRequest | undefined;
     const response = new Promise<HttpResponse>((resolve, reject) => {
       const options = { method, headers: handleChunk ? batchHeaders : headers, agent };
-      request = module.request(gatewayUrl + path, options, (message) => {
+      request = module.request(url + path, options, (message) => {
         const response = parseHead(message.statusCode, (name) => message.headers[name], handleChunk !== undefined);
         message.setEncoding("utf8");
         message.on("data", createBodyHandler(response, handleChunk, handleProgress));
@@ -131,18 +141,18 @@ export function createSender(config: ClientConfig): StartExchange {
     ? []
     : ["node:http", "node:https"].flatMap((name) => loadNodeModule<NodeHttp>(name) ?? []);
   if (modules.length > 0) return createNodeSender(modules, headers, batchHeaders);
-  return (gatewayUrl, { method, path, body }, handleChunk, handleProgress) => {
+  return ({ url, isUnresponsive }, { method, path, body }, handleChunk, handleProgress) => {
     const controller = new AbortController();
     const sendRequest = async () => {
       const init = {
-        ...(!config.fetch && FETCH_OPTIONS),
+        ...(!config.fetch && (isUnresponsive ? UNPOOLED_FETCH_OPTIONS : POOLED_FETCH_OPTIONS)),
         method,
         headers: handleChunk ? batchHeaders : headers,
         body,
         redirect: "manual",
         signal: controller.signal,
       } as const;
-      const message = await (config.fetch ?? fetch)(gatewayUrl + path, init);
+      const message = await (config.fetch ?? fetch)(url + path, init);
       const response = parseHead(message.status, (name) => message.headers.get(name), handleChunk !== undefined);
       if (message.body) await readChunks(message.body, createBodyHandler(response, handleChunk, handleProgress));
       return response;

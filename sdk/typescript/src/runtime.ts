@@ -16,11 +16,16 @@ const runtimeName = navigator?.userAgent?.split("/")[0] ?? (process?.versions?.n
  */
 export const HAS_SHARED_IO = ["Node.js", "Deno"].includes(runtimeName);
 
+function createFetchOptions(poolOptions: object): object {
+  return Deno?.createHttpClient ? { client: Deno.createHttpClient({ ...poolOptions, http2: false }) } : {};
+}
+
 /**
  * With HTTP/2, Deno's `fetch` sends all requests to an origin on one connection and never replaces a silent one. The
- * HTTP client is created on import, because `deno test` reports one that a test leaves open as a leak.
+ * HTTP clients are created on import, because `deno test` reports one that a test leaves open as a leak.
  */
-export const FETCH_OPTIONS: object = Deno?.createHttpClient ? { client: Deno.createHttpClient({ http2: false }) } : {};
+export const POOLED_FETCH_OPTIONS = createFetchOptions({});
+export const UNPOOLED_FETCH_OPTIONS = createFetchOptions({ poolMaxIdlePerHost: 0 });
 
 /** Returns a module of Node.js 20.16 or later, without an import that a bundler would have to resolve. */
 export function loadNodeModule<Module>(name: string): Module | undefined {

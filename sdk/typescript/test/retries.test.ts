@@ -109,6 +109,34 @@ for (const [senderName, sender] of [
   });
 }
 
+test("a call gets a new connection after all idle ones have fallen silent", async (context) => {
+  const IDLE_CONNECTION_COUNT = 30;
+  for (const urlCount of [1, 3]) {
+    const [firstResponses, usedSockets] = [[] as ServerResponse[], new Set<string>()];
+    const startGateway = async () => {
+      const server = createServer(({ socket }, response) => {
+        const socketName = `${socket.localPort}:${socket.remotePort}`;
+        if (usedSockets.has(socketName)) return;
+        usedSockets.add(socketName);
+        if (firstResponses.length === IDLE_CONNECTION_COUNT) response.end(COMMIT);
+        else if (firstResponses.push(response) === IDLE_CONNECTION_COUNT)
+          for (const held of firstResponses) held.end(COMMIT);
+      });
+      server.keepAliveTimeout = 0;
+      await once(server.listen(0, "127.0.0.1"), "listening");
+      context.after(() => server.close().closeAllConnections());
+      return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    };
+    const gatewayUrls = await Promise.all(Array.from({ length: urlCount }, startGateway));
+    const database = new Client({ gatewayUrls, token: "token", attemptTimeoutMs: 1000 }).getDatabase("game");
+    const commits = [];
+    while (commits.length < IDLE_CONNECTION_COUNT)
+      commits.push(database.commit(new BundleBuilder().setValue(["unbatched"], "x".repeat(20_000))));
+    await Promise.all(commits);
+    assert.equal((await database.commit(new BundleBuilder())).status, "committed");
+  }
+});
+
 test("an invalid configuration names the field", () => {
   const config = { gatewayUrls: ["http://127.0.0.1:4500"], token: "token" };
   assert.throws(() => new Client({ ...config, gatewayUrls: ["localhost:4500"] }), /gatewayUrls\[0\] is localhost:4500/);

@@ -230,6 +230,21 @@ test("a refused commit of a stale run is repeated only if no copy of it can comm
   }
 });
 
+test("failed reads that the function has not awaited yet are no unhandled rejections", async () => {
+  const readInTurn = async (transaction: Transaction) => {
+    const reads = [
+      transaction.getValue(KEY),
+      transaction.getValues([KEY]),
+      transaction.listValues({ prefix: KEY }, { limit: 1 }),
+    ];
+    await transaction.getValue(KEY);
+    await Promise.all(reads);
+  };
+  await assert.rejects(cluster.connectClient().getDatabase("absent").transact(readInTurn), { name: "RequestError" });
+  // The test runner reports an unhandled rejection as a failure of the running test.
+  await new Promise(setImmediate);
+});
+
 test("a transaction cannot be used after its function has returned", async () => {
   const { database } = await cluster.createDatabase();
   const transaction = await runFunction(database, (transaction) => transaction);

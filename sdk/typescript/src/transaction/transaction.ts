@@ -43,6 +43,16 @@ export interface Transaction {
   pushValue(prefix: Key, value: Value, options?: TtlOptions): void;
 }
 
+/**
+ * Returns the promise of `read`, whose rejection is never unhandled. A function that awaits its reads in turn stops at the
+ * first failure, and a second one would end a Node.js process.
+ */
+function startHandledRead<T>(read: () => Promise<T>): Promise<T> {
+  const result = read();
+  result.catch(() => undefined);
+  return result;
+}
+
 export class TransactionRun implements Transaction {
   /** Ends the transaction even if the function ignores the error. */
   readError?: RequestError;
@@ -67,32 +77,38 @@ export class TransactionRun implements Transaction {
     reads.startRun();
   }
 
-  async getValue(key: Key): Promise<Value | null> {
-    checkArgumentCount("getValue", arguments.length, 1);
-    return (await this.getValues([key]))[0];
+  getValue(key: Key): Promise<Value | null> {
+    return startHandledRead(async () => {
+      checkArgumentCount("getValue", arguments.length, 1);
+      return (await this.getValues([key]))[0];
+    });
   }
 
-  async getValues<const Keys extends readonly Key[]>(keys: Keys) {
-    checkArgumentCount("getValues", arguments.length, 1);
-    const keyTexts = encodeKeys("keys", keys).map((key) => JSON.stringify(key));
-    const writes = keyTexts.map((key) => this.#writes.findWrite(key));
-    await this.#trackRead(() => this.#reads.loadKeys(keyTexts.filter((_, index) => !isReplacement(writes[index]))));
-    const values = keyTexts.map((key, index) => applyWrite(writes[index], this.#reads.getValue(key)));
-    return values.map((text) => (text === null ? null : parseValue(text))) as {
-      -readonly [Index in keyof Keys]: Value | null;
-    };
+  getValues<const Keys extends readonly Key[]>(keys: Keys) {
+    return startHandledRead(async () => {
+      checkArgumentCount("getValues", arguments.length, 1);
+      const keyTexts = encodeKeys("keys", keys).map((key) => JSON.stringify(key));
+      const writes = keyTexts.map((key) => this.#writes.findWrite(key));
+      await this.#trackRead(() => this.#reads.loadKeys(keyTexts.filter((_, index) => !isReplacement(writes[index]))));
+      const values = keyTexts.map((key, index) => applyWrite(writes[index], this.#reads.getValue(key)));
+      return values.map((text) => (text === null ? null : parseValue(text))) as {
+        -readonly [Index in keyof Keys]: Value | null;
+      };
+    });
   }
 
-  async listValues(range: KeyRange, options: { limit: number; reverse?: boolean }) {
-    checkArgumentCount("listValues", arguments.length, 2);
-    const fields = parseFields(
-      "options",
-      options,
-      { limit: parseTotalLimit },
-      { reverse: allowUndefined(parseBoolean) },
-    );
-    const [copiedRange, writes] = [copyRange("range", range), this.#writes.takeSnapshot()];
-    return await this.#trackRead(() => this.#readPages(copiedRange, fields.limit, fields.reverse ?? false, writes));
+  listValues(range: KeyRange, options: { limit: number; reverse?: boolean }) {
+    return startHandledRead(async () => {
+      checkArgumentCount("listValues", arguments.length, 2);
+      const fields = parseFields(
+        "options",
+        options,
+        { limit: parseTotalLimit },
+        { reverse: allowUndefined(parseBoolean) },
+      );
+      const [copiedRange, writes] = [copyRange("range", range), this.#writes.takeSnapshot()];
+      return await this.#trackRead(() => this.#readPages(copiedRange, fields.limit, fields.reverse ?? false, writes));
+    });
   }
 
   async #readPages(range: KeyRange, limit: number, reverse: boolean, writes: WriteSet) {
