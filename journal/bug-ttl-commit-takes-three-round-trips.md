@@ -1,20 +1,18 @@
-# A commit with `ttl_ms`, and every commit beside it, takes three round trips on a region-survivable database
+# A remote commit with `ttl_ms` takes three round trips on a region-survivable database
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/ttl-commit-takes-three-round-trips.py` shows it.
+**Open in part.** Found by model-run tests of the [bounds of the time](quorum-time.md), whose cost it is.
+`tests/known-issues/ttl-commit-takes-three-round-trips.py` shows it.
 
-- **Class:** latency regression under plain use, from 09efc4e. No answer is wrong.
-- **Trigger:** `survive = "region"`, a client in another region, and any writes with `ttl_ms` (here 1 hour, so nothing expires). No fault.
-- **Expected:** at most 2 round trips, as in 46e4bfa.
-- **Actual**, medians at 150 ms:
+**Symptom.** At 150 ms, a commit from another region took 458 ms with `ttl_ms`, and 442 ms beside such commits. On `46e4bfa` both took 303 ms.
 
-| Commit | 46e4bfa | main | main, `--control` |
-|---|---|---|---|
-| No `ttl_ms` | 303 ms | 304 ms | 304 ms |
-| With `ttl_ms` | 303 ms | **458 ms** | - |
-| No `ttl_ms`, beside 50 commits/s with `ttl_ms` on another key | 303 ms | **442 ms** | 305 ms |
+**Fixed part.** The sequencer's queue was FIFO. Other bundles now overtake those whose TTLs wait for a round
+(`bundle_without_a_ttl_overtakes_one_that_waits_for_a_round`).
 
-  With regions 30 ms and 265 ms from the home, a commit with `ttl_ms` at the home takes 64 ms (46e4bfa: 33 ms). If the clock of the leader or the near follower is 200 ms ahead it takes 250 ms,
-  and 300 ms with a larger error (46e4bfa: 33 ms).
-- **Repeats:** 3 of 3 on main (one on kuroshio-main-2); 0 of 1 with `--control`; 0 of 1 on 46e4bfa.
-- **Cause:** `QuorumTime::permits_stamp` is false for every `Expiry::AfterMs`, so `Sequencer::cut_batch` waits for a heartbeat round before it stamps, and replication follows serially. The queue is FIFO, so all later inputs wait too.
-- **Suggested fix:** let inputs that need no round pass those that wait (concurrent bundles have no order, W6). For the TTL itself, overlap the round with replication, or count from a recent upper bound plus a margin and verify it with the acknowledgments. Otherwise list it as a known issue.
+**Remainder.** The deadline is part of the replicated entry, and must count from a time that is not before the request was sent. A leader whose
+clocks stopped during a pause cannot know such a time without reading another clock after the request. These options were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| The highest of the extrapolated clocks | All depend on the leader's monotonic clock, so a frozen leader shortens a lock by its pause |
+| Stamp at once, and verify with the acknowledgments | The next leader can commit the entry unverified. A follower cannot refuse it, because a late valid entry looks the same |
+| The gateway's clock as the second reading | Its reading is half a round trip older than the leader's, so the bounds never cross. While keys expire, which is always in a rate limiter, the bundle still waits, or its deadline is not the commit time plus `ttl_ms` |

@@ -4,7 +4,8 @@
 //! timer. Every refusal happens here or earlier, so each stamped number reaches the writer and there is no
 //! gap. A change of settings, a deletion and a step of a move each form a batch of their own.
 //!
-//! An input whose times are uncertain waits for a clock round that began after its arrival, and so do those behind it.
+//! An input whose times are uncertain waits for a clock round that began after its arrival. If only its TTL needs
+//! that round, later inputs overtake it.
 
 use std::collections::VecDeque;
 
@@ -115,6 +116,8 @@ pub(crate) struct Sequencer {
     header: Header,
     /// Each with the first clock round that begins after its arrival.
     queue: VecDeque<(u64, Input)>,
+    /// The bundles from `queue` whose TTLs wait for their rounds.
+    deferred_inputs: VecDeque<(u64, Input)>,
     /// Whether the last cut ended at an input that waits for its round.
     awaits_round: bool,
     /// A lower bound of the next commit time.
@@ -133,7 +136,8 @@ fn is_revision_obsolete(header: &Header, revision: u64) -> bool {
 impl Sequencer {
     /// Continues after `header`, with the inputs that are queued.
     pub fn restart_after_header(&mut self, header: Header) {
-        *self = Self { header, queue: std::mem::take(&mut self.queue), ..Self::default() };
+        let Self { queue, deferred_inputs, .. } = std::mem::take(self);
+        *self = Self { header, queue, deferred_inputs, ..Self::default() };
     }
 
     pub fn push_input(&mut self, input: Input, context: &Context) {
@@ -160,7 +164,8 @@ impl Sequencer {
 
     pub fn take_inputs(&mut self) -> Vec<Input> {
         self.awaits_round = false;
-        std::mem::take(&mut self.queue).into_iter().map(|(_, input)| input).collect()
+        let queues = [&mut self.deferred_inputs, &mut self.queue];
+        queues.into_iter().flat_map(std::mem::take).map(|(_, input)| input).collect()
     }
 
     pub fn resume_after_deletion(&mut self) {
@@ -173,7 +178,17 @@ impl Sequencer {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.queue.is_empty() && self.deferred_inputs.is_empty()
+    }
+
+    /// Returns the deferred inputs up to `completed_round` to the front of the queue.
+    fn resume_deferred_inputs(&mut self, completed_round: u64) {
+        let input_count =
+            self.deferred_inputs.iter().take_while(|(round, _)| *round <= completed_round).count();
+        self.deferred_inputs.drain(..input_count).rev().for_each(|input| self.queue.push_front(input));
+        if self.deferred_inputs.is_empty() {
+            self.deferred_inputs.shrink_to_fit();
+        }
     }
 
     /// Returns the next batch, and adds the requests that it refused to `refusals`. No row that is stored or
@@ -188,6 +203,7 @@ impl Sequencer {
         context: &mut Context,
     ) -> Option<SequencedBatch> {
         self.awaits_round = false;
+        self.resume_deferred_inputs(context.quorum_time.completed_round);
         if self.is_paused || self.queue.is_empty() || self.header.is_sealed() {
             return None;
         }
@@ -220,6 +236,10 @@ impl Sequencer {
                 let last_round = self.queue.back().map_or(round, |(round, _)| *round);
                 context.requested_round = context.requested_round.max(last_round);
                 context.databases_awaiting_round.insert((round, database));
+                if quorum_time.permits_stamp(time, std::iter::empty()) {
+                    self.deferred_inputs.push_back((round, input));
+                    continue;
+                }
                 self.awaits_round = true;
                 self.queue.push_front((round, input));
                 break;

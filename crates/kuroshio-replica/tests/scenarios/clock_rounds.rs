@@ -21,6 +21,10 @@ fn build_set(request_number: u64, expiry: Option<Expiry>) -> Operation {
     )
 }
 
+fn count_outcomes(cluster: &Cluster) -> usize {
+    cluster.replies.iter().filter(|(_, reply)| matches!(decode_result(reply), Some(Ok(_)))).count()
+}
+
 /// Sets a key with `TTL_MS`, and returns its commit time and the time from which the TTL counts.
 fn set_expiring_key(cluster: &mut Cluster) -> (u64, u64) {
     cluster.call_leader(&build_set(cluster.time_us, Some(Expiry::AfterMs(TTL_MS)))).unwrap();
@@ -46,6 +50,20 @@ fn only_a_bundle_with_a_ttl_waits_for_a_round_on_an_idle_shard() {
 }
 
 #[test]
+fn bundle_without_a_ttl_overtakes_one_that_waits_for_a_round() {
+    let mut cluster = start_cluster(ROUND_TRIP_US);
+    cluster.run_for(10 * SECOND);
+    let leader = cluster.find_leader().unwrap();
+    cluster.replies.clear();
+    cluster.send_request(leader, &build_set(0, Some(Expiry::AfterMs(TTL_MS))));
+    cluster.send_request(leader, &build_set(1, None));
+    for (duration_us, expected_count) in [(3 * ROUND_TRIP_US / 2, 1), (ROUND_TRIP_US, 2)] {
+        cluster.run_for(duration_us);
+        assert_eq!(count_outcomes(&cluster), expected_count);
+    }
+}
+
+#[test]
 fn concurrent_bundles_with_a_ttl_share_their_rounds() {
     let mut cluster = start_cluster(ROUND_TRIP_US);
     let leader = cluster.find_leader().unwrap();
@@ -55,8 +73,7 @@ fn concurrent_bundles_with_a_ttl_share_their_rounds() {
         cluster.run_for(100);
     }
     cluster.run_for(5 * ROUND_TRIP_US / 2);
-    let outcomes = cluster.replies.iter().filter(|(_, reply)| matches!(decode_result(reply), Some(Ok(_))));
-    assert_eq!(outcomes.count(), 3_000);
+    assert_eq!(count_outcomes(&cluster), 3_000);
 }
 
 #[test]
