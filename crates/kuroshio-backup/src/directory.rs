@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_storage::sync_directory;
+use tempfile::{NamedTempFile, PersistError};
 
 use crate::manifest::{MANIFEST_NAME, ORIGIN_NAME};
 
@@ -95,13 +96,64 @@ impl Directory {
                 // A manifest may count an object whose writer was killed before it could sync the name.
                 subdirectory.sync_all()?;
             }
-            let result = if overwrites { file.persist(&path) } else { file.persist_noclobber(&path) };
-            let is_stored = match result.map_err(io::Error::from) {
+            let result =
+                if overwrites { Ok(file.persist(&path)?) } else { persist_new_file(file, &path, &parent) };
+            let is_stored = match result {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => fs::read(&path)? == content,
                 result => result.map(|_| true)?,
             };
             parent.sync_all()?;
             Ok(is_stored)
         })
+    }
+}
+
+/// Renames `file` to `path`, which is in the directory `parent`, or fails with `AlreadyExists`.
+fn persist_new_file(file: NamedTempFile, path: &Path, parent: &File) -> io::Result<File> {
+    match file.persist_noclobber(path) {
+        // The file system has neither `RENAME_NOREPLACE` nor hard links. The lock lasts until `parent` is closed.
+        Err(PersistError { error, file })
+            if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) =>
+        {
+            parent.lock()?;
+            if path.try_exists()? { Err(ErrorKind::AlreadyExists.into()) } else { Ok(file.persist(path)?) }
+        }
+        result => Ok(result?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+    use super::*;
+
+    /// Makes the system call `number` fail with `errno` on this thread.
+    fn disable_system_call(number: i64, errno: i32) {
+        let architecture = std::env::consts::ARCH.try_into().unwrap();
+        let action = SeccompAction::Errno(errno as u32);
+        let filter =
+            SeccompFilter::new([(number, Vec::new())].into(), SeccompAction::Allow, action, architecture);
+        seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+    }
+
+    #[test]
+    fn one_concurrent_creation_succeeds_without_hard_links() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = &Directory { path: root.path().into(), backup_id: Some("id".into()) };
+        directory.create_subdirectory().unwrap();
+        let write_files = |content: u8| {
+            disable_system_call(libc::SYS_renameat2, libc::EINVAL);
+            disable_system_call(libc::SYS_linkat, libc::EPERM);
+            (0..20)
+                .filter(|index| directory.write_file(&format!("id/{index}"), &[content], false).unwrap())
+                .count()
+        };
+        let success_counts = std::thread::scope(|scope| {
+            [0, 1, 2, 3]
+                .map(|content| scope.spawn(move || write_files(content)))
+                .map(|thread| thread.join().unwrap())
+        });
+        assert_eq!(success_counts.iter().sum::<usize>(), 20);
     }
 }

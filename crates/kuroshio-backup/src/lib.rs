@@ -19,6 +19,7 @@ mod settings;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod upload_limiter;
 
 pub use backup::Backup;
 pub use connection::{Connection, FAILOVER_DELAY};

@@ -15,13 +15,20 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::HttpError;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
+use object_store::{
+    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::directory::{Directory, MissingSubdirectory};
+use crate::upload_limiter::UploadLimiter;
 
 /// The longest retry timeout for a server that has never answered, whose address may be wrong.
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time for which a download may receive nothing.
+const READ_TIMEOUT: &str = "30s";
+/// The configuration keys of the library cannot disable a timeout.
+const UNLIMITED_TIMEOUT: &str = "365days";
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 
@@ -37,7 +44,14 @@ pub struct Location {
 #[derive(Clone)]
 enum Store {
     Directory(Directory),
-    Bucket(Arc<dyn ObjectStore>),
+    Bucket(Arc<Bucket>),
+}
+
+struct Bucket {
+    reader: Box<dyn ObjectStore>,
+    /// It has no read timeout, which would include the whole upload.
+    writer: Box<dyn ObjectStore>,
+    upload_limiter: UploadLimiter,
 }
 
 fn find_status_code(error: &anyhow::Error) -> Option<u16> {
@@ -151,7 +165,7 @@ impl Location {
             }
             Store::Bucket(bucket) => {
                 let options = GetOptions { if_none_match: Some("*".into()), ..GetOptions::default() };
-                match bucket.get_opts(&name.into(), options).await {
+                match bucket.reader.get_opts(&name.into(), options).await {
                     Ok(_) | Err(object_store::Error::NotModified { .. }) => Ok(true),
                     Err(object_store::Error::NotFound { .. }) => Ok(false),
                     Err(error) => Err(error.into()),
@@ -168,10 +182,12 @@ impl Location {
                 });
                 Ok(content.await?.map(Bytes::from))
             }
-            Store::Bucket(bucket) => match async { bucket.get(&name.into()).await?.bytes().await }.await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                result => Ok(Some(result?)),
-            },
+            Store::Bucket(bucket) => {
+                match async { bucket.reader.get(&name.into()).await?.bytes().await }.await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(None),
+                    result => Ok(Some(result?)),
+                }
+            }
         }
     }
 
@@ -186,7 +202,9 @@ impl Location {
                 .await
             }
             Store::Bucket(bucket) => {
-                match bucket.put_opts(&name.into(), content.clone().into(), mode.into()).await {
+                let path = name.into();
+                let upload = bucket.writer.put_opts(&path, content.clone().into(), mode.into());
+                match bucket.upload_limiter.run_upload(content.len() as u64, upload).await? {
                     Err(error @ object_store::Error::AlreadyExists { .. }) => {
                         Ok(self.get_object(name).await?.ok_or(error)? == content)
                     }
@@ -249,5 +267,13 @@ fn open_bucket(path: &str) -> Result<Store> {
         keys.iter().all(|key| builder.get_config_value(key).is_some()),
         "expected the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
     );
-    Ok(Store::Bucket(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?))))
+    let builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), UNLIMITED_TIMEOUT);
+    let build_store = |read_timeout| {
+        let builder = builder
+            .clone()
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), read_timeout);
+        anyhow::Ok(Box::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+    };
+    let (reader, writer) = (build_store(READ_TIMEOUT)?, build_store(UNLIMITED_TIMEOUT)?);
+    Ok(Store::Bucket(Arc::new(Bucket { reader, writer, upload_limiter: UploadLimiter::default() })))
 }

@@ -16,7 +16,7 @@ use super::decode_value;
 const SUPPORTED_VERSIONS: [u64; 2] = [2, 3];
 /// The protocol's limit.
 const PAGE_LENGTH: i32 = 1000;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_RETRY_COUNT: u32 = 5;
 const FIRST_BACKOFF: Duration = Duration::from_millis(200);
 
@@ -56,7 +56,7 @@ impl RemoteSource {
     pub fn new(url: &str, token: String, allow_plaintext: bool) -> Result<Self> {
         crate::install_crypto_provider();
         let url: Url = url.parse().with_context(|| format!("{url} is not a URL"))?;
-        let builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT);
+        let builder = reqwest::Client::builder().read_timeout(READ_TIMEOUT);
         // A proxy from the environment could read the token of a request without TLS.
         let builder = if url.scheme() == "http" { builder.no_proxy() } else { builder };
         Ok(Self { http: builder.build()?, url, token, allow_plaintext, metadata: None, has_answered: false })

@@ -2,9 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use futures::StreamExt;
 use kuroshio_client::{BundleBuilder, ChangesRequest, key};
 use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -33,6 +35,8 @@ struct Bucket {
     serves_reads: bool,
     /// The faults that precede each success of one method on one object.
     faults: Vec<Fault>,
+    /// The time over which the next reply with an object is spread.
+    transfer_time: Duration,
     attempt_counts: HashMap<(Method, String), usize>,
 }
 
@@ -83,7 +87,18 @@ impl MockStore {
             let reply = bucket.lock().unwrap().handle_request(method, uri.path(), is_conditional, body);
             // Unwinding ends the task of the connection.
             let (status_code, body) = reply.unwrap_or_else(|| std::panic::resume_unwind(Box::new(())));
-            (StatusCode::from_u16(status_code).unwrap(), [("etag", "\"1\"")], body)
+            let headers = [("etag", "\"1\"".into()), ("content-length", body.len().to_string())];
+            let transfer_time = if body.is_empty() {
+                Duration::ZERO
+            } else {
+                std::mem::take(&mut bucket.lock().unwrap().transfer_time)
+            };
+            let halves = [body.slice(..body.len() / 2), body.slice(body.len() / 2..)];
+            let chunks = futures::stream::iter(halves).then(move |chunk| async move {
+                tokio::time::sleep(transfer_time / 2).await;
+                std::io::Result::Ok(chunk)
+            });
+            (StatusCode::from_u16(status_code).unwrap(), headers, Body::from_stream(chunks))
         };
         tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handle_request)).into_future());
         store
@@ -141,6 +156,22 @@ async fn backup_and_restore_repeat_each_request_after_transient_failures_only() 
     assert_failure(&run_s3_command(&format!("{backup} --follow")).await, "403");
     store.set_outage(Some(503));
     assert_failure(&run_s3_command(&format!("restore other --from {LOCATION} --timeout-s 1")).await, "503");
+}
+
+#[tokio::test]
+async fn download_that_progresses_for_over_30_s_is_not_repeated() {
+    let (cluster, store) = (start_cluster().await, MockStore::start_server().await);
+    push_value(&cluster.create_database("game", REGION).await).await;
+    expect_exit_code(
+        &wait_for_output(store.spawn_command(&cluster, &format!("backup game --to {LOCATION}"))).await,
+        0,
+    );
+    store.bucket.lock().unwrap().transfer_time = Duration::from_secs(32);
+    let output =
+        wait_for_output(store.spawn_command(&cluster, &format!("restore copy --from {LOCATION}"))).await;
+    expect_exit_code(&output, 0);
+    let messages = String::from_utf8_lossy(&output.stderr);
+    assert!(!messages.contains("retrying: cannot read"), "{messages}");
 }
 
 #[tokio::test]
