@@ -7,7 +7,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use kuroshio_catalog::ClusterSpec;
 use kuroshio_transport::NodeCredentials;
 use parking_lot::{Mutex, RwLock};
@@ -80,13 +80,25 @@ fn load_client_key(config: &ClientTlsConfig) -> Result<((Arc<CertifiedKey>, Stri
     Ok(((Arc::new(key), CredentialsDigest::hash_certificate(&pem)), expiry_s))
 }
 
+/// Refuses a replacement that is expired or not valid yet. An unchanged certificate must not block the other files.
+fn validate_replacement(previous: &CertificateDer<'_>, next: &CertificateDer<'_>) -> Result<()> {
+    let validity = x509_parser::parse_x509_certificate(next)?.1.validity().clone();
+    ensure!(
+        next == previous || validity.is_valid(),
+        "certificate_file is valid only from {} to {}",
+        validity.not_before,
+        validity.not_after
+    );
+    Ok(())
+}
+
 #[derive(Debug)]
 struct Certificates {
     peer: NodeCredentials,
     digest: CredentialsDigest,
     client_key: Option<Arc<CertifiedKey>>,
-    /// The Unix time at which the certificate of each section of the configuration expires.
-    expiries_s: Vec<(&'static str, i64)>,
+    /// The certificate of each section of the configuration, with the Unix time at which its chain expires.
+    sections: Vec<(&'static str, CertificateDer<'static>, i64)>,
 }
 
 impl Certificates {
@@ -101,20 +113,22 @@ impl Certificates {
                 certificate_pem: certificate_pem?,
                 key_pem: key_pem?,
             };
-            anyhow::Ok((parse_chain(&files.certificate_file, &peer.certificate_pem)?.1, peer))
+            anyhow::Ok((parse_chain(&files.certificate_file, &peer.certificate_pem)?, peer))
         };
-        let (peer_expiry_s, peer) = load_peer_credentials().context("[peer_tls] is invalid")?;
+        let ((peer_chain, peer_expiry_s), peer) = load_peer_credentials().context("[peer_tls] is invalid")?;
         let client = config.client_tls.as_ref().map(load_client_key).transpose();
         let (client, client_expiry_s) = client.context("[client_tls] is invalid")?.unzip();
         let (client_key, client_certificate) = client.unzip();
-        let mut expiries_s = vec![("peer_tls", peer_expiry_s)];
-        expiries_s.extend(client_expiry_s.map(|expiry_s| ("client_tls", expiry_s)));
+        let mut sections = vec![("peer_tls", peer_chain[0].clone(), peer_expiry_s)];
+        if let Some((key, expiry_s)) = client_key.as_ref().zip(client_expiry_s) {
+            sections.push(("client_tls", key.cert[0].clone(), expiry_s));
+        }
         let digest = CredentialsDigest {
             secrets: CredentialsDigest::hash_secrets(&peer.authority_pem, spec),
             peer_certificate: CredentialsDigest::hash_certificate(&peer.certificate_pem),
             client_certificate,
         };
-        Ok(Self { peer, digest, client_key, expiries_s })
+        Ok(Self { peer, digest, client_key, sections })
     }
 }
 
@@ -150,7 +164,7 @@ impl Credentials {
     }
 
     pub fn list_expiries(&self) -> Vec<(&'static str, i64)> {
-        self.certificates.read().expiries_s.clone()
+        self.certificates.read().sections.iter().map(|&(section, _, expiry_s)| (section, expiry_s)).collect()
     }
 
     pub fn has_reload_failed(&self) -> bool {
@@ -193,6 +207,11 @@ impl Node {
     fn replace_credentials(&self) -> Result<()> {
         let spec = self.config.load_spec()?;
         let certificates = Certificates::load_files(&self.config, &spec)?;
+        for ((section, previous, _), (_, next, _)) in
+            self.credentials.certificates.read().sections.iter().zip(&certificates.sections)
+        {
+            validate_replacement(previous, next).with_context(|| format!("[{section}] is invalid"))?;
+        }
         let transport = self.get_transport();
         transport
             .set_credentials(certificates.peer.clone())

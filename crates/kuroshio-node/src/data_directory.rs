@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use kuroshio_proto::{DiskId, NodeId, codec};
 use kuroshio_storage::{StorageError, create_directory, sync_directory};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::read_errors::{READ_ERROR_FILE, is_read_error};
@@ -26,6 +27,7 @@ const IDENTITY_FILE: &str = "identity.json";
 const LOCK_FILE: &str = "lock";
 /// Left by a process that found corruption while it ran, for the next start.
 const CORRUPTION_FILE: &str = "corruption.txt";
+const RESET_SECRET_FILE: &str = "reset-secret";
 const LOG_DIRECTORY: &str = "log";
 const STORE_DIRECTORY: &str = "store";
 const CATALOG_FILE: &str = "catalog";
@@ -199,6 +201,19 @@ impl DataDirectory {
         if let Err(write_error) = write_private_file(&self.path.join(name), cause.as_bytes()) {
             tracing::error!("{write_error:#}");
         }
+    }
+
+    /// Returns the secret of QUIC's stateless resets, which must outlast a rotation of `key_pem`. It is derived from
+    /// that key if the file is missing, so that it usually outlasts the disk too.
+    pub(crate) fn load_reset_secret(&self, key_pem: &str) -> [u8; 32] {
+        let path = self.path.join(RESET_SECRET_FILE);
+        fs::read(&path).ok().and_then(|content| content.try_into().ok()).unwrap_or_else(|| {
+            let secret = Sha256::digest(format!("kuroshio stateless reset {key_pem}"));
+            if let Err(error) = write_private_file(&path, &secret) {
+                tracing::warn!("{error:#}");
+            }
+            secret.into()
+        })
     }
 
     /// Returns the free and the total bytes of the file system.

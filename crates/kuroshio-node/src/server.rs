@@ -74,10 +74,12 @@ async fn serve_node(config: NodeConfig, ticker: Arc<Ticker>, release_freed_memor
     let view = TopologyView::from_catalog(node.get_catalog());
     let revoked_peers = node.core.get_watermark_table().record_removed_nodes(&view.topology.removed_nodes);
     node.update_core(|core, _, outputs| core.restore_shards(recovered_shards, view, outputs));
+    let credentials = node.credentials.get_peer_credentials();
     let transport_config = TransportConfig {
         node: node.id,
         listen_address: config.peer_listen_address,
-        credentials: node.credentials.get_peer_credentials(),
+        reset_secret: node.directory.load_reset_secret(&credentials.key_pem),
+        credentials,
         revoked_peers,
         redundancy: config.redundancy.clone(),
         max_queued_bytes: node.memory.send_queue_bytes,

@@ -13,7 +13,7 @@ use crate::{NodeCredentials, TransportError};
 pub(crate) const MAX_COPY_COUNT: usize = 3;
 
 /// The parameters of [`crate::Transport::start`].
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct TransportConfig {
     /// The local node. `credentials` must have been issued for it.
     pub node: NodeId,
@@ -21,6 +21,8 @@ pub struct TransportConfig {
     pub listen_address: SocketAddr,
     /// The certificates and the private key.
     pub credentials: NodeCredentials,
+    /// A secret that is the same in every process of this node. Peers accept a stateless reset only with it.
+    pub reset_secret: [u8; 32],
     /// The nodes that are refused from the start.
     pub revoked_peers: BTreeSet<NodeId>,
     /// The parameters of links between regions.

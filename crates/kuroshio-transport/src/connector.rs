@@ -109,7 +109,7 @@ async fn connect_to_host(
 ) -> Result<(), ConnectionError> {
     let message = format!("{host_and_port:?} has no address with the IP version of listen_address");
     let mut result = Err(io::Error::other(message).into());
-    for address in tokio::net::lookup_host(host_and_port).await? {
+    for address in context.resolver.resolve_host(host_and_port).await? {
         if result.is_err() && address.is_ipv4() == context.local_address.is_ipv4() {
             result = if peer.is_same_region {
                 tcp::connect_to_peer(context, peer, channel, address).await

@@ -19,6 +19,7 @@ use crate::connector::resume_channel;
 use crate::error::ConnectionError;
 use crate::peer::{Channel, ConnectionSignal, Peer, PeerState};
 use crate::queue::QueueUsage;
+use crate::resolver::Resolver;
 use crate::tls::TlsConfigs;
 use crate::wan::ConnectRequest;
 
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub handler: Arc<dyn MessageHandler>,
     pub tls: RwLock<TlsConfigs>,
     pub addresses: RwLock<HashMap<NodeId, String>>,
+    pub resolver: Resolver,
     /// The nodes that this one has had a reason to contact, or that have contacted it.
     pub peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
     /// The memory of the send queues of all peers.

@@ -129,6 +129,8 @@ impl ClusterAuthority {
         hosts: Vec<String>,
         lifetime: Duration,
     ) -> Result<IssuedCertificate, TransportError> {
+        // A name in a certificate is never absolute, and matches the host with or without its trailing dot.
+        let hosts: Vec<_> = hosts.iter().map(|host| host.trim_end_matches('.').to_owned()).collect();
         let mut parameters = CertificateParams::new(hosts)?;
         parameters.distinguished_name.push(DnType::CommonName, "Kuroshio gateway");
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];

@@ -24,6 +24,7 @@ mod name_constraints;
 mod peer;
 mod pending_handshakes;
 mod queue;
+mod resolver;
 mod tcp;
 mod tls;
 mod transport;

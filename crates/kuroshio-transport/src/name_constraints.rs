@@ -103,6 +103,14 @@ mod tests {
     }
 
     #[test]
+    fn certificate_is_valid_for_a_host_with_a_trailing_dot() {
+        let hosts = ["db.example.com.", "a.db.example.com.", "db.example.com", "example.com."];
+        for scope in ["db.example.com.", "db.example.com"] {
+            assert_eq!(list_permitted_hosts(&[scope], &hosts), hosts[..3]);
+        }
+    }
+
+    #[test]
     fn authority_is_valid_only_for_its_hosts() {
         let hosts = [
             "db.example.com",

@@ -152,8 +152,11 @@ async fn is_process_replaced(context: &Context, peer: &Peer, process_id: u64) ->
         state.address.clone().filter(|_| state.process_id.is_some_and(|known_id| known_id != process_id))
     };
     let Some(address) = address else { return false };
-    let probe = timeout(PROBE_TIMEOUT, open_stream(context, peer.node, PROBE_CHANNEL_BYTE, address)).await;
-    matches!(probe, Ok(Ok((_, answering_id))) if answering_id != process_id)
+    let probe = async {
+        let addresses = context.resolver.resolve_host(&address).await?;
+        open_stream(context, peer.node, PROBE_CHANNEL_BYTE, &addresses[..]).await
+    };
+    matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok((_, answering_id))) if answering_id != process_id)
 }
 
 /// An accepted connection that has not authenticated yet.

@@ -18,6 +18,7 @@ use crate::connector::{resume_channel, select_channel, select_queue};
 use crate::context::Context;
 use crate::peer::{Channel, QueueKind};
 use crate::queue::QueueUsage;
+use crate::resolver::Resolver;
 use crate::tls::TlsConfigs;
 use crate::{Emulation, LinkStatus, NodeCredentials, TransportConfig, TransportError, tcp, wan};
 
@@ -105,6 +106,7 @@ impl Transport {
             handler,
             tls: RwLock::new(tls),
             addresses: RwLock::default(),
+            resolver: Resolver::default(),
             peers: RwLock::default(),
             queue_usage: QueueUsage::new(config.max_queued_bytes),
             process_id: rand::random(),
@@ -136,7 +138,10 @@ impl Transport {
     /// Sets the `host:port` for future connections to `node`. A peer without an address is reachable
     /// only through a connection that it opened, which in a region then carries all priorities.
     pub fn set_peer_address(&self, node: NodeId, address: String) {
-        self.context.addresses.write().insert(node, address.clone());
+        if self.context.addresses.write().insert(node, address.clone()).as_ref() != Some(&address) {
+            let (context, address) = (self.context.clone(), address.clone());
+            self.context.spawn_task(async move { context.resolver.prefetch_host(&address).await });
+        }
         let Some(peer) = self.context.peers.read().get(&node).cloned() else { return };
         let mut state = peer.state.lock();
         state.address = Some(address);
@@ -272,6 +277,7 @@ mod tests {
             redundancy: RedundancyConfig::default(),
             emulation: None,
             max_queued_bytes: 128 << 20,
+            reset_secret: rand::random(),
             revoked_peers: Default::default(),
         };
         Transport::start(config, Arc::new(DiscardingHandler)).unwrap()

@@ -122,3 +122,15 @@ fn failed_read_causes_a_quarantine_only_if_its_file_stays_unreadable() {
     }
     assert_quarantine(directory.path());
 }
+
+#[test]
+fn reset_secret_outlasts_either_the_private_key_or_the_disk() {
+    let roots = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let load_secret = |index: usize, key_pem| {
+        let owner = DiskOwner { cluster_id: "cluster".into(), node_name: "node".into() };
+        DataDirectory::open(roots[index].path(), owner, None).unwrap().load_reset_secret(key_pem)
+    };
+    let secret = load_secret(0, "first key");
+    assert_eq!([load_secret(0, "second key"), load_secret(1, "first key")], [secret; 2]);
+    assert_ne!(load_secret(2, "second key"), secret);
+}

@@ -85,7 +85,7 @@ impl Driver {
         let transport_config = build_transport_config(config.redundancy.max_packet_bytes);
         context.runtime.spawn_blocking(initialize_parity_tables);
         Ok(Self {
-            endpoint: create_endpoint(&context, &config.credentials, &transport_config),
+            endpoint: create_endpoint(&context, &config.reset_secret, &transport_config),
             environment: LinkEnvironment {
                 context,
                 config: config.redundancy.clone(),

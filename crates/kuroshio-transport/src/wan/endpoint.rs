@@ -16,7 +16,6 @@ use ring::hmac;
 
 use super::congestion::DelayControllerFactory;
 use super::streams::{STREAM_COUNT, STREAM_WINDOW_BYTES};
-use crate::NodeCredentials;
 use crate::context::Context;
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
@@ -29,16 +28,13 @@ const INITIAL_RTT: Duration = Duration::from_millis(100);
 const DATAGRAM_SEND_BUFFER_BYTES: usize = 1 << 20;
 const DATAGRAM_RECEIVE_BUFFER_BYTES: usize = 8 << 20;
 
-/// Creates the endpoint. Its stateless reset key is derived from the node's private key, so after a
-/// restart it can terminate the connections of the previous process with its first reply.
+/// Creates the endpoint. With `reset_secret`, it can terminate the connections of the previous process with its first reply.
 pub(super) fn create_endpoint(
     context: &Context,
-    credentials: &NodeCredentials,
+    reset_secret: &[u8],
     transport: &Arc<TransportConfig>,
 ) -> Endpoint {
-    let secret = hmac::Key::new(hmac::HMAC_SHA256, credentials.key_pem.as_bytes());
-    let reset_key = hmac::sign(&secret, b"kuroshio stateless reset");
-    let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, reset_key.as_ref())));
+    let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, reset_secret)));
     // The default generator does not recognize, and so never resets, the ids of a previous process.
     config.cid_generator(|| Box::<RandomConnectionIdGenerator>::default());
     config.min_reset_interval(Duration::from_millis(1));

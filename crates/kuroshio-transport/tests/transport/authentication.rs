@@ -133,7 +133,7 @@ async fn a_reloaded_authority_issues_compatible_certificates() {
 
     let error = ClusterAuthority::from_pem(&local.config.credentials.authority_pem).err().unwrap();
     assert_eq!(error.to_string(), "invalid authority_pem: no PRIVATE KEY section");
-    assert!(!format!("{:?}", local.config).contains("PRIVATE KEY"));
+    assert!(!format!("{:?}", local.config.credentials).contains("PRIVATE KEY"));
 }
 
 #[tokio::test]

@@ -194,6 +194,12 @@ async fn own_certificate_is_served_and_its_expiry_and_a_failed_reload_are_report
     fs::write(&key_path, renewed.key_pem).unwrap();
     deployment.signal_node(0, Signal::HUP);
     deployment.wait_until_healthy().await;
+
+    let expired = issue_certificate(0);
+    fs::write(&certificate_path, expired.certificate_pem).unwrap();
+    fs::write(&key_path, expired.key_pem).unwrap();
+    deployment.signal_node(0, Signal::HUP);
+    deployment.wait_for_problem("[client_tls] is invalid: certificate_file is valid only from").await;
 }
 
 #[test]
