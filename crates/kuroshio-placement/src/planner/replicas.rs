@@ -43,6 +43,10 @@ impl Planner<'_> {
         self.transfers.iter().filter(move |transfer| transfer.receiver == node).map(|transfer| transfer.shard)
     }
 
+    fn count_led_transfers(&self, leader: NodeId) -> usize {
+        self.transfers.iter().filter(|transfer| transfer.leader == leader).count()
+    }
+
     pub(super) fn compute_domain_cost(
         &self,
         shard: &ShardRecord,
@@ -79,6 +83,7 @@ impl Planner<'_> {
             (allows_other_region || node.get_region() == home)
                 && report.spare_bytes > get_size_bytes(shard.id) + sum_incoming_bytes(node)
                 && !shard.members.contains(&node)
+                && !other_members.contains(&node)
                 && self.is_available(node)
         });
         let costs: Vec<_> = eligible_nodes
@@ -104,28 +109,28 @@ impl Planner<'_> {
         max_transfer_count: usize,
     ) -> bool {
         let count_received = |node: &NodeId| self.iter_incoming_shards(*node).count();
-        let led_count = self.transfers.iter().filter(|transfer| transfer.leader == status.leader).count();
+        let led_count = self.count_led_transfers(status.leader);
         let receiver = candidates.iter().copied().min_by_key(count_received);
         let Some(receiver) = receiver.filter(|node| count_received(node).max(led_count) < max_transfer_count)
         else {
             return false;
         };
         self.transfers.push(Transfer { shard: shard.id, leader: status.leader, receiver });
-        self.replace_member(shard, status, old_member, Some(receiver));
+        let members = [list_other_members(shard, old_member), vec![receiver]].concat();
+        self.replace_members(shard, status, members, Some(receiver));
         true
     }
 
-    fn replace_member(
+    fn replace_members(
         &mut self,
         shard: &ShardRecord,
         status: &ShardStatus,
-        old_member: Option<NodeId>,
+        mut members: Vec<NodeId>,
         new_member: Option<NodeId>,
     ) {
-        let (mut members, preferred) = (list_other_members(shard, old_member), shard.members[0]);
-        members.extend(new_member);
+        let preferred = shard.members[0];
         // Without the preferred leader, the current one stays if it can, which saves a transfer of the leadership.
-        let leader = if old_member == Some(preferred) { status.leader } else { preferred };
+        let leader = if members.contains(&preferred) { preferred } else { status.leader };
         let get_rank = |node: NodeId| {
             (node.get_region() != shard.id.get_region(), node != leader, Some(node) != new_member)
         };
@@ -156,51 +161,90 @@ impl Planner<'_> {
             let old_members: Vec<_> = failed_members.chain(draining_members).copied().map(Some).collect();
             let is_control_shard = shard.id == get_control_shard(self.region);
             let replica_count = if is_control_shard { control_replica_count } else { REPLICA_COUNT };
-            if shard.members.len() > replica_count {
-                self.remove_surplus_member(shard, status);
+            if shard.members.len() > replica_count && self.shrink_shard(shard, status, replica_count) {
                 continue;
             }
-            let addition = (shard.members.len() < replica_count).then_some(None);
+            let addition = (shard.members.len() < REPLICA_COUNT).then_some(None);
             let replacement = old_members.into_iter().chain(addition).find_map(|old_member| {
                 let mut members = list_other_members(shard, old_member);
                 let candidates = self.find_candidates(shard, &members)?;
                 members.push(candidates.nodes[0]);
                 // A draining member still votes, so it stays until a replacement preserves the failure domains.
                 let must_wait = old_member.is_some_and(|node| !self.has_failed(status, node))
-                    && self.topology.find_domain_deficit(shard, &shard.members).is_none()
-                    && self.topology.find_domain_deficit(shard, &members).is_some();
+                    && self.adds_domain_deficit(shard, &members);
                 (!must_wait).then_some((old_member, candidates))
             });
             if let Some((old_member, candidates)) = replacement {
                 self.start_transfer(shard, status, old_member, &candidates.nodes, MAX_REPAIR_TRANSFER_COUNT);
                 self.changeable_shards.remove(&shard.id);
-            } else {
-                self.retain_departing_voter(shard, status);
+            } else if !self.retain_departing_voter(shard, status)
+                && (REPLICA_COUNT..replica_count).contains(&shard.members.len())
+            {
+                self.grow_shard(shard, status, replica_count);
             }
         }
     }
 
-    /// Makes a departing voter a member again instead of a failed one. The leader would otherwise defer the promotion of
-    /// that voter's replacement until the failed member returns.
-    fn retain_departing_voter(&mut self, shard: &ShardRecord, status: &ShardStatus) {
+    /// Makes a departing voter a member again instead of a failed one, and returns whether it did. The leader would
+    /// otherwise defer the promotion of that voter's replacement until the failed member returns.
+    fn retain_departing_voter(&mut self, shard: &ShardRecord, status: &ShardStatus) -> bool {
         let failed_member = shard.members.iter().copied().find(|&node| self.has_failed(status, node));
         let departing_voter = (shard.departing_nodes.iter().copied())
             .find(|node| status.voters.contains(node) && status.healthy_nodes.contains(node));
-        if failed_member.is_some() && departing_voter.is_some() {
-            self.replace_member(shard, status, failed_member, departing_voter);
+        let Some(voter) = failed_member.and(departing_voter) else { return false };
+        let members = [list_other_members(shard, failed_member), vec![voter]].concat();
+        self.replace_members(shard, status, members, Some(voter));
+        true
+    }
+
+    fn adds_domain_deficit(&self, shard: &ShardRecord, members: &[NodeId]) -> bool {
+        self.topology.find_domain_deficit(shard, &shard.members).is_none()
+            && self.topology.find_domain_deficit(shard, members).is_some()
+    }
+
+    /// Adds all missing members in one change or none, because one of three zones would have half of four voters.
+    fn grow_shard(&mut self, shard: &ShardRecord, status: &ShardStatus, replica_count: usize) {
+        let mut members = shard.members.clone();
+        while members.len() < replica_count {
+            let candidates =
+                self.find_candidates(shard, &members).into_iter().flat_map(|candidates| candidates.nodes);
+            let Some(node) = candidates.min_by_key(|&node| self.iter_incoming_shards(node).count()) else {
+                return;
+            };
+            members.push(node);
+        }
+        let receivers = &members[shard.members.len()..];
+        let has_capacity = self.count_led_transfers(status.leader) + receivers.len()
+            <= MAX_REPAIR_TRANSFER_COUNT
+            && receivers
+                .iter()
+                .all(|&node| self.iter_incoming_shards(node).count() < MAX_REPAIR_TRANSFER_COUNT);
+        if has_capacity && !self.adds_domain_deficit(shard, &members) {
+            let create_transfer = |&receiver| Transfer { shard: shard.id, leader: status.leader, receiver };
+            self.transfers.extend(receivers.iter().map(create_transfer));
+            self.set_members(shard, members);
         }
     }
 
-    /// Removes a failed member, or else, if all are healthy, one from the zone that has the most.
-    fn remove_surplus_member(&mut self, shard: &ShardRecord, status: &ShardStatus) {
-        // Among equals this is the last member, so that the leader stays.
-        let member = shard.members.iter().copied().max_by_key(|&node| {
-            let cost = self.compute_domain_cost(shard, node, &list_other_members(shard, Some(node)));
-            (self.has_failed(status, node), cost, self.topology.nodes[&node].is_draining)
-        });
-        if member.is_some_and(|node| self.has_failed(status, node)) || Self::is_fully_healthy(shard, status) {
-            self.replace_member(shard, status, member, None);
+    /// Removes all surplus members in one change: failed ones, and then those of the zones that have the most. Returns
+    /// false, and removes none, if the others are not healthy or lack a failure domain.
+    fn shrink_shard(&mut self, shard: &ShardRecord, status: &ShardStatus, replica_count: usize) -> bool {
+        let mut members = shard.members.clone();
+        while members.len() > replica_count {
+            // Among equals this is the last member, so that the leader stays.
+            let surplus_member = members.iter().copied().max_by_key(|&node| {
+                let other_members: Vec<_> = members.iter().copied().filter(|&other| other != node).collect();
+                let cost = self.compute_domain_cost(shard, node, &other_members);
+                (self.has_failed(status, node), cost, self.topology.nodes[&node].is_draining)
+            });
+            members.retain(|&node| Some(node) != surplus_member);
         }
+        let is_safe = members.iter().all(|node| status.healthy_nodes.contains(node))
+            && !self.adds_domain_deficit(shard, &members);
+        if is_safe {
+            self.replace_members(shard, status, members, None);
+        }
+        is_safe
     }
 
     /// Returns whether the shard is at rest with all of its members, so that an optional change is harmless.

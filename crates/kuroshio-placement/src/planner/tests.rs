@@ -202,8 +202,11 @@ impl Model {
                 ShardOperation::SetMembers { revision, nodes } => {
                     let added_nodes: Vec<_> =
                         nodes.iter().filter(|node| !status.voters.contains(node)).collect();
+                    assert_ne!(nodes.len(), 4, "one of three zones would have half of the voters");
+                    let max_added_count = if (status.voters.len(), nodes.len()) == (3, 5) { 2 } else { 1 };
                     assert!(
-                        added_nodes.len() <= 1 && nodes.len() >= status.voters.len().min(REPLICA_COUNT),
+                        added_nodes.len() <= max_added_count
+                            && nodes.len() >= status.voters.len().min(REPLICA_COUNT),
                         "{nodes:?} follows {status:?}"
                     );
                     for node in added_nodes {
