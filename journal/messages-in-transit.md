@@ -24,7 +24,7 @@ pings the peer of a request in transit, a requester needs periodic announcements
 | Retransmission of a request | Restarts with each message of the peer while the request is in transit |
 | Retransmission and deadline while a result is in transit | Suspended by `ResultFollows`; copies of the request are ignored |
 | Suspicion of an ingress | Moves no request whose result was announced in the last 600 ms, and queues no second copy for one peer |
-| Deadline of a client's large request | Unchanged; the queued request is then withdrawn |
+| Deadline of a client's large request | Withdraws a request that is still queued, and awaits one whose transfer has begun |
 | Deadline of a move's step, 15 s | Restarts like the retransmission |
 | Stall of a move, 60 s | An advanced cursor of the target also counts as progress |
 | Probe of a follower, and its report of a gap | Neither repeats entries that are in transit |
@@ -35,7 +35,10 @@ pings the peer of a request in transit, a requester needs periodic announcements
 
 Datagrams still precede all streams, so the router extends a deadline by at most 5 min.
 
-## Failed attempt
+## Failed attempts
+
+With a fixed deadline, 40 clients with commits of 960 kB at 20 Mbit/s got 20 outcomes and 105 timeouts in 35 s: the link carried each request just as
+it expired. Awaiting a transfer that has begun gave 38 and 84 (one run each).
 
 A share of the writes to quinn was not enough for a stream: quinn sent the written bytes of a lower priority only after all 32 MiB of a higher
 one. A stream now also gets the highest priority for the bytes of its share.

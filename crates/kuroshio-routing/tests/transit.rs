@@ -85,3 +85,26 @@ fn request_is_withdrawn_at_its_deadline() {
         MessageId::Request(0).matches_message(&request) && !MessageId::Result(0).matches_message(&request)
     );
 }
+
+#[test]
+fn request_outlives_its_deadline_only_if_its_transfer_has_begun() {
+    for has_begun in [false, true] {
+        let [mut gateway, _] = create_routers();
+        let mut request = Some(submit_request(&mut gateway, false, 1 << 20));
+        for monotonic_us in (0..TIMEOUT_US + 200_000).step_by(10_000) {
+            let now = Now { monotonic_us, ..Now::default() };
+            let Ok(Message::Router(message)) =
+                decode_message(encode_reply(u64::MAX, &ShardReply::NotLeader(None)))
+            else {
+                panic!("expected a router message")
+            };
+            gateway.handle_message(now, LEADER, message);
+            gateway.handle_timeout(now);
+            let is_withdrawn =
+                gateway.take_outputs().contains(&RouterOutput::Withdraw(LEADER, MessageId::Request(0)));
+            request.take_if(|_| is_withdrawn && !has_begun);
+        }
+        let metrics = gateway.get_metrics();
+        assert_eq!((metrics.pending_count, metrics.retransmitted_count), (u64::from(has_begun), 0));
+    }
+}

@@ -78,7 +78,10 @@ impl<C> Router<C> {
         let pending = self.pending.get_mut(&token).expect("found above");
         let (shard, target) = (pending.request.route.shard, pending.target);
         if pending.deadline_us <= now_us {
-            return self.expire_request(now_us, token);
+            if !self.await_slow_request(now_us, token) {
+                self.expire_request(now_us, token);
+            }
+            return;
         }
         let request_bytes = pending.request.operation.len();
         // While answers are late, a request that is as late is probably queued, and its ingress alive.

@@ -19,6 +19,8 @@ const ANNOUNCEMENT_TIMEOUT_US: u64 = 3_000_000;
 const SUSPECT_ANNOUNCEMENT_TIMEOUT_US: u64 = 2 * ANNOUNCEMENT_INTERVAL_US + RELAY_MARGIN_US;
 /// The interval at which the peer of a request in transit must show that it receives messages.
 pub(super) const TRANSIT_CHECK_INTERVAL_US: u64 = 50_000;
+/// The time in transit from which a request may outlive its deadline.
+const SLOW_TRANSFER_US: u64 = 1_000_000;
 /// The most that a transfer adds to a deadline, because a continuous excess of datagrams can stop a stream.
 const MAX_DEADLINE_EXTENSION_US: u64 = 300_000_000;
 
@@ -30,6 +32,10 @@ pub(super) struct OutgoingRequest {
     resend_timeout_us: u64,
     /// No client waits for a step of a move, so its deadline also measures only the silence of the peer.
     is_move_step: bool,
+    /// The time until which the result is awaited in spite of the deadline, because the transfer was slow.
+    result_deadline_us: u64,
+    /// The number of checks since the deadline at which it was in transit.
+    overdue_check_count: u32,
 }
 
 /// The latest `ResultFollows` for a request.
@@ -74,6 +80,8 @@ impl<C> Pending<C> {
             sent_us: now_us,
             resend_timeout_us: self.resend_at_us - now_us,
             is_move_step: self.request.is_move_step(),
+            result_deadline_us: 0,
+            overdue_check_count: 0,
         };
         self.outgoing.insert(Box::new(outgoing)).tracker.create_guard().attach_to(message)
     }
@@ -188,15 +196,40 @@ impl<C> Router<C> {
         let pending = self.pending.get_mut(&token).expect("found above");
         let state = self.ingresses.get_peer(peer);
         pending.resend_at_us = pending.resend_at_us.max(state.last_message_us + resend_timeout_us);
+        let start_us = state.last_message_us.min(sent_us + MAX_DEADLINE_EXTENSION_US);
         if is_move_step {
-            let start_us = state.last_message_us.min(sent_us + MAX_DEADLINE_EXTENSION_US);
             pending.deadline_us =
                 pending.deadline_us.max(start_us + u64::from(pending.request.timeout_ms) * 1000);
+        } else if let Some(outgoing) =
+            pending.outgoing.as_mut().filter(|_| start_us >= sent_us + SLOW_TRANSFER_US)
+        {
+            outgoing.result_deadline_us = start_us + ANNOUNCEMENT_TIMEOUT_US;
         }
         if state.next_ping_us <= now_us {
             state.next_ping_us = now_us + TRANSIT_CHECK_INTERVAL_US;
             self.send_header(peer, &Header::Ping);
         }
+        true
+    }
+
+    /// Withdraws the request `token`, which has reached its deadline, if it is still queued. Returns whether its transfer
+    /// has begun, and its result is awaited. Behind a backlog that is true of every request that the link carries, so
+    /// none would succeed otherwise.
+    pub(super) fn await_slow_request(&mut self, now_us: u64, token: u64) -> bool {
+        let pending = self.pending.get_mut(&token).expect("the request is pending");
+        let Some(outgoing) =
+            pending.outgoing.as_mut().filter(|outgoing| now_us < outgoing.result_deadline_us)
+        else {
+            return false;
+        };
+        match (outgoing.tracker.is_in_transit(), outgoing.overdue_check_count) {
+            (true, 0) => self.outputs.push(RouterOutput::Withdraw(outgoing.peer, MessageId::Request(token))),
+            (false, 1) => return false,
+            _ => {}
+        }
+        outgoing.overdue_check_count += u32::from(outgoing.tracker.is_in_transit());
+        pending.check_at_us = now_us + TRANSIT_CHECK_INTERVAL_US;
+        self.timers.schedule_token(pending.check_at_us, token);
         true
     }
 }

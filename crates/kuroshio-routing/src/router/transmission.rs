@@ -49,7 +49,7 @@ impl<C> Router<C> {
         let feed_follower = self.choose_feed_follower(now_us, token, target);
         let target = feed_follower.map_or(target, Target::Replica);
         let pending = self.pending.get_mut(&token).expect("only a pending request is transmitted");
-        // The request outlives its deadline only to receive a result that is in transit.
+        // The request outlives its deadline only for a transfer that has begun.
         if pending.deadline_us < now_us && pending.unsettled_count > 0 {
             return self.schedule_check(now_us, token);
         }

@@ -37,6 +37,15 @@ fn commit_large_bundle(scenario: &mut Scenario) {
     expect_commit(scenario.call_operation(A, &operation));
 }
 
+/// Performs one attempt, with no deadline but that of the router.
+fn call_remote_gateway(scenario: &mut Scenario, operation: Operation) -> OperationResult {
+    let gateway = scenario.simulation.get_handle().connect_gateway(REMOTE_NODES[0]);
+    let route = scenario.client.get_route();
+    scenario
+        .simulation
+        .block_on(async move { gateway.call_operation(route, &operation, REQUEST_TIMEOUT).await })
+}
+
 fn get_time_ms(scenario: &Scenario) -> u64 {
     scenario.simulation.get_handle().get_wall_ms()
 }
@@ -49,11 +58,10 @@ fn each_feed_page_takes_the_time_of_one_transfer() {
         limit_links(&mut scenario, &[A, B, C], transfer_s);
         for _ in 0..4 {
             let start_ms = get_time_ms(&scenario);
-            let gateway = scenario.simulation.get_handle().connect_gateway(REMOTE_NODES[0]);
-            let route = scenario.client.get_route();
-            let call =
-                async move { gateway.call_operation(route, &build_changes(0, 10, 0), REQUEST_TIMEOUT).await };
-            assert_eq!(expect_page(scenario.simulation.block_on(call)).events.len(), 1);
+            assert_eq!(
+                expect_page(call_remote_gateway(&mut scenario, build_changes(0, 10, 0))).events.len(),
+                1
+            );
             let duration_ms = get_time_ms(&scenario) - start_ms;
             assert!(duration_ms < 1_000 * transfer_s + 500, "duration_ms is {duration_ms}");
         }
@@ -82,16 +90,20 @@ fn request_fails_over_when_the_peer_stops_during_a_transfer() {
 
 #[test]
 fn each_remote_commit_takes_the_time_of_one_transfer() {
-    let mut scenario = start_two_regions(|_| {});
-    limit_links(&mut scenario, &REMOTE_NODES, 6);
-    for _ in 0..4 {
-        let (operation, start_ms) = (build_large_commit(&mut scenario), get_time_ms(&scenario));
-        let task = scenario.send_operation(REMOTE_NODES[0], &operation, REQUEST_TIMEOUT);
-        expect_commit(scenario.simulation.wait_for_task(task));
-        let duration_ms = get_time_ms(&scenario) - start_ms;
-        assert!(duration_ms < 6_500, "duration_ms is {duration_ms}");
+    for transfer_s in [6, 25] {
+        let mut scenario = start_two_regions(|_| {});
+        // Only this attempt enters the history.
+        let operation = build_large_commit(&mut scenario);
+        let expected_commit = expect_commit(scenario.call_operation(A, &operation));
+        limit_links(&mut scenario, &REMOTE_NODES, transfer_s);
+        for _ in 0..4 {
+            let start_ms = get_time_ms(&scenario);
+            assert_eq!(expect_commit(call_remote_gateway(&mut scenario, operation.clone())), expected_commit);
+            let duration_ms = get_time_ms(&scenario) - start_ms;
+            assert!(duration_ms < 1_000 * transfer_s + 500, "duration_ms is {duration_ms}");
+        }
+        scenario.finish();
     }
-    scenario.finish();
 }
 
 #[test]
