@@ -1,16 +1,14 @@
-# A member with a stalled disk is never removed, so a graceful restart of another node stops all their shards
+# A member with a stalled disk was never removed, so a restart of another node stopped all their shards
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/stalled-disk-blocks-restart.py` shows it.
-
-- **Class:** crash or hang (the shards and the catalog have no leader while three of four nodes are healthy).
-- **Trigger:** the fsyncs of one follower hang (`fsync_stall_ms`). Commits continue. 40 s later another follower gets SIGTERM and is started again.
-- **Expected:** the stalled member has been removed, or replaced on the spare node, and commits continue.
-- **Actual:** after 40 s it is still a voter of every shard. The restart deposes the healthy leader, and nothing commits in the next 40 s:
-  503 `shard 0.1 has no reachable leader`. `/readyz` reports that all five shards, with the catalog, wait for the stalled node.
-- **Cause:** `Peer::is_dead` (`crates/kuroshio-replica/src/leader/reconfiguration.rs`) and `Leader::permits_stop` (`leader/heartbeats.rs`) accept
-  heartbeat replies, which need no fsync. The `RecoverReply` (`Replica::handle_recover`, `replica/recovery.rs`) and votes are held until they
-  are durable. The leader has raised its term for the `Recover`, and gets neither vote. `Planner::has_failed`
-  (`crates/kuroshio-placement/src/planner/mod.rs`) does not replace the node, because it still writes reports.
-- **Repeats:** 2 of 2. The control (SIGSTOP instead of the stall) exits with 0.
-- **Elsewhere (by reading):** `failed_stage = "writer"`, and a stalled learner beside two voters.
-- **Fix:** treat a member that has acknowledged no outstanding entry for `silent_member_timeout_us` as dead, and make `permits_stop` require a durable reply.
+- **Found by** model-run tests of replication.
+- **Symptom.** The fsyncs of one follower hung. 40 s later another follower restarted gracefully, and nothing committed any more.
+- **Cause.** The leader and the controller took heartbeat replies and reports as signs of life. Neither needs an fsync, but a vote and an
+  answer to `Recover` do.
+- **Fix.** Each replica measures the time without a completed write, and shares it with the node's other replicas, because an idle shard
+  writes nothing. After 3 s the node gives up its leaderships and stops reporting, and after 10 s the leaders remove it. A graceful stop also
+  waits for one new fsync of every member, which finds a stall that no write has met yet.
+- **Rejected.** A timeout on unacknowledged entries misses idle shards, such as the catalog, and removes a follower whose apply is only slow.
+- **Tests.** `node_with_a_stalled_disk_leaves_its_idle_shards_too_and_is_replaced`,
+  `graceful_restart_immediately_after_a_disk_stalled_needs_no_operator`.
+- **Cost.** A graceful stop takes one more heartbeat interval, and 3 s more beside a stalled disk.
+- **Limit.** A node without any write does not notice a stall, so a crash of another voter is then a simultaneous second failure.

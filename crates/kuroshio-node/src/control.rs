@@ -70,6 +70,7 @@ impl PlacementHost for Node {
                 disk: self.directory.get_disk(),
                 spare_bytes,
                 used_cores: self.activity.get_recent_window().compute_used_cores(),
+                log_stall_us: self.budget.get_log_stall_us(),
                 shards: shards.into_iter().flatten().collect(),
             }
         })

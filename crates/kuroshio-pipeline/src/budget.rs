@@ -51,6 +51,7 @@ pub struct NodeBudget {
     available_disk_bytes: AtomicU64,
     results: Arc<ByteBudget>,
     bulk_rate: Arc<BulkRate>,
+    log_stall_us: AtomicU64,
 }
 
 impl NodeBudget {
@@ -71,6 +72,7 @@ impl NodeBudget {
             available_disk_bytes: AtomicU64::new(u64::MAX),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
+            log_stall_us: AtomicU64::new(0),
         })
     }
 
@@ -112,6 +114,21 @@ impl NodeBudget {
     /// Returns whether the node's disk is at its free-space reserve.
     pub fn is_disk_full(&self) -> bool {
         self.get_disk_state() > DiskState::Available
+    }
+
+    /// Returns the time for which the node's log has completed none of its pending writes, or 0 if that is short.
+    pub fn get_log_stall_us(&self) -> u64 {
+        self.log_stall_us.load(Relaxed)
+    }
+
+    /// Takes one replica's measurement of that time.
+    pub fn report_log_stall(&self, stall_us: u64) {
+        self.log_stall_us.fetch_max(stall_us, Relaxed);
+    }
+
+    /// Records that a stalled write is complete.
+    pub fn clear_log_stall(&self) {
+        self.log_stall_us.store(0, Relaxed);
     }
 
     /// Returns the memory charged to requests in flight on all pipelines.

@@ -123,6 +123,8 @@ pub struct NodeSample {
     pub spare_bytes: u64,
     /// The recent CPU time of the process per second.
     pub used_cores: f64,
+    /// The time for which the log has completed none of its pending writes.
+    pub log_stall_us: u64,
     /// The shards that the node leads.
     pub shards: Vec<ShardSample>,
 }

@@ -20,6 +20,8 @@ use super::{DatabaseSample, NodeSample, Placement, PlacementConfig};
 const FORMAT_VERSION: u8 = 1;
 /// The time after which the report of a removed node disappears.
 const RETENTION_MS: u64 = 24 * 3_600_000;
+/// A node whose log has stalled for this time sends no report, so that the controller replaces its replicas.
+const MAX_LOG_STALL_US: u64 = 3_000_000;
 /// The databases per shard in a report.
 const MAX_DATABASE_COUNT: usize = 64;
 /// The databases in a report. With its shards, they fit in one value.
@@ -81,7 +83,7 @@ pub(super) fn build_report(
     elapsed: Duration,
     previous: Option<&NodeReport>,
 ) -> NodeReport {
-    let NodeSample { disk, spare_bytes, used_cores, shards } = sample;
+    let NodeSample { disk, spare_bytes, used_cores, shards, .. } = sample;
     let max_database_count = MAX_DATABASE_COUNT.min(MAX_TOTAL_DATABASE_COUNT / shards.len().max(1));
     let compute_rate = |request_count: u64| request_count as f64 / elapsed.as_secs_f64();
     let shards = shards.into_iter().map(|mut shard| {
@@ -126,9 +128,10 @@ impl Placement<'_> {
             let sample = self.host.sample_node().await;
             let now_us = client.get_cluster().read_clock().monotonic_us;
             let elapsed = Duration::from_micros(now_us - std::mem::replace(&mut previous_us, now_us));
+            let is_log_stalled = sample.log_stall_us >= MAX_LOG_STALL_US;
             let report = build_report(&self.config, sample, elapsed, previous_report.as_ref());
             // A node without a copy of the catalog could not learn that it is a founder.
-            if self.catalog.is_ready() {
+            if self.catalog.is_ready() && !is_log_stalled {
                 let value = Value::Bytes(codec::encode(&(FORMAT_VERSION, self.node, &report)));
                 let expiry = Some(Expiry::AfterMs(RETENTION_MS));
                 let mutations = vec![Mutation::Set { key: key.clone(), value, expiry }];
@@ -225,7 +228,13 @@ mod tests {
                 }
             });
         let shard = ShardSample { shard: ShardId(1), size_bytes: 0, databases: databases.collect() };
-        let sample = NodeSample { disk: DiskId(1), spare_bytes: 0, used_cores: 0.0, shards: vec![shard] };
+        let sample = NodeSample {
+            disk: DiskId(1),
+            spare_bytes: 0,
+            used_cores: 0.0,
+            log_stall_us: 0,
+            shards: vec![shard],
+        };
         build_report(&PlacementConfig::default(), sample, Duration::from_secs(2), previous)
     }
 

@@ -29,9 +29,10 @@ pub struct Timing {
     /// The time without a reply after which the leader removes a member whose connection was reset, or any member
     /// while a voter is stopping.
     pub reset_member_timeout_us: u64,
-    /// The same for a member in another region whose connection acknowledges no packet.
+    /// The same for a member in another region whose connection acknowledges no packet. A member whose log has stalled
+    /// for this time is unhealthy, and is removed if a voter is stopping.
     pub stalled_member_timeout_us: u64,
-    /// The same for any other member.
+    /// The same for any other member, also one that answers while its log has stalled.
     pub silent_member_timeout_us: u64,
 }
 

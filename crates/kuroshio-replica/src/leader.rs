@@ -61,6 +61,9 @@ pub(crate) struct Leader {
     quorum_clock: QuorumClock,
     /// An injected fault: evaluated batches stay in the pipeline.
     is_writer_paused: bool,
+    /// Whether the host of any voter is shutting down, and the result of `Replica::probe_log` for that.
+    is_voter_stopping: bool,
+    pub is_probe_durable: bool,
     transfer: Option<Transfer>,
     reconfiguration: Reconfiguration,
 }
@@ -89,6 +92,8 @@ impl Leader {
             barriers: VecDeque::new(),
             quorum_clock: QuorumClock::default(),
             is_writer_paused: false,
+            is_voter_stopping: false,
+            is_probe_durable: false,
             transfer: None,
             reconfiguration: Reconfiguration::default(),
         };

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kuroshio_pipeline::DiskState;
-use kuroshio_proto::TransitGuard;
 use kuroshio_proto::codec::{self, DecodeError};
+use kuroshio_proto::{NodeId, TransitGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::Placement;
@@ -93,7 +93,7 @@ pub(crate) struct Append {
     pub entries: Vec<Entry>,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     /// Increases with every broadcast of a term, so a reply proves when the follower was still in that term.
     pub round: u64,
@@ -109,12 +109,16 @@ pub(crate) struct Heartbeat {
     pub urgent_releasable_index: u64,
     /// Whether the next heartbeat may come a quiescent interval later, if every follower agrees.
     pub is_quiescent: bool,
+    /// Asks the recipient to probe its log.
+    pub is_voter_stopping: bool,
     /// Whether the recipient, which is stopping, will need no answer from a dead member when it recovers.
     pub permits_stop: bool,
     /// Whether the next commit needs a follower that lacks committed entries.
     pub is_quorum_lagging: bool,
     /// Whether the recipient is a learner that has caught up, and whose promotion waits for another node.
     pub is_promotion_deferred: bool,
+    /// The members that do not answer, each with the time since its last reply.
+    pub silences_us: Vec<(NodeId, u64)>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -124,6 +128,10 @@ pub(crate) struct HeartbeatReply {
     pub can_lead: bool,
     /// The longest duration of a running or recent fsync or apply.
     pub storage_delay_us: u64,
+    /// See `NodeBudget::get_log_stall_us`.
+    pub log_stall_us: u64,
+    /// Whether the sender's log has completed a write that began while a voter was stopping.
+    pub is_probe_durable: bool,
     pub install: InstallState,
     /// What the sender's free disk space permits.
     pub disk_state: DiskState,

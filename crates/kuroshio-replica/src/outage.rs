@@ -2,8 +2,8 @@
 //!
 //! A restarted replica needs an answer from every other voter, so a dead voter would block it. The leader therefore
 //! removes such a member within seconds, but never below two voters. The node stays in the target, and returns with
-//! its data as a learner. Outages are measured on the age clock and outlive a leadership, so neither quiescence nor
-//! an election extends them.
+//! its data as a learner. Outages are measured on the age clock and travel in heartbeats, so neither quiescence nor
+//! a change of the leader extends them.
 
 use std::collections::BTreeMap;
 
@@ -26,13 +26,16 @@ pub(crate) struct Outages {
     leader_contact_us: u64,
     /// The age at which each member last answered this replica as its leader, or was added by it.
     reply_times_us: BTreeMap<NodeId, u64>,
+    /// The same for the members that were silent at the last heartbeat of another leader.
+    inherited_reply_times_us: BTreeMap<NodeId, u64>,
     /// The failures that no message has disproved, each with the age at its report.
     failures: BTreeMap<NodeId, (ConnectionFailure, u64)>,
 }
 
 impl Outages {
     pub fn new(timing: Timing) -> Self {
-        Self { timing, leader_contact_us: 0, reply_times_us: BTreeMap::new(), failures: BTreeMap::new() }
+        let (reply_times_us, inherited_reply_times_us, failures) = Default::default();
+        Self { timing, leader_contact_us: 0, reply_times_us, inherited_reply_times_us, failures }
     }
 
     pub fn record_leader_contact(&mut self, age_us: u64) {
@@ -42,7 +45,13 @@ impl Outages {
         self.failures.retain(|_, (_, report_us)| age_us - *report_us < self.timing.stalled_member_timeout_us);
     }
 
+    pub fn inherit_silences(&mut self, silences_us: &[(NodeId, u64)], age_us: u64) {
+        self.inherited_reply_times_us =
+            silences_us.iter().map(|&(node, silence_us)| (node, age_us.saturating_sub(silence_us))).collect();
+    }
+
     pub fn record_reply(&mut self, node: NodeId, age_us: u64) {
+        self.inherited_reply_times_us.remove(&node);
         self.reply_times_us.insert(node, age_us);
     }
 
@@ -62,8 +71,9 @@ impl Outages {
         self.failures.get(&node).map(|&(failure, _)| failure)
     }
 
-    fn measure_silence_us(&self, node: NodeId, age_us: u64) -> u64 {
-        age_us - self.reply_times_us.get(&node).unwrap_or(&self.leader_contact_us)
+    pub fn measure_silence_us(&self, node: NodeId, age_us: u64) -> u64 {
+        let reply_us = self.reply_times_us.get(&node).or(self.inherited_reply_times_us.get(&node));
+        age_us - reply_us.unwrap_or(&self.leader_contact_us)
     }
 
     /// Returns whether the outage of `node` has reached its timeout. A voter that is stopping shortens each timeout.

@@ -10,6 +10,7 @@ mod handover;
 mod invariants;
 mod leader_steps;
 mod lifecycle;
+mod log_monitor;
 mod quiescence;
 mod recovery;
 mod requests;
@@ -31,6 +32,7 @@ use self::flush::Flush;
 use self::follower_reads::FollowerReads;
 use self::handover::{Handover, RequestOutage};
 use self::lifecycle::Lifecycle;
+use self::log_monitor::LogMonitor;
 use self::recovery::{Recovery, RollbackGuard};
 use self::requests::Requests;
 use self::snapshot_receiver::IncomingSnapshot;
@@ -64,6 +66,7 @@ pub struct Replica {
     lifecycle: Lifecycle,
     election: Election,
     stalls: StallHistory,
+    log_monitor: LogMonitor,
     /// Present once the host is shutting down.
     handover: Option<Handover>,
     /// Present while the host drops the requests of other nodes.
@@ -191,6 +194,7 @@ impl Replica {
     pub fn handle_log_durable(&mut self, now: Now, write_id: u64) {
         self.context.update_time(now);
         let submitted_us = self.context.writes.get_oldest_submission_us();
+        self.record_log_progress();
         self.context.record_storage_duration(submitted_us);
         self.context.report_latency(submitted_us.map_or(0, |start_us| self.context.clock.time_us - start_us));
         if let Some(EntryPosition { term, index }) = self.context.writes.complete_writes(write_id) {
@@ -253,6 +257,7 @@ impl Replica {
         }
         self.advance_requests();
         self.advance_quiescence();
+        self.check_log_progress();
         self.assert_invariants();
         outputs
             .extend(self.context.writes.submit_records(self.context.clock.time_us, self.context.raft.term));

@@ -72,6 +72,11 @@ impl Context {
     }
 
     pub fn is_storage_stalled(&self) -> bool {
-        self.get_storage_delay_us() >= self.config.timing.stall_timeout_us / 2
+        self.get_storage_delay_us() >= self.config.timing.stall_timeout_us / 2 || self.is_log_stalled()
+    }
+
+    /// Returns whether the node's log has stalled for so long that even an idle replica should not lead.
+    pub fn is_log_stalled(&self) -> bool {
+        self.budget.get_log_stall_us() >= self.config.timing.stalled_member_timeout_us
     }
 }

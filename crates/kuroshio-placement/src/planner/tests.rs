@@ -116,7 +116,8 @@ impl Model {
         for (shard, databases) in samples {
             let size_bytes = databases.iter().map(|sample| sample.size_bytes).sum();
             let shards = vec![ShardSample { shard, size_bytes, databases }];
-            let sample = NodeSample { disk: DiskId(0), spare_bytes: 0, used_cores: 0.0, shards };
+            let sample =
+                NodeSample { disk: DiskId(0), spare_bytes: 0, used_cores: 0.0, log_stall_us: 0, shards };
             let shards = self.shard_reports.remove_entry(&shard).into_iter().collect();
             let previous = NodeReport { disk: DiskId(0), spare_bytes: 0, used_cores: 0.0, shards };
             let report = build_report(&self.config, sample, Duration::from_millis(ROUND_MS), Some(&previous));

@@ -1,5 +1,7 @@
 //! The leader's heartbeat rounds, and what their replies permit: quiescence, and the stop of a voter.
 
+use kuroshio_proto::NodeId;
+
 use super::Leader;
 use crate::context::Context;
 use crate::membership::Address;
@@ -44,6 +46,7 @@ impl Leader {
         // Every quorum lags until the first acknowledgments of a term.
         let is_lagging = self.is_quorum_lagging(context);
         let is_quorum_lagging = std::mem::replace(&mut self.was_quorum_lagging, is_lagging) && is_lagging;
+        let silences_us = self.list_silences_us(context);
         for peer in self.peers.values() {
             let heartbeat = Heartbeat {
                 round: self.round,
@@ -53,12 +56,24 @@ impl Leader {
                 releasable_index: context.store.releasable_index,
                 urgent_releasable_index: context.store.urgent_releasable_index,
                 is_quiescent,
+                is_voter_stopping: self.is_voter_stopping,
                 permits_stop: peer.stop_round.is_some_and(|round| self.permits_stop(context, round)),
                 is_quorum_lagging,
                 is_promotion_deferred: self.is_promotion_deferred(context, peer.address),
+                silences_us: silences_us.clone(),
             };
             context.outbox.send_message(peer.address, self.term, &Body::Heartbeat(heartbeat));
         }
+    }
+
+    /// A member that answered the previous round is not silent, however long the shard was quiescent since.
+    fn list_silences_us(&self, context: &Context) -> Vec<(NodeId, u64)> {
+        let peers = self.peers.values().filter(|peer| peer.answered_round < (self.round - 1).max(1));
+        peers
+            .map(|peer| peer.address.node)
+            .map(|node| (node, context.outages.measure_silence_us(node, context.clock.age_us)))
+            .filter(|&(_, silence_us)| silence_us >= context.config.timing.election_timeout_us)
+            .collect()
     }
 
     pub fn handle_heartbeat_reply(&mut self, context: &Context, sender: Address, reply: HeartbeatReply) {
@@ -68,6 +83,7 @@ impl Leader {
         {
             (peer.answered_round, peer.can_lead) = (reply.round, reply.can_lead);
             (peer.disk_state, peer.storage_delay_us) = (reply.disk_state, reply.storage_delay_us);
+            (peer.log_stall_us, peer.is_probe_durable) = (reply.log_stall_us, reply.is_probe_durable);
             peer.is_quiescent = reply.is_quiescent;
             peer.stop_round = reply.is_stopping.then(|| peer.stop_round.unwrap_or(self.round));
             if reply.round > peer.installed_round {
@@ -80,9 +96,17 @@ impl Leader {
         }
     }
 
+    /// Returns whether any voter is stopping. `is_stopping` tells that of this replica.
+    pub fn check_stopping_voters(&mut self, is_stopping: bool) -> bool {
+        self.is_voter_stopping = is_stopping || self.peers.values().any(|peer| peer.stop_round.is_some());
+        self.is_voter_stopping
+    }
+
     /// Returns whether a voter that began to stop in `stop_round` depends on no member that had failed by then.
     pub fn permits_stop(&self, context: &Context, stop_round: u64) -> bool {
-        context.history.pending.is_none() && self.peers.values().all(|peer| peer.answered_round > stop_round)
+        context.history.pending.is_none()
+            && self.is_probe_durable
+            && self.peers.values().all(|peer| peer.answered_round > stop_round && peer.is_probe_durable)
     }
 
     /// Returns whether the shard needs nothing from its leader but heartbeats.
@@ -92,12 +116,14 @@ impl Leader {
             && self.running_jobs.is_empty()
             && !self.quorum_clock.is_round_awaited()
             && self.transfer.is_none()
+            && !self.is_voter_stopping
             && membership.learners.is_empty()
             && !membership.is_joint()
             && membership.voters.len() == membership.target.len()
             && membership.target.iter().all(|&node| membership.has_node(node))
             && self.peers.values().all(|peer| {
                 context.outages.get_failure(peer.address.node).is_none()
+                    && peer.log_stall_us == 0
                     && self.is_member_healthy(context, peer.address)
                     && context.get_matched_index(peer.address.id) == last_index
             })

@@ -47,10 +47,18 @@ impl Reconfiguration {
 }
 
 impl Peer {
-    /// Returns whether the leader should remove the peer, which has had an election timeout to answer it.
+    /// Returns whether the leader should remove the peer, which has had an election timeout to answer it, or has a
+    /// stalled log. A stall that the leader shares does not count.
     fn is_dead(&self, context: &Context, is_voter_stopping: bool) -> bool {
-        context.clock.time_us - self.contact_us >= context.config.timing.election_timeout_us
-            && context.outages.has_timed_out(self.address.node, context.clock.age_us, is_voter_stopping)
+        let timing = context.config.timing;
+        let is_silent = context.clock.time_us - self.contact_us >= timing.election_timeout_us
+            && context.outages.has_timed_out(self.address.node, context.clock.age_us, is_voter_stopping);
+        let stall_timeout_us = if is_voter_stopping {
+            timing.stalled_member_timeout_us
+        } else {
+            timing.silent_member_timeout_us
+        };
+        is_silent || (self.log_stall_us >= stall_timeout_us && context.budget.get_log_stall_us() == 0)
     }
 }
 
@@ -153,18 +161,18 @@ impl Leader {
         member.id == context.raft.id
             || self.peers.get(&member.id).is_some_and(|peer| {
                 peer.is_reachable(context.clock.time_us, context.detector.timeout_us)
+                    && peer.log_stall_us < context.config.timing.stalled_member_timeout_us
                     && peer.find_snapshot_index(context).is_none()
                     && context.get_matched_index(member.id) >= expected_index
             })
     }
 
-    /// `is_stopping` tells whether the host of this replica is shutting down.
-    pub fn advance_reconfiguration(&mut self, context: &mut Context, is_stopping: bool) {
+    pub fn advance_reconfiguration(&mut self, context: &mut Context) {
         self.reconcile_membership(context);
         if self.pipeline.is_none() || self.transfer.is_some() || context.history.pending.is_some() {
             return;
         }
-        if let Some(mut membership) = self.plan_change(context, is_stopping) {
+        if let Some(mut membership) = self.plan_change(context) {
             membership.version += 1;
             tracing::info!(shard = %context.config.shard, ?membership, "proposing a membership");
             context.metrics.membership_change_count += 1;
@@ -209,13 +217,12 @@ impl Leader {
     }
 
     /// Returns the next membership, with the version of the current one.
-    fn plan_change(&self, context: &Context, is_stopping: bool) -> Option<Membership> {
+    fn plan_change(&self, context: &Context) -> Option<Membership> {
         let current = &context.membership;
         let is_target = |member: &Address| current.target.contains(&member.node);
         let keeps_quorum =
             |next: &Membership| next.has_quorum(|voter| self.is_member_healthy(context, voter));
         let remove_member = |member: Address| Some(current.remove_member(member)).filter(keeps_quorum);
-        let peers = || self.peers.values();
 
         if current.is_joint() {
             return Some(current.leave_joint())
@@ -226,9 +233,8 @@ impl Leader {
         {
             return Some(Membership { revision: *revision, target: target.clone(), ..current.clone() });
         }
-        let is_voter_stopping = is_stopping || peers().any(|peer| peer.stop_round.is_some());
-        if let Some(next) = peers()
-            .filter(|peer| peer.is_unavailable || peer.is_dead(context, is_voter_stopping))
+        if let Some(next) = (self.peers.values())
+            .filter(|peer| peer.is_unavailable || peer.is_dead(context, self.is_voter_stopping))
             .filter(|peer| current.voters.len() > 2 || !current.has_voter(peer.address.id))
             .find_map(|peer| remove_member(peer.address))
         {

@@ -39,6 +39,8 @@ pub(super) struct Peer {
     pub answered_wall_ms: u64,
     pub can_lead: bool,
     pub storage_delay_us: u64,
+    pub log_stall_us: u64,
+    pub is_probe_durable: bool,
     pub disk_state: DiskState,
     /// Whether the peer became quiescent in `answered_round`.
     pub is_quiescent: bool,
@@ -77,6 +79,8 @@ impl Peer {
             answered_wall_ms: 0,
             can_lead: false,
             storage_delay_us: 0,
+            log_stall_us: 0,
+            is_probe_durable: false,
             disk_state: DiskState::Available,
             is_quiescent: false,
             stop_round: None,

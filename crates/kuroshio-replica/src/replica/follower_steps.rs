@@ -94,6 +94,7 @@ impl Replica {
         }
         let (follower, context) = self.get_follower();
         follower.record_heartbeat(context, &heartbeat);
+        self.context.outages.inherit_silences(&heartbeat.silences_us, self.context.clock.age_us);
         self.context.throttle.is_bypassed = heartbeat.is_quorum_lagging;
         if let Some(handover) = &mut self.handover {
             handover.is_permitted = heartbeat.permits_stop;
@@ -105,6 +106,8 @@ impl Replica {
                 && self.request_outage.is_none()
                 && !self.context.is_storage_stalled(),
             storage_delay_us: self.context.get_recent_storage_delay_us(),
+            log_stall_us: self.context.budget.get_log_stall_us(),
+            is_probe_durable: self.probe_log(heartbeat.is_voter_stopping),
             install: self.get_install_state(),
             disk_state: if self.is_install_paused() {
                 DiskState::Available

@@ -1,9 +1,9 @@
 //! The preparation of a graceful stop, after which the replica can recover without a dead member's answer.
 //!
 //! A voter that is stopping tells its leader. The leader permits the stop once its membership is committed and every
-//! member has answered a later heartbeat round. It removes those that do not answer (`outage`), so a member that died
-//! just before the stop is covered too. A leader that is stopping also transfers the leadership (`transfer`), as does
-//! one whose host drops the requests of other nodes.
+//! member has answered a later heartbeat round and completed an fsync. It removes those that do not (`outage`,
+//! `log_monitor`), so a member that failed just before the stop is covered too. A leader that is stopping also transfers
+//! the leadership (`transfer`), as does one whose host drops the requests of other nodes.
 
 use kuroshio_proto::Now;
 

@@ -80,14 +80,17 @@ impl Replica {
 
     pub(super) fn advance_leader(&mut self) -> Result<(), StorageError> {
         let is_stopping = self.handover.is_some();
-        let should_transfer = self.check_request_outage() || is_stopping;
+        let should_transfer = self.check_request_outage() || is_stopping || self.context.is_log_stalled();
         let Some(leader) = self.role.as_leader_mut() else { return Ok(()) };
+        let is_voter_stopping = leader.check_stopping_voters(is_stopping);
         self.context.throttle.is_bypassed = leader.is_quorum_lagging(&self.context);
         leader.limit_proposals(&self.context);
         // A change of the membership can commit entries.
         self.process_raft_changes();
+        let is_probe_durable = self.probe_log(is_voter_stopping);
 
         let Some(leader) = self.role.as_leader_mut() else { return Ok(()) };
+        leader.is_probe_durable = is_probe_durable;
         if let Some(reason) = leader.check_health(&mut self.context, &mut self.stalls, should_transfer) {
             self.step_down(reason);
             return Ok(());
@@ -101,7 +104,7 @@ impl Replica {
             self.step_down(reason);
             return Ok(());
         }
-        leader.advance_reconfiguration(context, is_stopping);
+        leader.advance_reconfiguration(context);
         leader.begin_outgoing_snapshots(context);
         leader.send_appends(context);
         if context.clock.time_us >= leader.get_heartbeat_deadline_us() {

@@ -184,6 +184,7 @@ impl Replica {
             lifecycle: Lifecycle::new(peers, has_stored_data),
             election: Default::default(),
             stalls: Default::default(),
+            log_monitor: Default::default(),
             handover: None,
             request_outage: None,
             apply: Default::default(),

@@ -618,10 +618,16 @@ impl Process {
                 Some(ShardSample { shard, size_bytes: 0, databases: databases.ok()?? })
             }));
         }
-        let disk = self.disk;
+        let (disk, log_stall_us) = (self.disk, self.budget.get_log_stall_us());
         let task = join_all(samples).map(move |shards| {
             let shards = shards.into_iter().flatten().collect();
-            drop(sender.send(NodeSample { disk, spare_bytes: u64::MAX, used_cores: 0.0, shards }));
+            drop(sender.send(NodeSample {
+                disk,
+                spare_bytes: u64::MAX,
+                used_cores: 0.0,
+                log_stall_us,
+                shards,
+            }));
         });
         environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
     }

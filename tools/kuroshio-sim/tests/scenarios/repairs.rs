@@ -54,3 +54,27 @@ fn drain_beside_a_dead_node_without_a_replacement_restores_three_voters() {
     simulation.remove_node(A);
     simulation.wait_until_placed();
 }
+
+#[test]
+fn node_with_a_stalled_disk_leaves_its_idle_shards_too_and_is_replaced() {
+    for stalled in [A, B, C] {
+        let mut simulation = start_placed_cluster(&[4], 20_000);
+        let shards: Vec<_> =
+            simulation.fetch_topology().iter_node_shards(stalled).map(|shard| shard.id).collect();
+        assert!(shards.len() > 2 && shards.contains(&get_control_shard(HOME)), "{shards:?}");
+        simulation.stall_log(stalled, 60 * SECOND);
+        for (delay, voter_count) in [(13 * SECOND, 2), (25 * SECOND, 3)] {
+            simulation.run_for(delay);
+            for &shard in &shards {
+                let voters =
+                    &simulation.get_status(shard, simulation.find_leader(shard).unwrap()).unwrap().voters;
+                assert!(
+                    voters.len() == voter_count && !voters.contains(&stalled),
+                    "shard {shard}: {voters:?}"
+                );
+            }
+        }
+        simulation.run_for(25 * SECOND);
+        assert!(!simulation.wait_until_placed().nodes[&stalled].is_dead);
+    }
+}

@@ -109,6 +109,35 @@ fn graceful_restart_immediately_after_a_death_needs_no_operator() {
 }
 
 #[test]
+fn leader_changes_do_not_delay_the_removal_of_a_silent_member() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.simulation.pause_node(C, false);
+    for successor in [B, A, B, A] {
+        scenario.commit_increments(1);
+        scenario.simulation.run_for(2 * SECOND);
+        scenario.simulation.transfer_leadership(scenario.shard, successor);
+        scenario.wait_for_status(successor, |status| status.role == Role::Leader);
+    }
+    assert_eq!(scenario.get_status(B).voters, [A, B, C]);
+    scenario.simulation.run_for(3 * SECOND);
+    assert_eq!(scenario.get_status(B).voters, [A, B]);
+    scenario.finish();
+}
+
+#[test]
+fn graceful_restart_immediately_after_a_disk_stalled_needs_no_operator() {
+    run_variants(|scenario, stalled, second| {
+        scenario.simulation.stall_log(stalled, 15 * SECOND);
+        let start_us = scenario.simulation.get_time_us();
+        scenario.simulation.begin_handover(second);
+        scenario.wait_for_status(second, |status| status.can_stop && status.role != Role::Leader);
+        assert!(scenario.simulation.get_time_us() - start_us < 6_000_000);
+        scenario.simulation.kill_node(second);
+        assert_prompt_commit(scenario, second, SECOND);
+    });
+}
+
+#[test]
 fn stopping_voter_with_the_only_complete_log_removes_its_dead_leader() {
     let mut scenario = Scenario::start(|_| {});
     scenario.simulation.disrupt_links(&[A], &[C], LinkFault::Drop);
