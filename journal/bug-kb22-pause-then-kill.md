@@ -1,13 +1,19 @@
 # After a pause of one node and the death of another, the remaining two commit nothing
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/kb22-pause-then-kill.py` shows it.
+**Open**, because each fix breaks a stronger promise. Found by model-run tests of known limits. `tests/known-issues/kb22-pause-then-kill.py` shows it.
 
-- **Class:** hang; a regression since `26ebd78`. No commit is lost.
-- **Trigger:** SIGSTOP C for 13 s, SIGKILL B, SIGCONT C. With `--regions`, a pause of 4.5 s suffices, and the catalog stops too.
-- **Expected:** A and C commit. `26ebd78` does so after 0.01 s (`--released`, which passed 2 of 2).
-- **Actual:** no commit in 40 s; A is a candidate that waits for B. After `force-recovery` a commit takes 0.05 to 0.5 s.
-- **Cause:** `Outages::has_timed_out` (crates/kuroshio-replica/src/outage.rs) and `plan_change` (leader/reconfiguration.rs) remove a member that is only silent.
-- **Repeats:** 2 of 2 in each variant. The controls (pauses of 5 s and 1.5 s) pass.
-- **Fix (possible, at a cost):** remove a voter only after a reset connection, or when another voter stops gracefully. That restores this case, and gives up C25 for a
-  crash during a silence. Serving both orders takes a tie-breaker: a removed member that has not restarted lets one of the two voters, which has not restarted
-  either, replace the other. The replaced voter is then unfenced, as in KB-3, so that design needs simulation first.
+**Symptom.** C is paused for 13 s (4.5 s between regions), B dies, and C resumes. A waits for B. No commit is lost, and
+`force-recovery --absent B --confirm-current-disks` resumes the shard. Release `26ebd78` resumed unaided.
+
+**Cause.** The leader [removed the silent C](dead-members.md), so the voters are A and B.
+
+| Fix | Why it was rejected |
+|---|---|
+| Keep a silent voter | A crash of another voter then stops the shard for as long as the silence lasts, and a power loss is such a silence |
+| C breaks the tie, and lets A continue without B | It loses commits, as below |
+| The same, and the survivor of two voters asks the removed member | One empty disk beside a dead node would need the operator |
+
+A cannot tell a dead B from a partitioned one. Let A and C commit, then C go down and A lose its disk. B now sees exactly what it sees if C died
+first and A lost its disk 13 s later. There it must resume unaided, so here it resumes without those commits, after one damaged disk.
+`removed_member_as_a_tie_breaker_of_two_voters_would_lose_commits` runs this with the override as the tie-breaker, and expects the violation.
+It is also why the runbook says to erase the absent node.

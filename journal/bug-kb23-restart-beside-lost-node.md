@@ -1,15 +1,26 @@
 # After the loss of one node, a restart makes commits unreadable until an operator acts
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/kb23-restart-beside-lost-node.py` shows it.
+**Open**, because a fix among three voters loses commits. Found by model-run tests of known limits.
+`tests/known-issues/kb23-restart-beside-lost-node.py` shows it.
 
-- **Class:** hang. No commit is lost.
-- **Trigger:** 6 nodes. One member of the shard never returns, and (default) a second restarts 0.5 s later; or (`--full-restart`) all nodes are killed
-  together; or (`--graceful`) all stop on SIGTERM, as for an upgrade.
-- **Expected:** a strong read returns 20, with 5 of 6 nodes running.
-- **Actual:** no answer in 50 s. The spare nodes do not help, and the catalog and the control shard wait too. After `force-recovery` the read returns 20.
-- **Cause:** `list_awaited_nodes` (crates/kuroshio-replica/src/replica/recovery.rs) needs every voter's answer.
-- **Repeats:** 2 of 2 in each of the three variants. The controls (the node is lost 6 s earlier) pass, 2 of 2. In 99 random losses of one node of three around a
-  restart or readmission, 72 needed the override, and no commit stayed unreachable after it.
-- **Fix:** possible for the graceful stop: the stopping voters store one shared nonce, and a quorum whose disks hold it, and have answered no `Recover` since,
-  needs no other answer. None is possible for a crash while old disks are tolerated with three voters: if B and the lost node committed without A, an old disk
-  of B looks like a current one. The choices are five voters, or a setting by which the operator declares that disks are never rolled back.
+**Symptom.** One voter never returns, and a second crashes before its removal, or the whole cluster restarts. The shard waits. No commit is lost.
+It resumes when the lost node starts with an empty disk, or after `force-recovery --confirm-current-disks`.
+
+**Cause.** [The restart rule](recovery.md) needs every voter's answer.
+
+**After a crash.** Let B and C commit while A is paused, then C die and B start on an earlier image. A and B see what they see after an ordinary crash
+of B. Resuming loses those commits: `resuming_after_a_crash_without_the_third_voter_would_lose_commits`.
+
+**After a graceful stop.** The proposal was that the voters store a shared nonce, and that two which still hold it resume. Let B and C do so and commit.
+Then C goes down, B gets the image that was taken during the stop, and A starts for the first time. Both hold the nonce, so the log forks after one old
+disk: `resuming_after_a_graceful_stop_with_any_two_voters_would_fork_the_log`. Any two pairs share a voter, so this holds whatever the stop stores.
+
+Both scenarios use the override in place of the proposed rule, and expect the violation. These variants were rejected by reasoning:
+
+| Variant | Result |
+|---|---|
+| Keep the nonce with the watermarks | An image of a whole machine includes them, and is tolerated today |
+| Only one chosen pair may resume | It helps one shard in three, so the cluster still needs the override. After an override by another pair, the same fork follows |
+| Remove one voter before the stop | Safe, but it too helps one shard in three. In the others, the loss then leaves one survivor of two |
+| Nodes without a replica as witnesses | The shard would depend on disks that its fault model does not limit, and three nodes have no witness |
+| Five voters | Needs five failure domains |

@@ -1,14 +1,15 @@
-# A survivor with every commit waits forever, and the override has no effect
+# A survivor with every commit waited forever, and the override had no effect
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/kb24-survivor-waits-for-lost-member.py` shows it.
-
-- **Class:** hang, with permanently unreadable data. Two of three disks are lost within about 1.3 s, which is outside the fault model (W4).
-- **Trigger:** C loses its disk. The leader A loses its own after B has received C's removal, and before B knows it to be committed. B never restarts.
-- **Expected:** a strong read returns 20, at the latest after the override.
-- **Actual:** none. With A and C running on new disks, `force-recovery` refuses them as `--absent`. With both stopped it exits with 0 and prints "no longer waits",
-  but the replica, whose voters are A and B, still lists both in `waiting_for` 10 s later.
-- **Cause:** `holds_every_commit` (crates/kuroshio-replica/src/replica/recovery/survivor.rs) needs an answer with C's former id, and ignores `waived_nodes`.
-- **Repeats:** 3 of 3. The control (A loses its disk 3 s later) resumes unaided. The order in which C is ready again before A's loss was not reproduced.
-- **Elsewhere:** B's shards that had not yet received the removal stay candidates of three voters (KB-25).
-- **Fix:** no automatic one in general, because A and C may have committed without B. An operator's is possible: let `holds_every_commit` skip waived nodes, and
-  add an override that accepts data loss and continues from one replica of three.
+- **Found by** the simulator, whose faults were then narrowed, and model-run tests of known limits.
+- **Symptom.** C lost its disk. The leader A lost its own after B had received C's removal. B waited for C's former replica, also after the override.
+- **Cause.** B did not know the removal to be committed, so A and C might have committed without it.
+- **Fix.** A leader sends its own membership only once it is durable. So the other of two voters knows it to be committed as soon as it has synced it
+  in that term. A watermark at or after the entry proves the same. The simulator again damages a voter directly after such a removal.
+- **Where no proof is left**, `--accept-data-loss` continues from the newest log of any minority. That also covers the shards on which B had not
+  received the removal, which used to be lost for good.
+- **What has no unaided fix.** B has the entry but no proof if it lost power before its next fsync, or wrote the entry itself. It then cannot
+  exclude that A never synced it and committed with C.
+- **A mistake on the way.** A stopping follower took its early knowledge as permission to stop, before its leader knew of the commit.
+- **Tests.** `survivor_does_not_wait_for_a_lost_member_whose_removal_it_has_synced`,
+  `survivor_that_crashed_before_it_knew_a_removal_to_be_committed_needs_a_watermark_or_the_operator`,
+  `minority_continues_from_its_newest_log_only_if_the_operator_accepts_data_loss`.

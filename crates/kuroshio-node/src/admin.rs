@@ -63,9 +63,10 @@ async fn force_recovery(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
         let absent_ids = absent_ids.clone();
         ShardInput::from_call(move |replica, now| {
             if accept_data_loss {
-                replica.accept_data_loss(now);
+                replica.accept_data_loss(now, &absent_ids);
+            } else {
+                replica.force_recovery(now, &absent_ids);
             }
-            replica.force_recovery(now, &absent_ids);
         })
     });
     get_status(node).await

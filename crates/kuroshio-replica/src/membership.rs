@@ -2,7 +2,7 @@
 //!
 //! A membership is a log entry that takes effect when it is appended. A leader proposes one only after it has committed
 //! the predecessor and an entry of its own term. So committed memberships have consecutive versions, and a log holds at
-//! most one uncommitted one. The only other author of a membership is the survivor of two voters (`recovery::survivor`).
+//! most one uncommitted one. The only other author of a membership is the survivor of a lost quorum (`recovery::survivor`).
 //!
 //! The quorums of consecutive memberships intersect: either they differ by at most one voter, or one of them is joint.
 //! A quorum of a joint membership is a majority of its predecessor's voters together with a majority of its target, and

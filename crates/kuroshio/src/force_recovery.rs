@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kuroshio_client::ClusterFile;
@@ -9,6 +10,10 @@ use kuroshio_node::ReplicaReport;
 use kuroshio_progress::print_message;
 
 use crate::admin_client::{AdminClient, block_on};
+
+/// The time without a further shard's election after which the command fails.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct ForceRecoveryArguments {
@@ -26,9 +31,30 @@ pub struct ForceRecoveryArguments {
     /// State that no waiting node runs on an old copy of its disk. Without it, nothing changes.
     #[arg(long)]
     confirm_current_disks: bool,
-    /// Continue from the running nodes although their disks are old. Acknowledged commits are lost.
+    /// Continue from the running nodes although their disks are old, or they are no majority. Acknowledged commits may be lost.
     #[arg(long)]
     accept_data_loss: bool,
+}
+
+/// Returns whether `replica` needs an answer or a vote from a node in `absent`.
+fn is_waiting(replica: &ReplicaReport, absent: &[String]) -> bool {
+    let voters = replica.voters.iter().filter(|_| replica.leader.is_none());
+    replica.waiting_for.iter().chain(voters).any(|name| absent.contains(name))
+}
+
+/// Returns those of `shards` that elect no leader.
+async fn wait_for_leaders<'a>(client: &AdminClient<'_>, mut shards: BTreeSet<&'a str>) -> BTreeSet<&'a str> {
+    let mut progress_time = Instant::now();
+    while !shards.is_empty() && progress_time.elapsed() < ELECTION_TIMEOUT {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let answers = client.fetch_cluster_status().await.nodes;
+        for replica in answers.iter().flat_map(|answer| &answer.status).flat_map(|status| &status.replicas) {
+            if replica.role == "leader" && shards.remove(replica.shard.as_str()) {
+                progress_time = Instant::now();
+            }
+        }
+    }
+    shards
 }
 
 /// Returns the shards of which every running voter is known to lack commits.
@@ -58,19 +84,19 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     }
     let statuses = answers.iter().flat_map(|answer| &answer.status);
     let outdated_shards = list_outdated_shards(statuses.flat_map(|status| &status.replicas));
-    let mut waiting_nodes = Vec::new();
+    let (mut waiting_nodes, mut waiting_shards) = (Vec::new(), BTreeSet::new());
     for (node, answer) in cluster.nodes.iter().zip(&answers) {
         let replicas = answer.status.iter().flat_map(|status| &status.replicas);
         let shards: Vec<_> = replicas
             .filter(|replica| {
-                replica.waiting_for.iter().any(|name| arguments.absent.contains(name))
-                    || outdated_shards.contains(replica.shard.as_str())
+                is_waiting(replica, &arguments.absent) || outdated_shards.contains(replica.shard.as_str())
             })
             .map(|replica| replica.shard.as_str())
             .collect();
         if !shards.is_empty() {
             print_message!("Node {} waits in shards {}.", node.name, shards.join(", "));
             waiting_nodes.push(node);
+            waiting_shards.extend(shards);
         }
     }
     let absent_names = match arguments.absent.is_empty() {
@@ -89,8 +115,22 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         "nothing was changed. If a waiting node runs on an old copy of its disk, the override loses the commits that \
          only it and {absent_names} had acknowledged. If none does, add --confirm-current-disks"
     );
-    for node in waiting_nodes {
+    for node in &waiting_nodes {
         client.force_recovery(node, &arguments.absent, arguments.accept_data_loss).await?;
+    }
+    let leaderless_shards = wait_for_leaders(&client, waiting_shards).await;
+    let remedy = match arguments.accept_data_loss {
+        true => "A shard needs at least one running voter that has its data",
+        false => {
+            "If the absent nodes may have committed without the running ones, start one of them, or add --accept-data-loss"
+        }
+    };
+    ensure!(
+        leaderless_shards.is_empty(),
+        "shards {} still have no leader; `kuroshio status` names the nodes for which they wait. {remedy}",
+        Vec::from_iter(leaderless_shards).join(", ")
+    );
+    for node in waiting_nodes {
         print_message!("Node {} no longer waits for {absent_names}.", node.name);
     }
     Ok(())

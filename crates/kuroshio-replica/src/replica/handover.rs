@@ -63,6 +63,7 @@ impl Replica {
             )
         });
         let can_remove_member = (self.context.history.pending.is_some()
+            || self.context.raft.raft_log.committed < self.recovery.confirmed_index
             || self.context.membership.iter_members().count() > 2)
             && self
                 .context

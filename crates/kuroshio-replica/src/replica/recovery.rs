@@ -47,6 +47,8 @@ struct Round {
     lost_voter: Option<Address>,
     /// The replicas whose own `Recover` was answered during this round.
     requesters: BTreeSet<ReplicaId>,
+    /// Whether the operator has accepted the loss of what the waived nodes committed without this replica.
+    accepts_data_loss: bool,
 }
 
 impl Round {
@@ -59,6 +61,10 @@ impl Round {
 pub(super) struct Recovery {
     /// The oldest log that this replica may vote for or campaign with.
     pub minimum_position: EntryPosition,
+    /// The last term in which this process was the leader.
+    pub led_term: Option<u64>,
+    /// The index of the last membership that this replica found to be committed before a leader said so.
+    pub confirmed_index: u64,
     round: Option<Round>,
     completed_us: u64,
     /// The rounds that were completed since there was last a leader.
@@ -73,15 +79,37 @@ pub(super) struct Recovery {
 impl Replica {
     /// Completes the recovery without an answer from the nodes in `absent`. If this replica's disk is an old
     /// copy, commits that only it and an absent node had acknowledged are lost. If the absent node is the other of
-    /// two voters, this replica becomes the sole voter.
+    /// two voters and cannot have committed without this replica, this replica becomes the sole voter.
     pub fn force_recovery(&mut self, now: Now, absent: &[NodeId]) {
         self.context.update_time(now);
+        let absent_voter = self.find_other_voter().filter(|voter| absent.contains(&voter.node));
+        if absent_voter.is_some() && self.get_leader().is_none() {
+            self.begin_round(absent_voter);
+        }
         if self.recovery.round.is_some() {
             tracing::warn!(shard = %self.context.config.shard, ?absent, "the operator waived answers to Recover");
-            if let Some(voter) = self.find_other_voter().filter(|voter| absent.contains(&voter.node)) {
-                self.begin_round(Some(voter));
-            }
             self.recovery.waived_nodes.extend(absent);
+        }
+    }
+
+    /// Like [`Self::force_recovery`], but a voter without a leader also continues if its log lacks committed entries,
+    /// or if the nodes in `absent` may have committed without it. Those commits are lost.
+    pub fn accept_data_loss(&mut self, now: Now, absent: &[NodeId]) {
+        self.context.update_time(now);
+        let is_waiting = self.get_leader().is_none() && self.context.is_voter();
+        let history = &self.context.history;
+        let is_member =
+            |&node: &NodeId| history.committed.has_node(node) || history.get_latest().has_node(node);
+        let has_absent_member = is_waiting && absent.iter().any(is_member);
+        if is_waiting && self.lacks_commits() {
+            self.waive_missing_commits();
+            self.begin_round(None);
+        } else if has_absent_member && self.recovery.round.is_none() {
+            self.begin_round(None);
+        }
+        self.force_recovery(now, absent);
+        if let Some(round) = &mut self.recovery.round {
+            round.accepts_data_loss = has_absent_member;
         }
     }
 
@@ -97,7 +125,14 @@ impl Replica {
         }
         let nonce = self.random.random();
         let (answers, request_times_us, requesters) = Default::default();
-        self.recovery.round = Some(Round { nonce, answers, request_times_us, lost_voter, requesters });
+        self.recovery.round = Some(Round {
+            nonce,
+            answers,
+            request_times_us,
+            lost_voter,
+            requesters,
+            accepts_data_loss: false,
+        });
     }
 
     /// Records a heartbeat that arrived during the first round. Returns whether a leader has worked without this
@@ -222,7 +257,8 @@ impl Replica {
                 self.recovery.leaderless_round_count = 0;
             }
             let is_log_current = self.context.get_last_position() >= self.recovery.minimum_position;
-            if has_leader || (is_log_current && self.find_other_voter().is_none()) {
+            let is_forced = self.recovery.round.as_ref().is_some_and(|round| round.accepts_data_loss);
+            if has_leader || (is_log_current && !is_forced && self.find_other_voter().is_none()) {
                 self.recovery.round = None;
                 self.recovery.waived_nodes.clear();
             } else if self.recovery.round.is_none()
@@ -243,7 +279,9 @@ impl Replica {
             return;
         };
         if is_complete {
-            return self.complete_round();
+            let membership = self.plan_minority_membership();
+            self.complete_round();
+            return membership.iter().for_each(|membership| self.impose_membership(membership));
         }
         for node in awaited_nodes {
             if round

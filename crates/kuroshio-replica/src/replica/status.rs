@@ -85,7 +85,7 @@ pub struct ReplicaMetrics {
     pub admission_count: u64,
     /// Memberships proposed.
     pub membership_change_count: u64,
-    /// Memberships that it appended as the survivor of two voters.
+    /// Memberships that it appended as the survivor of a lost quorum.
     pub imposed_membership_count: u64,
     /// Requests refused because they waited too long for the leader's CPU.
     pub shed_request_count: u64,

@@ -45,6 +45,7 @@ impl Replica {
     fn begin_leadership(&mut self) {
         tracing::info!(shard = %self.context.config.shard, term = self.context.raft.term, "became the leader");
         self.context.metrics.leadership_count += 1;
+        self.recovery.led_term = Some(self.context.raft.term);
         let leader = Leader::new(&mut self.context, self.log_reader.clone());
         self.role.enter_role(RoleState::Leader(Box::new(leader)));
         self.record_leader_contact(Address { node: self.context.config.node, id: self.context.raft.id });

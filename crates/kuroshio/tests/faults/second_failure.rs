@@ -7,7 +7,7 @@ use kuroshio_client::Survive;
 use kuroshio_verify::{copy_directory, reset_directory};
 use rustix::process::Signal;
 
-use crate::common::{TestCluster, run_program, wait_until};
+use crate::common::{TestCluster, assert_failure, run_program, wait_until};
 use crate::ledger::Ledger;
 
 /// Starts three nodes, in one region or in one each, and commits to a ledger.
@@ -134,5 +134,27 @@ async fn operator_continues_with_one_survivor_of_two() {
         run_program(&["force-recovery", &cluster_flag, "--absent", &absent, "--confirm-current-disks"]);
     assert!(output.status.success(), "{output:?}");
     wait_until("the removed node is a voter again", async || cluster.is_node_ready(&removed).await).await;
+    check_service(cluster, ledger, &absent).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn override_fails_for_one_voter_of_three_until_the_operator_accepts_data_loss() {
+    let (mut cluster, ledger) = start_cluster(Survive::Zone).await;
+    let [survivor, absent, replaced] = cluster.list_roles().await;
+    futures::future::join_all([&absent, &replaced].map(|name| cluster.kill_node(name))).await;
+    wait_until("no replica of the survivor has a leader", async || {
+        cluster.read_status(&survivor).await.replicas.iter().all(|replica| replica.leader.is_none())
+    })
+    .await;
+    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
+    let absent_flag = format!("--absent={absent},{replaced}");
+    let run_override = |flag| run_program(&["force-recovery", &cluster_flag, &absent_flag, flag]);
+    assert_failure(&run_override("--confirm-current-disks"), "still have no leader");
+
+    let output = run_override("--accept-data-loss");
+    assert!(output.status.success(), "{output:?}");
+    reset_directory(cluster.get_data_directory(&replaced)).unwrap();
+    cluster.restart_node(&replaced);
+    wait_until("the replaced node is a voter again", async || cluster.is_node_ready(&replaced).await).await;
     check_service(cluster, ledger, &absent).await;
 }

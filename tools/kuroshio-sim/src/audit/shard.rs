@@ -36,11 +36,6 @@ pub(crate) struct ShardAudit {
     voter_sets: Vec<Vec<NodeId>>,
     /// The nodes that have ever been the only voter.
     pub sole_voters: Vec<NodeId>,
-    /// The index of the last committed membership, and the members of its predecessor.
-    membership_index: u64,
-    previous_members: Vec<NodeId>,
-    /// The voters that may regard that membership as uncommitted after a restart.
-    unconfirmed_voters: Vec<NodeId>,
     proposals: Vec<Proposal>,
     /// By index. Index 0 holds the empty state.
     committed_entries: Vec<CommittedEntry>,
@@ -80,9 +75,6 @@ impl ShardAudit {
             learners: Vec::new(),
             voter_sets: vec![founders.clone()],
             target: founders,
-            membership_index: 0,
-            previous_members: Vec::new(),
-            unconfirmed_voters: Vec::new(),
             proposals: Vec::new(),
             committed_entries: vec![CommittedEntry { payload: Bytes::new(), checksum: 0 }],
             durable_entries: HashMap::default(),
@@ -113,21 +105,6 @@ impl ShardAudit {
         let proposals = self.proposals.iter().map(|proposal| (&proposal.voters, &proposal.learners));
         let mut memberships = proposals.chain([(&self.voters, &self.learners)]);
         memberships.any(|(voters, learners)| voters.len() == 2 && learners.contains(&node))
-    }
-
-    /// Returns the members of the previous membership, if the survivor of `failed_voter` may need their replicas.
-    pub fn get_required_previous_members(&self, failed_voter: NodeId) -> &[NodeId] {
-        let is_required = self.voters.len() == 2
-            && self.voters.contains(&failed_voter)
-            && self.unconfirmed_voters.iter().any(|&voter| voter != failed_voter);
-        if is_required { &self.previous_members } else { &[] }
-    }
-
-    /// Records that `node` durably knows the entries up to `compacted_index` to be committed.
-    pub fn record_compaction(&mut self, node: NodeId, compacted_index: u64) {
-        if compacted_index >= self.membership_index {
-            self.unconfirmed_voters.retain(|&voter| voter != node);
-        }
     }
 
     /// Records an entry that `process` has queued for its log. The first to do so is its author.
@@ -195,8 +172,6 @@ impl ShardAudit {
             EntryContent::Empty => {}
             EntryContent::Membership { voters, learners, target, .. } => {
                 self.voter_sets = voter_sets;
-                self.previous_members = [&self.voters[..], &self.learners].concat();
-                (self.membership_index, self.unconfirmed_voters) = (index, voters.clone());
                 (self.voters, self.learners, self.target) = (voters, learners, target);
             }
             EntryContent::Data(data) => {

@@ -19,8 +19,6 @@ use crate::node::ProcessId;
 pub(crate) struct FaultModel {
     /// For each damaged replica, the node's start count at the time of the fault.
     damaged_replicas: BTreeMap<(ShardId, NodeId), u64>,
-    /// The damaged replicas that have left their shard without a repair.
-    departed_replicas: BTreeSet<(ShardId, NodeId)>,
     /// The target of each `SetMembers` that has not been acknowledged.
     pub requested_targets: BTreeMap<ShardId, Vec<NodeId>>,
     /// The shards in which the operator has chosen one survivor of two voters. A second override could choose the other.
@@ -52,7 +50,6 @@ impl FaultModel {
 
     pub fn record_repair(&mut self, shard: ShardId, process: ProcessId) {
         let key = (shard, process.node);
-        self.departed_replicas.remove(&key);
         if self.damaged_replicas.get(&key).is_some_and(|&start_count| start_count < process.start_count) {
             self.damaged_replicas.remove(&key);
         }
@@ -64,10 +61,7 @@ impl FaultModel {
         if self.iter_targets(shard, audit).all(|target| !target.contains(&process.node))
             && !audit.is_learner_of_two_voters(process.node)
         {
-            let key = (shard, process.node);
-            let is_lost = self.damaged_replicas.contains_key(&key) || self.departed_replicas.contains(&key);
             self.record_non_voter(shard, process, audit);
-            self.departed_replicas.extend(is_lost.then_some(key));
         }
     }
 
@@ -109,11 +103,6 @@ impl FaultModel {
 
     /// Returns whether `failed_node` may lose its data of `shard`, in every membership that the shard may come to have.
     pub fn permits_damage(&self, shard: ShardId, failed_node: NodeId, audit: &ShardAudit) -> bool {
-        // A survivor that does not know a removal to be committed needs the answer of the removed replica.
-        let previous_members = audit.get_required_previous_members(failed_node);
-        if previous_members.iter().any(|&node| self.departed_replicas.contains(&(shard, node))) {
-            return false;
-        }
         audit
             .iter_voter_sets()
             .chain(self.iter_targets(shard, audit))

@@ -69,6 +69,11 @@ impl Simulation {
         self.call_replica(shard, node, move |replica, now| replica.force_recovery(now, &absent));
     }
 
+    /// The same, even if commits are lost.
+    pub fn accept_data_loss(&mut self, shard: ShardId, node: NodeId, absent: Vec<NodeId>) {
+        self.call_replica(shard, node, move |replica, now| replica.accept_data_loss(now, &absent));
+    }
+
     pub(super) fn call_replica(
         &mut self,
         shard: ShardId,

@@ -199,10 +199,6 @@ impl ReplicaHost {
         if status.role == Role::Leader {
             self.epoch_metrics = self.shard_loop.get_replica().get_metrics().pipeline;
         }
-        if status.compacted_index > previous.compacted_index {
-            let audit = environment.auditor.get_shard(self.handle.shard);
-            audit.record_compaction(self.process.node, status.compacted_index);
-        }
         if status.role == Role::Learner {
             let audit = environment.auditor.get_shard(self.handle.shard);
             environment.fault_model.record_non_voter(self.handle.shard, self.process, audit);

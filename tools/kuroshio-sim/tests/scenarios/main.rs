@@ -8,6 +8,7 @@ mod domain_loss;
 mod feed;
 mod limited_links;
 mod log_relocation;
+mod lost_quorum;
 mod lost_regions;
 mod membership;
 mod moves;

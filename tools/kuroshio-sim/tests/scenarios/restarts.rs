@@ -44,13 +44,13 @@ fn assert_prompt_commit(scenario: &mut Scenario, node: NodeId, downtime: Duratio
     expect_commit(scenario.simulation.wait_for_task(task));
 }
 
-fn assert_unavailable(scenario: &mut Scenario) {
+pub fn assert_unavailable(scenario: &mut Scenario) {
     scenario.simulation.run_for(20 * SECOND);
     expect_unknown(scenario.call_operation(SPARE, &build_gold_read(Consistency::Strong)));
 }
 
 /// Returns a shard with 5 commits, whose voters are A and B because C is dead.
-fn start_with_two_voters() -> Scenario {
+pub fn start_with_two_voters() -> Scenario {
     let mut scenario = Scenario::start(|_| {});
     scenario.simulation.kill_node(C);
     scenario.simulation.run_for(2 * SECOND);

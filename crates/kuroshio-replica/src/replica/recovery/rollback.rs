@@ -7,7 +7,7 @@
 //! | Finds a voter lost that was departing, or any voter while the record has a later target | Every target node |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
 
-use kuroshio_proto::{NodeId, Now};
+use kuroshio_proto::NodeId;
 
 use super::Round;
 use crate::entry_log::EntryPosition;
@@ -49,17 +49,13 @@ impl Replica {
         self.set_drops_peer_requests(view.drops_peer_requests);
     }
 
-    /// Lets a replica without a leader continue although its log lacks committed entries. If it is elected, they are lost.
-    pub fn accept_data_loss(&mut self, now: Now) {
-        self.context.update_time(now);
-        if self.lacks_commits() && self.get_leader().is_none() && self.context.is_voter() {
-            let (position, last) = (self.get_committed_position(), self.context.get_last_position());
-            tracing::warn!(shard = %self.context.config.shard, ?position, ?last, "the operator accepts the loss of commits");
-            self.rollback_guard.waived_position = position;
-            // The entries of the next term then exceed the watermarks of all nodes.
-            self.adopt_term(position.term);
-            self.begin_round(None);
-        }
+    /// Lets the replica continue although its log lacks committed entries. If it is elected, they are lost.
+    pub(super) fn waive_missing_commits(&mut self) {
+        let (position, last) = (self.get_committed_position(), self.context.get_last_position());
+        tracing::warn!(shard = %self.context.config.shard, ?position, ?last, "the operator accepts the loss of commits");
+        self.rollback_guard.waived_position = position;
+        // The entries of the next term then exceed the watermarks of all nodes.
+        self.adopt_term(position.term);
     }
 
     pub(super) fn record_committed_position(&mut self, position: EntryPosition) {

@@ -8,12 +8,14 @@
 //!    In a term above all of theirs, it appends a membership with the node's new id instead of the lost one.
 //!
 //! The two then elect the survivor as usual, so every commit is still on two disks. Only if the operator has waived
-//! the other voter's answer does the survivor become the sole voter.
+//! the other voter's answer does the survivor become the sole voter. So does the newest of any minority, if the operator
+//! accepts the loss of commits.
 
 use super::Round;
 use crate::Replica;
-use crate::entry_log::Entry;
+use crate::entry_log::{Entry, EntryPosition};
 use crate::membership::{Address, Membership};
+use crate::role::RoleState;
 
 impl Replica {
     /// Returns the other voter, if this replica is one of two.
@@ -46,7 +48,29 @@ impl Replica {
             && round.answers.get(&voter.node).is_some_and(|answer| answer.identity.id != voter.id)
     }
 
+    /// Finds out without the leader that a membership of two voters is committed, so that the survivor does not wait for a
+    /// member that it removed. The commit index stays, because a follower must not serve what its leader has not released.
+    fn confirm_pending_membership(&mut self) {
+        let (Some(&(index, _)), Some(voter)) =
+            (self.context.history.pending.as_ref(), self.find_other_voter())
+        else {
+            return;
+        };
+        let (raft, committed) = (&self.context.raft, self.get_committed_position());
+        // A leader sends its own membership only once that is durable, so both voters have it in its own term.
+        let is_replicated = matches!(&self.role, RoleState::Follower(follower) if follower.get_term() == raft.term)
+            && self.election.last_leader == Some(voter)
+            && raft.store().contains_position(EntryPosition { term: raft.term, index })
+            && index <= raft.raft_log.persisted;
+        if is_replicated || (index <= committed.index && raft.store().contains_position(committed)) {
+            self.recovery.confirmed_index = index;
+            self.context.history.commit_through(index);
+            self.process_raft_changes();
+        }
+    }
+
     pub(super) fn advance_survivor(&mut self) {
+        self.confirm_pending_membership();
         if self.is_replacement_lost() && self.context.writes.is_durable() {
             // No log without the replacement can win an election, so it is as good as committed. That retires the
             // node's present id, which may be the former one on a disk that has returned.
@@ -72,16 +96,25 @@ impl Replica {
         }
     }
 
+    /// Returns whether this process wrote its last entry as the leader, and every quorum includes it. A later leader then
+    /// commits nothing without it, and so cannot promote a learner either.
+    fn is_last_author(&self, round: &Round) -> bool {
+        let is_other = |voter: Address| voter.id != self.context.raft.id;
+        self.recovery.led_term == Some(self.context.get_last_position().term)
+            && !self.iter_relevant_memberships(round).any(|membership| membership.has_quorum(is_other))
+    }
+
     fn holds_every_commit(&self, round: &Round, lost_voter: Address) -> bool {
         let (node, memberships) = (self.context.config.node, || self.iter_relevant_memberships(round));
         let is_complete = memberships()
             .flat_map(Membership::iter_members)
+            .filter(|member| !(round.accepts_data_loss && self.recovery.waived_nodes.contains(&member.node)))
             .filter(|member| member.node != node && member.node != lost_voter.node)
             .all(|member| round.has_answer_from(member));
         // With such a target the lost voter may have removed this one, and committed alone.
         let may_be_removed =
             |membership: &Membership| matches!(membership.target[..], [other] if other != node);
-        is_complete
+        (is_complete || self.is_last_author(round))
             && !memberships().any(may_be_removed)
             && !self.context.store.is_installing
             && self.context.get_last_position() >= self.find_newest_position(round)
@@ -99,9 +132,32 @@ impl Replica {
         Some(membership).filter(Membership::is_valid)
     }
 
-    /// Appends `membership` in a term of its own. No leader has that term, because it would need this vote.
-    fn impose_membership(&mut self, membership: &Membership) {
-        tracing::warn!(shard = %self.context.config.shard, ?membership, "continuing without the other of two voters");
+    /// Returns a membership with only this replica, if the operator accepts the loss of commits, the voters that have
+    /// answered the complete round are no quorum, and this one has the newest log among them.
+    pub(super) fn plan_minority_membership(&self) -> Option<Membership> {
+        let round = self.recovery.round.as_ref().filter(|round| round.accepts_data_loss)?;
+        let (latest, id, last) =
+            (self.context.history.get_latest(), self.context.raft.id, self.context.get_last_position());
+        let is_preferred = |&voter: &Address| {
+            round.has_answer_from(voter) && (round.answers[&voter.node].last, voter.id) > (last, id)
+        };
+        let is_chosen = latest.has_voter(id)
+            && !latest.has_quorum(|voter| voter.id == id || round.has_answer_from(voter))
+            && !latest.voters.iter().any(is_preferred)
+            && !self.context.store.is_installing
+            && last >= self.find_newest_position(round);
+        is_chosen.then(|| Membership {
+            version: latest.version + 1,
+            voters: vec![Address { node: self.context.config.node, id }],
+            learners: Vec::new(),
+            previous_voters: Vec::new(),
+            ..latest.clone()
+        })
+    }
+
+    /// Appends `membership` in a term of its own. With two voters no leader has that term, because it would need this vote.
+    pub(super) fn impose_membership(&mut self, membership: &Membership) {
+        tracing::warn!(shard = %self.context.config.shard, ?membership, "continuing without the lost voters");
         self.context.metrics.imposed_membership_count += 1;
         let (term, index) = (self.context.raft.term + 1, self.context.get_last_position().index + 1);
         self.become_follower(term);

@@ -1,0 +1,180 @@
+//! Shards without a quorum: when they resume unaided, when they need the operator, and why some must wait.
+
+use kuroshio_proto::NodeId;
+use kuroshio_sim::{LinkFault, RollbackScope};
+
+use crate::restarts::{assert_unavailable, start_with_two_voters};
+use crate::scenario::*;
+
+/// Asserts that the shard has its 5 commits and accepts another, and that the `lost_nodes` rejoin with empty disks.
+fn assert_resumed(mut scenario: Scenario, lost_nodes: &[NodeId]) {
+    scenario.commit_increments(1);
+    assert_eq!(scenario.read_gold(), 6);
+    lost_nodes.iter().for_each(|&node| scenario.simulation.erase_disk(node));
+    scenario.finish();
+}
+
+/// Returns a shard with 5 commits, the leader A, the follower B, and the learner C, which is down.
+fn start_with_dead_learner() -> Scenario {
+    let mut scenario = start_with_two_voters();
+    scenario.simulation.start_node(C);
+    scenario.wait_for_status(A, |status| status.members.contains(&C));
+    scenario.simulation.cut_power(C);
+    scenario.simulation.run_for(SECOND);
+    let status = scenario.get_status(B);
+    assert_eq!((status.voters, status.members), (vec![A, B], vec![A, B, C]));
+    scenario
+}
+
+#[test]
+fn last_leader_of_two_voters_needs_no_answer_from_a_learner() {
+    for is_forced in [true, false] {
+        let mut scenario = start_with_dead_learner();
+        scenario.simulation.erase_disk(B);
+        assert_unavailable(&mut scenario);
+        match is_forced {
+            true => scenario.simulation.force_recovery(scenario.shard, A, vec![B, C]),
+            false => scenario.simulation.start_node(B),
+        }
+        assert_resumed(scenario, &[]);
+    }
+}
+
+#[test]
+fn follower_of_two_voters_continues_without_a_learner_only_if_the_operator_accepts_data_loss() {
+    for absent in [vec![A, C], vec![C]] {
+        let mut scenario = start_with_dead_learner();
+        scenario.simulation.erase_disk(A);
+        if !absent.contains(&A) {
+            scenario.simulation.start_node(A);
+        }
+        assert_unavailable(&mut scenario);
+        scenario.simulation.force_recovery(scenario.shard, B, absent.clone());
+        assert_unavailable(&mut scenario);
+        scenario.simulation.accept_data_loss(scenario.shard, B, absent);
+        assert_resumed(scenario, &[C]);
+    }
+}
+
+#[test]
+fn minority_continues_from_its_newest_log_only_if_the_operator_accepts_data_loss() {
+    let cases = [
+        (vec![A, B], vec![C], None),
+        (vec![A, B, C], vec![GATEWAY, SPARE], None),
+        (vec![A, B, C], vec![GATEWAY, SPARE], Some(GATEWAY)),
+        (vec![A, B, SPARE], vec![C, GATEWAY], Some(GATEWAY)),
+    ];
+    for (absent, survivors, lagging_node) in cases {
+        let mut scenario = Scenario::start(|setup| setup.founders = [&absent[..], &survivors].concat());
+        scenario.simulation.disrupt_links(&[A], lagging_node.as_slice(), LinkFault::Drop);
+        scenario.commit_increments(5);
+        absent.iter().for_each(|&node| scenario.simulation.erase_disk(node));
+        scenario.simulation.heal_network();
+        let (shard, simulation) = (scenario.shard, &mut scenario.simulation);
+        simulation.run_for(5 * SECOND);
+        survivors.iter().for_each(|&node| simulation.force_recovery(shard, node, absent.clone()));
+        assert!(!simulation.run_until(10 * SECOND, |simulation| simulation.find_leader(shard).is_some()));
+        survivors.iter().for_each(|&node| simulation.accept_data_loss(shard, node, absent.clone()));
+        survivors.iter().for_each(|&node| scenario.wait_for_status(node, |status| status.is_ready));
+        scenario.simulation.start_node(SPARE);
+        assert_resumed(scenario, &[]);
+    }
+}
+
+#[test]
+fn survivor_does_not_wait_for_a_lost_member_whose_removal_it_has_synced() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(5);
+    scenario.simulation.erase_disk(C);
+    scenario.wait_for_status(B, |status| status.voters == [A, B]);
+    scenario.simulation.erase_disk(A);
+    scenario.simulation.end_faults();
+    scenario.simulation.wait_until_settled();
+    assert_resumed(scenario, &[]);
+}
+
+#[test]
+fn survivor_that_crashed_before_it_knew_a_removal_to_be_committed_needs_a_watermark_or_the_operator() {
+    for has_watermark in [true, false] {
+        let mut scenario = Scenario::start(|_| {});
+        scenario.commit_increments(5);
+        scenario.simulation.erase_disk(C);
+        scenario
+            .wait_for_status(A, |status| status.voters == [A, B] && status.commit_index == status.last_index);
+        // The image lacks the writes that are not synced, as after a power loss.
+        let image = scenario.simulation.take_disk_image(B);
+        scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
+        scenario.simulation.run_for(2 * SECOND);
+        match has_watermark {
+            true => scenario.simulation.erase_data_disk(A),
+            false => scenario.simulation.erase_disk(A),
+        }
+        scenario.simulation.end_faults();
+        if !has_watermark {
+            assert_unavailable(&mut scenario);
+            [A, C].into_iter().for_each(|node| scenario.simulation.kill_node(node));
+            scenario.simulation.accept_data_loss(scenario.shard, B, vec![A, C]);
+        }
+        assert_resumed(scenario, &[]);
+    }
+}
+
+// Each of the following runs has one damaged disk, and ends in a state that the running nodes cannot tell from one in
+// which they hold every commit. The override stands for any rule that would resume unaided in that state.
+
+/// A and B see what they would see if C had died and B had crashed, both during A's pause.
+#[test]
+#[should_panic(expected = "committed prefix:")]
+fn resuming_after_a_crash_without_the_third_voter_would_lose_commits() {
+    let mut scenario = Scenario::start(|_| {});
+    let image = scenario.simulation.take_disk_image(B);
+    scenario.simulation.partition_nodes(&[A], LinkFault::Drop);
+    scenario.simulation.pause_node(A, true);
+    scenario.commit_increments(5);
+    scenario.simulation.cut_power(C);
+    scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
+    scenario.simulation.heal_network();
+    scenario.simulation.resume_node(A);
+    resume_without(&mut scenario, [A, B], C);
+}
+
+/// A and B have the disks that the graceful stop left, whatever it stored on them.
+#[test]
+#[should_panic(expected = "unique stamps:")]
+fn resuming_after_a_graceful_stop_with_any_two_voters_would_fork_the_log() {
+    let mut scenario = Scenario::start(|_| {});
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.begin_handover(node));
+    [A, B, C].into_iter().for_each(|node| scenario.wait_for_status(node, |status| status.can_stop));
+    [A, B, C].into_iter().for_each(|node| scenario.simulation.kill_node(node));
+    let image = scenario.simulation.take_disk_image(B);
+    resume_without(&mut scenario, [B, C], A);
+    scenario.simulation.cut_power(C);
+    scenario.simulation.roll_back_disk(B, image, RollbackScope::Directory);
+    resume_without(&mut scenario, [A, B], C);
+}
+
+/// B sees what it would see if C had died and A had lost its disk 13 s later, after which it must resume unaided.
+#[test]
+#[should_panic(expected = "committed prefix:")]
+fn removed_member_as_a_tie_breaker_of_two_voters_would_lose_commits() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.simulation.pause_node(C, false);
+    scenario.simulation.run_for(13 * SECOND);
+    scenario.simulation.partition_nodes(&[B], LinkFault::Drop);
+    scenario.simulation.resume_node(C);
+    resume_without(&mut scenario, [A, C], B);
+    scenario.wait_for_status(C, |status| status.is_ready);
+    scenario.simulation.cut_power(C);
+    scenario.simulation.erase_disk(A);
+    scenario.simulation.heal_network();
+    scenario.simulation.start_node(A);
+    scenario.simulation.run_for(10 * SECOND);
+}
+
+/// Starts `nodes`, asserts that they wait, and commits after an override.
+fn resume_without(scenario: &mut Scenario, nodes: [NodeId; 2], absent: NodeId) {
+    nodes.into_iter().for_each(|node| scenario.simulation.start_node(node));
+    assert_unavailable(scenario);
+    nodes.into_iter().for_each(|node| scenario.simulation.force_recovery(scenario.shard, node, vec![absent]));
+    scenario.commit_increments(1);
+}
