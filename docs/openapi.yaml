@@ -412,7 +412,7 @@ paths:
               required: [absent_nodes]
               properties:
                 absent_nodes: {type: array, items: {type: string}}
-                accept_data_loss: {type: boolean, description: Whether replicas continue although they lack commits.}
+                accept_data_loss: {type: boolean, description: Whether replicas continue although they lack commits or a majority.}
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}

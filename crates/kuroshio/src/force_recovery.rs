@@ -1,18 +1,20 @@
 //! `kuroshio force-recovery`: the operator's override of the restart rule (`docs/runbook.md`).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use kuroshio_client::ClusterFile;
-use kuroshio_node::ReplicaReport;
+use kuroshio_node::{NodeAnswer, ReplicaReport};
 use kuroshio_progress::print_message;
 
 use crate::admin_client::{AdminClient, block_on};
 
 /// The time without a further shard's election after which the command fails.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// The interval at which a node that still waits gets the override again. Each one restarts its recovery rounds.
+const RESEND_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -36,37 +38,117 @@ pub struct ForceRecoveryArguments {
     accept_data_loss: bool,
 }
 
-/// Returns whether `replica` needs an answer or a vote from a node in `absent`.
-fn is_waiting(replica: &ReplicaReport, absent: &[String]) -> bool {
-    let voters = replica.voters.iter().filter(|_| replica.leader.is_none());
-    replica.waiting_for.iter().chain(voters).any(|name| absent.contains(name))
+fn is_voter(replica: &ReplicaReport) -> bool {
+    !["joining", "learner", "removing"].contains(&replica.role.as_str())
 }
 
-/// Returns those of `shards` that elect no leader.
-async fn wait_for_leaders<'a>(client: &AdminClient<'_>, mut shards: BTreeSet<&'a str>) -> BTreeSet<&'a str> {
+fn has_majority(replica: &ReplicaReport, is_present: impl Fn(&String) -> bool) -> bool {
+    2 * replica.voters.iter().filter(|name| is_present(name)).count() > replica.voters.len()
+}
+
+fn iter_replicas(answer: &NodeAnswer) -> impl Iterator<Item = &ReplicaReport> {
+    answer.status.iter().flat_map(|status| &status.replicas)
+}
+
+/// Returns whether a replica of the node needs an answer or a vote from the node `name`.
+fn depends_on_node(answer: &NodeAnswer, name: &String) -> bool {
+    iter_replicas(answer).any(|replica| replica.waiting_for.contains(name) || replica.voters.contains(name))
+}
+
+/// What the nodes' statuses show about the shards.
+#[derive(Default)]
+struct Diagnosis {
+    /// The shards with a leader that needs no absent node.
+    led_shards: BTreeSet<String>,
+    /// The shards of which every running voter is known to lack commits.
+    outdated_shards: BTreeSet<String>,
+    /// By the name of a node, the shards in which it waits.
+    waiting_shards: BTreeMap<String, Vec<String>>,
+}
+
+impl Diagnosis {
+    fn new(answers: &[NodeAnswer], absent: &[String]) -> Self {
+        let running_names: BTreeSet<_> =
+            answers.iter().filter(|answer| answer.status.is_some()).map(|answer| &answer.name).collect();
+        let mut shards: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+        for answer in answers {
+            for replica in iter_replicas(answer) {
+                shards.entry(&replica.shard).or_default().insert(&answer.name, replica);
+            }
+        }
+        let mut diagnosis = Self::default();
+        for (shard, replicas) in shards {
+            let voters: Vec<_> = replicas.values().filter(|replica| is_voter(replica)).collect();
+            let is_led = (voters.iter())
+                .any(|voter| voter.role == "leader" && has_majority(voter, |name| !absent.contains(name)));
+            let is_outdated = !voters.is_empty()
+                && voters.iter().all(|voter| voter.lacks_commits && voter.leader.is_none());
+            let may_vote = |name: &String| match replicas.get(name) {
+                Some(replica) => is_voter(replica),
+                None => !running_names.contains(name) && !absent.contains(name),
+            };
+            for (&name, replica) in &replicas {
+                if is_outdated
+                    || replica.waiting_for.iter().any(|name| absent.contains(name))
+                    || (!is_led && !replica.voters.is_empty() && !has_majority(replica, may_vote))
+                {
+                    diagnosis.waiting_shards.entry(name.clone()).or_default().push(shard.clone());
+                }
+            }
+            diagnosis.led_shards.extend(is_led.then(|| shard.clone()));
+            diagnosis.outdated_shards.extend(is_outdated.then(|| shard.clone()));
+        }
+        diagnosis
+    }
+}
+
+/// Sends the override to the waiting nodes until their shards have leaders. A replica may begin to wait, or name a further
+/// absent node, only after the first override.
+async fn resume_shards(
+    arguments: &ForceRecoveryArguments,
+    cluster: &ClusterFile,
+    client: &AdminClient<'_>,
+    mut answers: Vec<NodeAnswer>,
+) -> Result<()> {
+    let mut overrides: BTreeMap<&String, (Vec<String>, Option<Instant>)> = BTreeMap::new();
+    let (mut leaderless_shards, mut resumed_shards) = (BTreeSet::new(), BTreeSet::new());
     let mut progress_time = Instant::now();
-    while !shards.is_empty() && progress_time.elapsed() < ELECTION_TIMEOUT {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        let answers = client.fetch_cluster_status().await.nodes;
-        for replica in answers.iter().flat_map(|answer| &answer.status).flat_map(|status| &status.replicas) {
-            if replica.role == "leader" && shards.remove(replica.shard.as_str()) {
+    loop {
+        let diagnosis = Diagnosis::new(&answers, &arguments.absent);
+        for (node, answer) in cluster.nodes.iter().zip(&answers) {
+            let Some(shards) = diagnosis.waiting_shards.get(&node.name) else { continue };
+            leaderless_shards.extend(shards.iter().cloned());
+            let (sent_names, sent_time) = overrides.entry(&node.name).or_default();
+            // A node with an old disk refuses the names of later nodes.
+            let mut names = arguments.absent.clone();
+            names.retain(|name| sent_names.contains(name) || depends_on_node(answer, name));
+            if names != *sent_names || sent_time.is_none_or(|time| time.elapsed() >= RESEND_INTERVAL) {
+                client.force_recovery(node, &names, arguments.accept_data_loss).await?;
+                (*sent_names, *sent_time) = (names, Some(Instant::now()));
+            }
+        }
+        for shard in diagnosis.led_shards {
+            if leaderless_shards.remove(&shard) && resumed_shards.insert(shard) {
                 progress_time = Instant::now();
             }
         }
+        if leaderless_shards.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            progress_time.elapsed() < ELECTION_TIMEOUT,
+            "shards {} still have no leader; `kuroshio status` shows their state. {}",
+            Vec::from_iter(leaderless_shards).join(", "),
+            match arguments.accept_data_loss {
+                true =>
+                    "Each needs a running voter, and every node for which it waits must run or be in --absent",
+                false =>
+                    "If lost or absent nodes may have committed without the others, start one, or add --accept-data-loss",
+            }
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+        answers = client.fetch_cluster_status().await.nodes;
     }
-    shards
-}
-
-/// Returns the shards of which every running voter is known to lack commits.
-fn list_outdated_shards<'a>(replicas: impl Iterator<Item = &'a ReplicaReport>) -> BTreeSet<&'a str> {
-    let (mut outdated_shards, mut current_shards) = (BTreeSet::new(), BTreeSet::new());
-    for replica in
-        replicas.filter(|replica| !["joining", "learner", "removing"].contains(&replica.role.as_str()))
-    {
-        let is_outdated = replica.lacks_commits && replica.leader.is_none();
-        if is_outdated { &mut outdated_shards } else { &mut current_shards }.insert(replica.shard.as_str());
-    }
-    &outdated_shards - &current_shards
 }
 
 async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
@@ -74,36 +156,25 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     let client = AdminClient::new(&cluster)?;
     let answers = client.fetch_cluster_status().await.nodes;
     for name in &arguments.absent {
-        let answer = answers.iter().find(|answer| answer.name == *name);
-        let answer =
-            answer.with_context(|| format!("--absent contains {name:?}, expected the name of a node"))?;
+        // A node with an old disk may wait for one that has left the cluster since.
         ensure!(
-            answer.status.is_none(),
+            answers.iter().any(|answer| answer.name == *name || depends_on_node(answer, name)),
+            "--absent contains {name:?}, expected the name of a node"
+        );
+        ensure!(
+            answers.iter().all(|answer| answer.name != *name || answer.status.is_none()),
             "--absent contains {name:?}, which answers; expected a node that is down"
         );
     }
-    let statuses = answers.iter().flat_map(|answer| &answer.status);
-    let outdated_shards = list_outdated_shards(statuses.flat_map(|status| &status.replicas));
-    let (mut waiting_nodes, mut waiting_shards) = (Vec::new(), BTreeSet::new());
-    for (node, answer) in cluster.nodes.iter().zip(&answers) {
-        let replicas = answer.status.iter().flat_map(|status| &status.replicas);
-        let shards: Vec<_> = replicas
-            .filter(|replica| {
-                is_waiting(replica, &arguments.absent) || outdated_shards.contains(replica.shard.as_str())
-            })
-            .map(|replica| replica.shard.as_str())
-            .collect();
-        if !shards.is_empty() {
-            print_message!("Node {} waits in shards {}.", node.name, shards.join(", "));
-            waiting_nodes.push(node);
-            waiting_shards.extend(shards);
-        }
+    let Diagnosis { outdated_shards, waiting_shards, .. } = Diagnosis::new(&answers, &arguments.absent);
+    for (name, shards) in &waiting_shards {
+        print_message!("Node {name} waits in shards {}.", shards.join(", "));
     }
     let absent_names = match arguments.absent.is_empty() {
         true => "missing commits".into(),
         false => arguments.absent.join(", "),
     };
-    ensure!(!waiting_nodes.is_empty(), "no reachable node waits for {absent_names}");
+    ensure!(!waiting_shards.is_empty(), "no reachable node waits for {absent_names}");
     ensure!(
         outdated_shards.is_empty() || arguments.accept_data_loss,
         "nothing was changed. The running voters of shards {} have old disks, which lack acknowledged commits. Start a \
@@ -115,23 +186,9 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         "nothing was changed. If a waiting node runs on an old copy of its disk, the override loses the commits that \
          only it and {absent_names} had acknowledged. If none does, add --confirm-current-disks"
     );
-    for node in &waiting_nodes {
-        client.force_recovery(node, &arguments.absent, arguments.accept_data_loss).await?;
-    }
-    let leaderless_shards = wait_for_leaders(&client, waiting_shards).await;
-    let remedy = match arguments.accept_data_loss {
-        true => "A shard needs at least one running voter that has its data",
-        false => {
-            "If the absent nodes may have committed without the running ones, start one of them, or add --accept-data-loss"
-        }
-    };
-    ensure!(
-        leaderless_shards.is_empty(),
-        "shards {} still have no leader; `kuroshio status` names the nodes for which they wait. {remedy}",
-        Vec::from_iter(leaderless_shards).join(", ")
-    );
-    for node in waiting_nodes {
-        print_message!("Node {} no longer waits for {absent_names}.", node.name);
+    resume_shards(arguments, &cluster, &client, answers).await?;
+    for name in waiting_shards.keys() {
+        print_message!("Node {name} no longer waits for {absent_names}.");
     }
     Ok(())
 }

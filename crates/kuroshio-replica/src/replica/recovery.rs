@@ -47,7 +47,7 @@ struct Round {
     lost_voter: Option<Address>,
     /// The replicas whose own `Recover` was answered during this round.
     requesters: BTreeSet<ReplicaId>,
-    /// Whether the operator has accepted the loss of what the waived nodes committed without this replica.
+    /// Whether the operator has accepted the loss of what lost or waived members committed without this replica.
     accepts_data_loss: bool,
 }
 
@@ -93,23 +93,19 @@ impl Replica {
     }
 
     /// Like [`Self::force_recovery`], but a voter without a leader also continues if its log lacks committed entries,
-    /// or if the nodes in `absent` may have committed without it. Those commits are lost.
+    /// or if lost replicas and the nodes in `absent` may have committed without it. Those commits are lost.
     pub fn accept_data_loss(&mut self, now: Now, absent: &[NodeId]) {
         self.context.update_time(now);
         let is_waiting = self.get_leader().is_none() && self.context.is_voter();
-        let history = &self.context.history;
-        let is_member =
-            |&node: &NodeId| history.committed.has_node(node) || history.get_latest().has_node(node);
-        let has_absent_member = is_waiting && absent.iter().any(is_member);
         if is_waiting && self.lacks_commits() {
             self.waive_missing_commits();
             self.begin_round(None);
-        } else if has_absent_member && self.recovery.round.is_none() {
+        } else if is_waiting && self.recovery.round.is_none() {
             self.begin_round(None);
         }
         self.force_recovery(now, absent);
         if let Some(round) = &mut self.recovery.round {
-            round.accepts_data_loss = has_absent_member;
+            round.accepts_data_loss = is_waiting;
         }
     }
 
@@ -225,8 +221,8 @@ impl Replica {
         };
         // A node that has lost its replica counts as an answer, unless a majority has: then the shard has either
         // lost its quorum or moved to other nodes, whose leader readmits this replica.
-        let has_quorum =
-            self.iter_relevant_memberships(round).any(|membership| membership.has_quorum(is_present));
+        let has_quorum = round.accepts_data_loss
+            || self.iter_relevant_memberships(round).any(|membership| membership.has_quorum(is_present));
         let voters = self.iter_relevant_memberships(round).flat_map(|membership| &membership.voters);
         let mut awaited_nodes: BTreeSet<NodeId> = voters
             .filter(|&&voter| voter.node != self.context.config.node && !is_present(voter))

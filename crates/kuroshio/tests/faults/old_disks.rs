@@ -98,8 +98,8 @@ async fn node_with_an_empty_disk_still_refuses_a_removed_node() {
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn operator_resumes_old_disks_whose_replica_ids_were_replaced() {
+/// Restores `old_disk_count` images from before a rolling restart, and checks the ledger after the override.
+async fn resume_after_rolling_restart(old_disk_count: usize, expected_commit_count: i64) {
     let (mut cluster, ledger) = start_cluster(Survive::Zone).await;
     let (names, image_directory) = (cluster.list_node_names(), cluster.directory.path().to_owned());
     futures::future::join_all(names.iter().map(|name| cluster.kill_node(name))).await;
@@ -113,10 +113,15 @@ async fn operator_resumes_old_disks_whose_replica_ids_were_replaced() {
         wait_for_removal(&cluster, name).await;
         cluster.restart_node(name);
     }
+    cluster.wait_until_ready().await;
+    // The last node then has every commit.
+    cluster.kill_node(&names[0]).await;
     ledger.commit_additions(100).await;
-    futures::future::join_all(names.iter().map(|name| cluster.kill_node(name))).await;
-    for name in &names {
+    futures::future::join_all(names[1..].iter().map(|name| cluster.kill_node(name))).await;
+    for name in &names[..old_disk_count] {
         copy_directory(&image_directory.join(name), cluster.get_data_directory(name)).unwrap();
+    }
+    for name in &names {
         cluster.restart_node(name);
         cluster.read_status(name).await;
     }
@@ -127,5 +132,37 @@ async fn operator_resumes_old_disks_whose_replica_ids_were_replaced() {
     assert!(output.status.success(), "{output:?}");
     cluster.wait_until_ready().await;
     let client = cluster.connect_gateway(&names[0], WAIT_TIMEOUT).await;
+    let total = ledger.read_total(&client, Consistency::Strong).await.unwrap();
+    assert_eq!(total, Value::Int(expected_commit_count * AMOUNT));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operator_resumes_old_disks_whose_replica_ids_were_replaced() {
+    resume_after_rolling_restart(3, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operator_resumes_the_current_disk_beside_two_whose_replica_ids_were_replaced() {
+    resume_after_rolling_restart(2, 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn override_names_a_node_that_only_the_old_disks_know() {
+    let (mut cluster, ledger, [absent, old, _]) = stop_with_old_voter().await;
+    cluster.restart_node(&old);
+    wait_until("the node waits", async || {
+        cluster.read_status(&old).await.replicas.iter().any(|replica| replica.waiting_for.contains(&absent))
+    })
+    .await;
+    // The cluster file as after a replacement of the absent node.
+    let (path, text) = (
+        cluster.directory.path().join("later.json"),
+        fs::read_to_string(cluster.get_cluster_path()).unwrap(),
+    );
+    fs::write(&path, text.replace(&absent, "replacement")).unwrap();
+    let flags = [format!("--cluster={}", path.display()), format!("--absent={absent},replacement")];
+    let output = run_program(&["force-recovery", &flags[0], &flags[1], "--accept-data-loss"]);
+    assert!(output.status.success(), "{output:?}");
+    let client = cluster.connect_gateway(&old, WAIT_TIMEOUT).await;
     assert_eq!(ledger.read_total(&client, Consistency::Strong).await.unwrap(), Value::Int(100 * AMOUNT));
 }

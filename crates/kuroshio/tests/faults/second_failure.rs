@@ -158,3 +158,20 @@ async fn override_fails_for_one_voter_of_three_until_the_operator_accepts_data_l
     wait_until("the replaced node is a voter again", async || cluster.is_node_ready(&replaced).await).await;
     check_service(cluster, ledger, &absent).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn override_immediately_after_the_second_death_resumes_every_shard() {
+    let (cluster, _) = start_cluster(Survive::Zone).await;
+    let [survivor, absent, removed] = cluster.list_roles().await;
+    cluster.kill_node(&removed).await;
+    wait_for_removal(&cluster, &removed).await;
+    cluster.kill_node(&absent).await;
+    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
+    let output =
+        run_program(&["force-recovery", &cluster_flag, "--absent", &absent, "--confirm-current-disks"]);
+    assert!(output.status.success(), "{output:?}");
+    let replicas = cluster.read_status(&survivor).await.replicas;
+    let is_resumed =
+        replicas.iter().all(|replica| replica.role == "leader" && replica.voters == [survivor.as_str()]);
+    assert!(replicas.len() > 1 && is_resumed, "{replicas:?}");
+}

@@ -112,8 +112,7 @@ fn survivor_that_crashed_before_it_knew_a_removal_to_be_committed_needs_a_waterm
         scenario.simulation.end_faults();
         if !has_watermark {
             assert_unavailable(&mut scenario);
-            [A, C].into_iter().for_each(|node| scenario.simulation.kill_node(node));
-            scenario.simulation.accept_data_loss(scenario.shard, B, vec![A, C]);
+            scenario.simulation.accept_data_loss(scenario.shard, B, Vec::new());
         }
         assert_resumed(scenario, &[]);
     }

@@ -5,6 +5,7 @@
 //! | Has a log that is older than its node's watermark, or that of a node that answers | A leader |
 //! | Knows only memberships that the catalog's record supersedes | A later membership, from the nodes of the record |
 //! | Finds a voter lost that was departing, or any voter while the record has a later target | Every target node |
+//! | May continue as a minority, because the operator accepts the loss of commits | Every target node |
 //! | Is the sole voter | Every node that it may have added since. If it knows none, the catalog must confirm that |
 
 use kuroshio_proto::NodeId;
@@ -109,7 +110,10 @@ impl Replica {
         let mut nodes = Vec::new();
         if self.is_membership_superseded(round) {
             nodes.extend(&placement.nodes);
-        } else if latest.is_sole_voter(self.context.raft.id) || self.may_voter_have_left(round) {
+        } else if latest.is_sole_voter(self.context.raft.id)
+            || self.may_voter_have_left(round)
+            || (round.accepts_data_loss && latest.voters.len() > 2)
+        {
             nodes.extend(&latest.target);
             nodes.extend(placement.nodes.iter().filter(|_| placement.revision > latest.revision));
             nodes.retain(|node| !self.recovery.waived_nodes.contains(node));

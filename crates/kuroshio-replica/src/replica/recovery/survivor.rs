@@ -108,7 +108,6 @@ impl Replica {
         let (node, memberships) = (self.context.config.node, || self.iter_relevant_memberships(round));
         let is_complete = memberships()
             .flat_map(Membership::iter_members)
-            .filter(|member| !(round.accepts_data_loss && self.recovery.waived_nodes.contains(&member.node)))
             .filter(|member| member.node != node && member.node != lost_voter.node)
             .all(|member| round.has_answer_from(member));
         // With such a target the lost voter may have removed this one, and committed alone.
