@@ -43,7 +43,15 @@ struct SharedState {
 
 struct RegionSelector {
     list_configs: Box<ConfigLister>,
-    selected_urls: Vec<String>,
+    selected: Selection,
+}
+
+/// The settings whose change in the cluster file requires a new client.
+#[derive(Clone, Default, PartialEq)]
+struct Selection {
+    gateway_urls: Vec<String>,
+    token: String,
+    authority_pem: Option<String>,
 }
 
 fn build_timeout_error(name: &str, duration: Duration) -> RequestError {
@@ -108,10 +116,10 @@ impl RegionSelector {
     ) -> Result<(Client, Option<String>)> {
         let mut first_error = None;
         for config in (self.list_configs)(preferred_region)? {
-            let urls = config.gateway_urls.clone();
+            let ClientConfig { gateway_urls, token, authority_pem, .. } = config.clone();
             match probe_region(config, name).await {
                 Ok(result) => {
-                    self.selected_urls = urls;
+                    self.selected = Selection { gateway_urls, token, authority_pem };
                     return Ok(result);
                 }
                 Err(error) => first_error = first_error.or(Some(error)),
@@ -131,7 +139,8 @@ impl Connection {
         request_timeout: Duration,
         list_configs: impl Fn(Option<&str>) -> Result<Vec<ClientConfig>> + Send + Sync + 'static,
     ) -> Result<Self> {
-        let mut selector = RegionSelector { list_configs: Box::new(list_configs), selected_urls: Vec::new() };
+        let mut selector =
+            RegionSelector { list_configs: Box::new(list_configs), selected: Selection::default() };
         let start_time = Instant::now();
         let client = loop {
             match selector.select_region(name, home_region.as_deref()).await {
@@ -197,11 +206,10 @@ impl Connection {
         let Some(selector) = &self.0.selector else { return std::future::pending().await };
         let mut selector = selector.lock().await;
         loop {
-            let (previous_urls, home_region) =
-                (selector.selected_urls.clone(), self.0.home_region.borrow().clone());
+            let (previous, home_region) = (selector.selected.clone(), self.0.home_region.borrow().clone());
             match selector.select_region(&self.0.name, home_region.as_deref()).await {
-                Ok((client, _)) if selector.selected_urls != previous_urls => {
-                    print_notice!("continuing through {}", selector.selected_urls.join(", "));
+                Ok((client, _)) if selector.selected != previous => {
+                    print_notice!("continuing through {}", selector.selected.gateway_urls.join(", "));
                     self.0.client.send_replace(client);
                 }
                 Ok(_) => {}

@@ -9,11 +9,12 @@ use kuroshio_catalog::{MembershipChange, RegionDatabases, Topology};
 use kuroshio_client::ClusterFile;
 use kuroshio_node::files::write_json_file;
 use kuroshio_progress::print_notice;
+use rustls::CertificateError;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::admin_client::{AdminClient, ErrorBody, build_http_client};
-use crate::founding::{CLUSTER_FILE, Founding, lock_directory};
+use crate::founding::{CLUSTER_FILE, ClientCertificates, Founding, lock_directory};
 
 /// Longer than a node takes to report that the catalog is unavailable.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -72,12 +73,19 @@ impl Session {
         let is_known =
             |hash: &String| *hash == current_hash || self.founding.earlier_secret_hashes.contains(hash);
         let answers = AdminClient::new(&self.cluster)?.fetch_cluster_status().await.nodes;
-        let mut statuses = answers.iter().flat_map(|answer| &answer.status).peekable();
-        let refusal = format!("HTTP {}", reqwest::StatusCode::UNAUTHORIZED);
-        let has_answer = statuses.peek().is_some()
-            || answers.iter().flat_map(|answer| &answer.error).any(|error| error.contains(&refusal));
+        let mut refusals = vec![format!("HTTP {}", reqwest::StatusCode::UNAUTHORIZED)];
+        if !matches!(self.founding.client_certificates, ClientCertificates::External { .. }) {
+            refusals.push(rustls::Error::from(CertificateError::UnknownIssuer).to_string());
+        }
+        let errors = answers.iter().flat_map(|answer| &answer.error);
+        let refusal_count =
+            errors.filter(|error| refusals.iter().any(|refusal| error.contains(refusal))).count();
+        let statuses = answers.iter().flat_map(|answer| &answer.status);
+        let (known, unknown): (Vec<_>, Vec<_>) =
+            statuses.partition(|status| is_known(&status.credentials_digest.secrets));
+        // A minority may have missed a rotation.
         ensure!(
-            !has_answer || statuses.any(|status| is_known(&status.credentials_digest.secrets)),
+            known.len() >= unknown.len() + refusal_count,
             "the nodes have other secrets than --directory {}, expected its latest copy",
             self.directory.display()
         );

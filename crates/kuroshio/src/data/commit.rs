@@ -47,18 +47,23 @@ pub struct CommitArguments {
 }
 
 fn read_input(argument: Option<String>) -> Result<Vec<u8>> {
-    if let Some(text) = argument.filter(|text| text != "-") {
-        return Ok(text.into());
-    }
     let mut input = Vec::new();
-    let mut reader = std::io::stdin().take(MAX_INPUT_BYTES as u64 + 1);
-    reader.read_to_end(&mut input).context("cannot read the bundle from standard input")?;
+    if let Some(text) = argument.filter(|text| text != "-") {
+        input = text.into();
+    } else {
+        let mut reader = std::io::stdin().take(MAX_INPUT_BYTES as u64 + 1);
+        reader.read_to_end(&mut input).context("cannot read the bundle from standard input")?;
+    }
     ensure!(input.len() <= MAX_INPUT_BYTES, "the bundle exceeds the limit of {MAX_INPUT_BYTES} bytes");
     // Input that was cut off says nothing about the bundle, which an earlier run may have committed.
     let text = input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&input);
+    let is_incomplete = |text: &[u8]| {
+        serde_json::from_slice::<serde::de::IgnoredAny>(text).is_err_and(|error| error.is_eof())
+    };
+    // The parser reports a number without its last digit as a syntax error.
     ensure!(
-        !serde_json::from_slice::<serde::de::IgnoredAny>(text).is_err_and(|error| error.is_eof()),
-        "standard input ends after {} bytes, expected a complete JSON document",
+        !is_incomplete(text) && !is_incomplete(&[text, b"0"].concat()),
+        "the bundle ends after {} bytes, expected a complete JSON document",
         input.len()
     );
     Ok(input)

@@ -103,6 +103,10 @@ async fn exit_code_of_commit_is_the_outcome() {
     let mut child = build_command(&cluster, &retry).stdin(Stdio::piped()).spawn().unwrap();
     child.stdin.take().unwrap().write_all(format!("\u{feff}{DEPOSIT}\r\n").as_bytes()).await.unwrap();
     assert_eq!(parse_lines(&wait_for_output(child).await, 0), [first]);
+    for argument in ["", r#"{"mutations":[{"amount":1."#] {
+        let child = build_command(&cluster, "commit game").arg(argument).spawn().unwrap();
+        expect_exit_code(&wait_for_output(child).await, 1);
+    }
     let child = build_command(&cluster, &retry).stdin(Stdio::null()).spawn().unwrap();
     expect_exit_code(&wait_for_output(child).await, 1);
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::{Command, Output};
 
+use kuroshio_backup::{Location, Manifest};
 use kuroshio_node::files::read_json_file;
 use rustix::process::Signal;
 
@@ -38,6 +39,12 @@ impl Deployment {
         let reload_count = count_reloads();
         self.signal_node(0, Signal::HUP);
         wait_until("the node has reloaded", async || count_reloads() > reload_count).await;
+    }
+
+    async fn rotate_secret(&self, secret: &str) {
+        for step in ["prepare", "switch", "finish"] {
+            self.rotate_and_reload(&format!("{secret} {step}"), "none").await;
+        }
     }
 
     /// Ends `run_command` at its write of the file at `path`.
@@ -99,6 +106,39 @@ async fn earlier_copy_of_the_directory_neither_skips_a_node_nor_revives_a_secret
     assert_failure(&deployment.run_in_directory("smaller", "confirm"), "added: ");
     assert_success(&deployment.run_in_directory("smaller", "rotate certificates"));
     assert!(fs::exists(deployment.resolve_path("smaller/nodes/added/node.crt")).unwrap());
+}
+
+#[tokio::test]
+async fn copy_of_the_directory_with_a_retired_authority_is_refused() {
+    let deployment = start_single_node().await;
+    deployment.copy_cluster_directory("earlier");
+    deployment.rotate_secret("authority").await;
+    assert_failure(
+        &deployment.run_in_directory("earlier", "rotate certificates"),
+        "expected its latest copy",
+    );
+}
+
+#[tokio::test]
+async fn followed_backup_continues_after_a_rotation_and_a_restart() {
+    let mut deployment = start_single_node().await;
+    deployment.create_database("game").await;
+    let [cluster_path, location] =
+        ["cluster/cluster.json", "backup"].map(|path| deployment.resolve_path(path));
+    let mut command = tokio::process::Command::new(PROGRAM);
+    command.args(["backup", "game", "--follow", "--to", &location, "--cluster", &cluster_path]);
+    let _follower = command.kill_on_drop(true).spawn().unwrap();
+    let read_sequence = async || {
+        Some(Manifest::load(&Location::open(&location).ok()?, None).await.ok()??.last_point.sequence)
+    };
+    wait_until("the backup exists", read_sequence).await;
+
+    deployment.rotate_secret("authority").await;
+    deployment.stop_node(0).await;
+    deployment.start_cluster().await;
+    let bundle = r#"{"mutations": [{"op": "add", "key": ["gold"], "amount": 1}]}"#;
+    assert_success(&deployment.run_client_command(&["commit", "game", bundle]));
+    wait_until("the backup has the commit", async || read_sequence().await == Some(1)).await;
 }
 
 #[tokio::test]
