@@ -1,13 +1,12 @@
 # A failed creation blocks its name while its shard is down
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/kb29-pending-creation.py` shows it.
+Found by model-run tests of the known issues. After a shard lost its quorum between the probe and the write, `PUT`, `GET` and `DELETE` of the name returned 503.
 
-- **Class:** hang of one name.
-- **Trigger:** two of the three nodes of us-west die between a creation's quorum probe and its write to the shard.
-- **Expected:** the name, which is not listed, can be created in us-east or deleted.
-- **Actual:** `PUT`, `GET` and `DELETE` all return 503, "shard 1.2 has not confirmed the change". Names whose probe had not yet succeeded can be created.
-- **Cause:** `allocate_routes` (crates/kuroshio-catalog/src/lifecycle.rs) binds the name to the shard in the pending record, and every later change first needs
-  `confirm_pending_records`.
-- **Repeats:** 2 of 2. The control (the nodes die first) passes, so the runbook's statement that databases "can still be assigned" to a dead shard is outdated.
-- **Fix (possible):** let a first creation that is still pending be replaced by a record with a new id and shard, and record the abandoned route for deletion when its
-  shard returns. Gateways must then never route requests by a `Creating` record.
+- **Cause.** Every change first had to finish the pending one, on the shard that it named.
+- **Fix.** No client's request is routed by a first creation that is pending, so nothing depends on it. Whoever finds one probes its shard, and without
+  a quorum writes the state `Abandoned`, which counts as an unused name. The next creation takes a new id, so a delayed `Configure` cannot reach it.
+  A creator that still waits notices the other id, and plans again.
+- **Rejected.** A tombstone: the next creation would need its shard. Removing the key: copies rely on records that never disappear.
+- **Costs.** One more round trip to finish another request's creation. The shard may keep the descriptor of an empty database that no name reaches.
+  Creating a deleted name again still needs the tombstone's shard, which alone knows the last sequence number.
+- **Tests.** `pending_creations.rs` of the simulator's scenarios.

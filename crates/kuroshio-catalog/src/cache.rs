@@ -153,7 +153,7 @@ impl CatalogCache {
         receiver
     }
 
-    fn notify_topology_subscribers(&self) {
+    pub(crate) fn notify_topology_subscribers(&self) {
         self.topology_subscribers
             .lock()
             .retain_mut(|sender| !sender.try_send(()).is_err_and(|error| error.is_disconnected()));

@@ -32,7 +32,7 @@ use crate::membership::build_conflict;
 use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::read_lease::ReadLeases;
 use crate::record::{Record, Table};
-use crate::replication::{EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
+use crate::replication::{Contacts, EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
 use crate::succession::SuccessionLog;
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
@@ -65,6 +65,7 @@ pub struct Catalog {
     pub(crate) event_log: EventLog,
     pub(crate) peers: Arc<PeerClient>,
     pub(crate) server: PeerServer,
+    pub(crate) announced_contacts: RwLock<Contacts>,
     pub(crate) confirmations: ConfirmationQueue,
     pub(crate) read_leases: ReadLeases,
     pub(crate) change_permits: PermitTable,
@@ -121,6 +122,7 @@ impl Catalog {
             storage,
             peers,
             server: PeerServer::new(),
+            announced_contacts: RwLock::default(),
             confirmations: ConfirmationQueue::new(),
             read_leases: ReadLeases::default(),
             change_permits: PermitTable::default(),

@@ -20,7 +20,7 @@ type Attempt = BoxFuture<'static, Result<Arc<DatabaseRecord>, RequestError>>;
 pub(crate) type FinishAttempts = Mutex<BTreeMap<(String, u64), WeakShared<Attempt>>>;
 
 impl Catalog {
-    /// Returns the record of `name` at some time after its pending `revision` was confirmed.
+    /// Returns the record of `name` at some time after its pending `revision` was confirmed or abandoned.
     pub(crate) fn finish_change(&self, name: String, revision: u64) -> Attempt {
         let (mut attempts, key) = (self.finish_attempts.lock(), (name.clone(), revision));
         if let Some(attempt) = attempts.get(&key).and_then(WeakShared::upgrade) {
@@ -37,8 +37,8 @@ impl Catalog {
                 Some(PeerReply::FinishChange(record)) => Ok(record),
                 Some(_) => Err(build_response_type_error().into()),
                 None => {
-                    let record = lifecycle.finish_changes(&[&name]).await?[0].get_record().cloned();
-                    record.map(Arc::new).ok_or_else(|| build_not_found_error(&name))
+                    let stored = lifecycle.finish_changes(&[&name]).await?.remove(0).current;
+                    stored.map(|stored| stored.record).ok_or_else(|| build_not_found_error(&name))
                 }
             }
         };

@@ -1,6 +1,6 @@
 //! The catalog's record of a database, and the rules by which a request changes it.
 //!
-//! A name is bound to its id forever: deletion leaves a tombstone. Each change raises `revision` and enters a
+//! Once created, a name is bound to its id forever: deletion leaves a tombstone. Each change raises `revision` and enters a
 //! pending state, which ends once the shard has confirmed that revision.
 
 use kuroshio_proto::limits::MAX_TTL_MS;
@@ -19,6 +19,9 @@ pub const MAX_DATABASE_NAME_BYTES: usize = 128;
 pub const MAX_INITIAL_SEQUENCE: u64 = 1 << 62;
 /// A load starts above its source's last sequence number, so it may use half of that room.
 const MAX_LOAD_INITIAL_SEQUENCE: u64 = 3 << 61;
+
+/// The revision and the state with which a new name is inserted.
+pub(crate) const FIRST_CREATION: (u64, DatabaseState) = (1, DatabaseState::Creating);
 
 /// Accepts 1 to 128 characters from `A-Z a-z 0-9 - _ .` that begin with a letter or digit. Such a name needs
 /// no escaping in a URL path.
@@ -53,6 +56,8 @@ pub enum DatabaseState {
     Deleting,
     /// The shard has deleted the database. The record is a tombstone.
     Deleted,
+    /// The first creation was given up, because its shard had no quorum. The name is as if it had never been used.
+    Abandoned,
 }
 
 impl DatabaseState {
@@ -70,6 +75,7 @@ impl DatabaseState {
         match self {
             Self::Creating | Self::Active | Self::Updating => Self::Active,
             Self::Deleting | Self::Deleted => Self::Deleted,
+            Self::Abandoned => Self::Abandoned,
         }
     }
 }
@@ -99,8 +105,16 @@ pub struct DatabaseRecord {
 
 impl DatabaseRecord {
     /// Returns a value that increases with every write of this name's record.
-    pub(crate) fn get_version(&self) -> (u64, bool, u64, bool) {
-        (self.revision, !self.state.is_pending(), self.move_count, self.move_target.is_none())
+    pub(crate) fn get_version(&self) -> impl Ord + use<> {
+        let is_abandoned = self.state == DatabaseState::Abandoned;
+        let is_confirmed = !self.state.is_pending() && !is_abandoned;
+        let attempt = (self.route.database, is_abandoned);
+        (self.revision, is_confirmed, self.move_count, self.move_target.is_none(), attempt)
+    }
+
+    /// Returns whether the name's first creation is pending. No node has then sent a client's request to `route`.
+    pub(crate) fn is_first_creation(&self) -> bool {
+        (self.revision, self.state) == FIRST_CREATION
     }
 
     /// Returns the latest revision that the shard has confirmed. If clients see the database, every state of the

@@ -1,8 +1,8 @@
 //! Writes to the topology, which are safe without leases or an exclusive writer.
 //!
 //! The catalog holds one version for the membership and one for each region's placement. An operator's change
-//! checks and increments the first. A controller's change checks it too, and checks and increments the version of
-//! each region whose records it writes. A change therefore commits only if it was planned from the current records,
+//! checks and increments the first. A controller's change checks it too. Both check and increment the version of
+//! each region whose placement they write. A change therefore commits only if it was planned from the current records,
 //! however stale or numerous the writers are.
 
 use std::collections::BTreeSet;
@@ -38,16 +38,15 @@ pub enum Author {
 }
 
 fn build_fenced_bundle(topology: &Topology, author: Author, records: &[Record]) -> Bundle {
-    let scopes: BTreeSet<_> = match author {
-        Author::Operator => [None].into(),
-        Author::Controller(region) => {
-            let get_home = |record: &Record| match record {
-                Record::Shard(shard) => Some(shard.id.get_region()),
-                _ => None,
-            };
-            records.iter().filter_map(get_home).chain([region]).map(Some).collect()
-        }
+    let author_scope = match author {
+        Author::Operator => None,
+        Author::Controller(region) => Some(region),
     };
+    let get_home = |record: &Record| match record {
+        Record::Shard(shard) => Some(shard.id.get_region()),
+        _ => None,
+    };
+    let scopes: BTreeSet<_> = records.iter().filter_map(get_home).map(Some).chain([author_scope]).collect();
     let checked_scopes = [None].into_iter().chain(scopes.iter().copied().filter(Option::is_some));
     let checks = checked_scopes.map(|scope| build_check(topology, scope)).collect();
     let fences: Vec<_> =

@@ -54,6 +54,7 @@ pub use moves::{MoveTarget, build_step_request};
 pub use plan::{REPLICA_COUNT, count_control_replicas};
 pub use record::Record;
 pub use regional::RegionalDatabase;
+pub use replication::Contacts;
 pub use retirement::{RegionDatabases, describe_running_region};
 pub use spec::*;
 pub use storage::*;

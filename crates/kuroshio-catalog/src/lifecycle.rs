@@ -8,8 +8,9 @@
 //!
 //! A pending record holds all that steps 2 and 3 need. So any node can finish a change whose gateway crashed,
 //! and must do so before it starts another on that name. Each step handles all names of a request at once.
+//! A first creation whose shard has no quorum is abandoned instead, so that the shard does not block the name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,10 +22,10 @@ use kuroshio_proto::{
 
 use crate::cache::CatalogCache;
 use crate::catalog_client::{CatalogClient, Stored, build_response_type_error};
-use crate::database::PlannedChange;
+use crate::database::{FIRST_CREATION, PlannedChange};
 use crate::moves::MoveSide;
 use crate::record::{Record, Table, build_placement_key};
-use crate::shard_probe::select_available_shards;
+use crate::shard_probe::{probe_shards, select_available_shards};
 use crate::{DatabaseRecord, DatabaseState, Survive};
 
 /// The rounds after which a request that keeps losing compare-and-swaps is refused.
@@ -32,8 +33,8 @@ pub(crate) const MAX_ROUND_COUNT: u32 = 20;
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The expected number of nodes that finish abandoned changes in one interval, in a cluster of any size.
 const RECONCILING_NODE_COUNT: u64 = 3;
-/// The changes that a node finishes in one interval. While the catalog is slow, a whole bulk creation looks abandoned.
-const MAX_RECONCILED_COUNT: usize = 250;
+/// The changes that a node finishes first. While the catalog is slow, a whole bulk creation looks interrupted.
+const MIN_RECONCILED_COUNT: usize = 250;
 
 /// Decides the change to the name at an index, given its record, which is never pending.
 pub(crate) type ChangePlanner<'a> =
@@ -43,7 +44,7 @@ pub(crate) type ChangePlanner<'a> =
 #[derive(Default)]
 pub(crate) struct Progress {
     /// The latest known record.
-    current: Option<Stored<Arc<DatabaseRecord>>>,
+    pub(crate) current: Option<Stored<Arc<DatabaseRecord>>>,
     /// The revision and the pending state that this request wrote in step 1.
     pub(crate) own_write: Option<(u64, DatabaseState)>,
     /// Whether `current` may be the basis of a compare-and-swap.
@@ -54,8 +55,10 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    /// Returns the record, unless the name is unused.
     pub(crate) fn get_record(&self) -> Option<&DatabaseRecord> {
-        self.current.as_ref().map(|stored| &*stored.record)
+        let record = self.current.as_ref().map(|stored| &*stored.record);
+        record.filter(|record| record.state != DatabaseState::Abandoned)
     }
 
     /// Returns the record if this request has to finish its pending change.
@@ -86,6 +89,7 @@ impl Lifecycle {
         let mut progress: Vec<Progress> = names.iter().map(|_| Progress::default()).collect();
         for round_index in 0..MAX_ROUND_COUNT {
             self.refresh_records(names, &mut progress).await?;
+            self.abandon_blocked_creations(&mut progress).await?;
             let changes = plan_round(&mut progress, plan_change)?;
             if progress.iter().all(|name| name.is_finished) {
                 return Ok(progress);
@@ -122,21 +126,33 @@ impl Lifecycle {
                 .filter(|&(name, revision)| previous_revisions.get(name) == Some(revision))
                 .map(|(name, _)| name.as_str())
                 .collect();
-            if names.len() > MAX_RECONCILED_COUNT {
+            if names.len() > MIN_RECONCILED_COUNT {
                 let first_index = self.client.generate_random_below(names.len() as u64);
                 names.rotate_left(first_index as usize);
-                names.truncate(MAX_RECONCILED_COUNT);
             }
             // A bulk creation that is making progress would lose a bundle of records to each change finished here.
             let is_bulk_call_active =
-                revisions.len().abs_diff(previous_revisions.len()) > MAX_RECONCILED_COUNT;
-            if !names.is_empty()
-                && !is_bulk_call_active
-                && let Err(error) = self.finish_changes(&names).await
-            {
-                tracing::warn!(%error, database_count = names.len(), "cannot finish pending database changes");
+                revisions.len().abs_diff(previous_revisions.len()) > MIN_RECONCILED_COUNT;
+            if !is_bulk_call_active {
+                self.finish_changes_in_groups(&names).await;
             }
             previous_revisions = if is_chosen { revisions } else { BTreeMap::new() };
+        }
+    }
+
+    /// Doubles the group after one that took less than an interval, and otherwise halves it. It gives up if even the
+    /// smallest group is slow.
+    async fn finish_changes_in_groups(&self, mut names: &[&str]) {
+        let mut group_size = MIN_RECONCILED_COUNT;
+        while !names.is_empty() && group_size >= MIN_RECONCILED_COUNT {
+            let (group, later_names) = names.split_at(group_size.min(names.len()));
+            let start_us = self.client.cluster.read_clock().monotonic_us;
+            if let Err(error) = self.finish_changes(group).await {
+                tracing::warn!(%error, database_count = group.len(), "cannot finish pending database changes");
+            }
+            let elapsed = Duration::from_micros(self.client.cluster.read_clock().monotonic_us - start_us);
+            group_size = if elapsed < RECONCILIATION_INTERVAL { 2 * group_size } else { group_size / 2 };
+            names = later_names;
         }
     }
 
@@ -160,9 +176,37 @@ impl Lifecycle {
     fn set_current(&self, progress: &mut Progress, current: Option<Stored<Arc<DatabaseRecord>>>) {
         if let Some(stored) = &current {
             self.cache.merge_database(&stored.record);
+            // This request's insertion has lost or was abandoned. A further one needs a later id than the record has.
+            if stored.record.state == DatabaseState::Abandoned
+                || progress
+                    .allocated_route
+                    .is_some_and(|route| route.database != stored.record.route.database)
+            {
+                progress.allocated_route = None;
+                progress.own_write.take_if(|write| *write == FIRST_CREATION);
+            }
         }
         progress.current = current;
         progress.is_fresh = true;
+    }
+
+    /// Abandons the first creations of other requests whose shards have no quorum. Such a shard may keep an empty
+    /// database under the abandoned id, which no record names again.
+    async fn abandon_blocked_creations(&self, progress: &mut [Progress]) -> Result<(), Unknown> {
+        let get_creation = |(index, name): (usize, &Progress)| {
+            let record = name
+                .get_pending_record()
+                .filter(|record| record.is_first_creation() && name.own_write.is_none())?;
+            Some((index, DatabaseRecord { state: DatabaseState::Abandoned, ..record.clone() }))
+        };
+        let mut records: Vec<_> = progress.iter().enumerate().filter_map(get_creation).collect();
+        if records.is_empty() {
+            return Ok(());
+        }
+        let shards: BTreeSet<_> = records.iter().map(|(_, record)| record.route.shard).collect();
+        let available_shards = BTreeSet::from_iter(probe_shards(&self.client, shards).await);
+        records.retain(|(_, record)| !available_shards.contains(&record.route.shard));
+        self.swap_records(progress, records).await
     }
 
     /// Turns planned changes into the records of step 1.
@@ -345,7 +389,9 @@ fn plan_round(
     plan_change: ChangePlanner<'_>,
 ) -> Result<Vec<(usize, PlannedChange)>, RequestError> {
     let mut changes = Vec::new();
-    for (index, name) in progress.iter_mut().enumerate().filter(|(_, name)| !name.is_finished) {
+    for (index, name) in
+        progress.iter_mut().enumerate().filter(|(_, name)| name.is_fresh && !name.is_finished)
+    {
         if let Some((revision, _)) = name.own_write {
             // A later revision exists only after this one was confirmed.
             name.is_finished = name

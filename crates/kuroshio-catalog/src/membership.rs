@@ -17,8 +17,8 @@ use crate::retirement::plan_retirement;
 use crate::spec::{validate_new_rtts, validate_nodes, validate_regions};
 use crate::topology::{group_by_zone, validate_zone_name};
 use crate::{
-    Catalog, MIN_DOMAIN_COUNT, NodeRecord, NodeSpec, RegionSpec, ShardPurpose, ShardRecord, SpecError,
-    Survive, Topology, get_control_shard,
+    Catalog, MIN_DOMAIN_COUNT, NodeRecord, NodeSpec, RegionSpec, ShardRecord, SpecError, Topology,
+    get_control_shard,
 };
 
 /// A node that joins a running cluster. See [`NodeSpec`] for the fields.
@@ -41,7 +41,7 @@ pub struct NodeDefinition {
 pub enum MembershipChange {
     /// Adds a region without nodes. Its `rtt_ms` has one element for each existing region.
     AddRegion(RegionSpec),
-    /// Adds a node. The first node of a region founds the region's control shard.
+    /// Adds a node.
     AddNode(NodeDefinition),
     /// Moves all replicas off the named node.
     DrainNode(String),
@@ -126,15 +126,7 @@ fn plan_node(topology: &Topology, definition: &NodeDefinition) -> Result<Vec<Rec
     let specs = topology.nodes.values().map(|node| &node.spec).chain([&spec]);
     validate_nodes(topology.regions.len(), specs).map_err(convert_spec_error)?;
     validate_zone_name(&spec, topology.nodes.values().map(|node| &node.spec)).map_err(convert_spec_error)?;
-
-    let mut records = vec![Record::Node(Box::new(NodeRecord::new(spec)))];
-    let control_shard = get_control_shard(region);
-    if !topology.shards.contains_key(&control_shard) {
-        let shard =
-            ShardRecord::from_founders(control_shard, Survive::Zone, ShardPurpose::Shared, vec![(id, disk)]);
-        records.push(Record::Shard(Box::new(shard)));
-    }
-    Ok(records)
+    Ok(vec![Record::Node(Box::new(NodeRecord::new(spec)))])
 }
 
 fn plan_draining(
@@ -195,7 +187,12 @@ fn plan_removal(topology: &Topology, node: &NodeRecord) -> Result<Vec<Record>, R
     } else if !shards.is_empty() {
         Err(build_conflict(format!("node {name:?} still has replicas of shards {}", shards.join(", "))))
     } else {
-        Ok(vec![Record::RemovedNode(*id)])
+        // Only a control shard that is still founding can list the node here.
+        let control_shard = topology.shards.get(&get_control_shard(id.get_region()));
+        let released_shard = control_shard
+            .filter(|shard| shard.members.contains(id))
+            .map(|shard| Record::Shard(Box::new(ShardRecord { members: Vec::new(), ..shard.clone() })));
+        Ok([Record::RemovedNode(*id)].into_iter().chain(released_shard).collect())
     }
 }
 
@@ -237,6 +234,7 @@ impl Catalog {
 mod tests {
     use super::MembershipChange::*;
     use super::*;
+    use crate::Survive;
     use crate::fixtures::build_topology;
 
     fn define_node(name: &str, region: &str) -> NodeDefinition {
@@ -274,7 +272,7 @@ mod tests {
     }
 
     #[test]
-    fn first_node_of_a_region_founds_its_control_shard() {
+    fn first_running_node_of_a_region_founds_its_control_shard() {
         let mut topology = build_topology(&[1, 1]);
         apply_change(&mut topology, &AddRegion(RegionSpec { name: "new".into(), rtt_ms: vec![7.0, 9.0] }));
         assert_eq!(
@@ -283,9 +281,30 @@ mod tests {
         );
         apply_change(&mut topology, &AddNode(define_node("first", "new")));
         apply_change(&mut topology, &AddNode(define_node("second", "new")));
-        let founders = &topology.shards[&get_control_shard(RegionId(2))].founders;
-        assert_eq!(*founders, [(NodeId::new(RegionId(2), 0), DiskId(7))]);
+        let [first_node, second_node] = [0, 1].map(|index| NodeId::new(RegionId(2), index));
+        let shard = topology.plan_control_shard(second_node, DiskId(8)).unwrap();
+        assert_eq!((&shard.founders[..], shard.revision), (&[(second_node, DiskId(8))][..], 0));
+        topology.apply_record(&Record::Shard(Box::new(shard)));
         assert_eq!(topology.list_open_shards(RegionId(2), Survive::Zone), []);
+
+        // Neither another disk of the founder nor another node may replace it before its removal.
+        apply_change(&mut topology, &DrainNode("second".into()));
+        for node in [first_node, second_node] {
+            assert_eq!(topology.plan_control_shard(node, DiskId(9)), None);
+        }
+        apply_change(&mut topology, &RemoveNode("second".into()));
+        assert_eq!(topology.plan_control_shard(second_node, DiskId(9)), None);
+        let shard = topology.plan_control_shard(first_node, DiskId(9)).unwrap();
+        assert_eq!((&shard.founders[..], shard.revision), (&[(first_node, DiskId(9))][..], 1));
+    }
+
+    #[test]
+    fn region_whose_nodes_never_ran_can_be_retired() {
+        let mut topology = build_topology(&[1]);
+        apply_change(&mut topology, &AddRegion(RegionSpec { name: "new".into(), rtt_ms: vec![7.0] }));
+        apply_change(&mut topology, &AddNode(define_node("first", "new")));
+        apply_change(&mut topology, &RetireRegion("new".into()));
+        assert!(topology.is_region_retired(RegionId(1)) && topology.find_node("first").is_none());
     }
 
     #[test]

@@ -345,6 +345,7 @@ impl Lifecycle {
         let stored = stored.and_then(|stored| stored.convert_record(Record::into_database));
         stored
             .inspect(|stored| self.cache.merge_database(&stored.record))
+            .filter(|stored| stored.record.state != DatabaseState::Abandoned)
             .ok_or_else(|| build_not_found_error(name))
     }
 

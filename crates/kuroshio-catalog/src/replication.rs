@@ -8,6 +8,7 @@
 //! the result as a whole. Then it follows the events. The copy therefore only passes through states that the catalog
 //! had, in order.
 
+mod contacts;
 mod event_log;
 mod message;
 mod peer_client;
@@ -20,6 +21,7 @@ mod tree;
 use futures::future;
 use kuroshio_proto::{Key, RequestError, UnknownReason};
 
+pub use self::contacts::Contacts;
 use self::event_log::EncodedEvent;
 pub(crate) use self::event_log::EventLog;
 pub(crate) use self::message::{PeerReply, PeerRequest};

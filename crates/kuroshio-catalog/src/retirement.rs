@@ -12,7 +12,8 @@ use crate::membership::build_conflict;
 use crate::plan::list_nearest_regions;
 use crate::record::Record;
 use crate::{
-    Catalog, DatabaseState, MoveTarget, ShardRecord, ShardState, Survive, Topology, get_control_shard,
+    Catalog, DatabaseState, MoveTarget, ShardPurpose, ShardRecord, ShardState, Survive, Topology,
+    get_control_shard,
 };
 
 /// The records of one write. They fit in one bundle, and the next write plans the others.
@@ -63,8 +64,8 @@ impl Topology {
 }
 
 fn parse_founded_region(topology: &Topology, name: &str) -> Result<RegionId, InvalidRequest> {
-    let region =
-        topology.find_region(name).filter(|&id| topology.shards.contains_key(&get_control_shard(id)));
+    let mut nodes = topology.nodes.keys().chain(&topology.removed_nodes);
+    let region = topology.find_region(name).filter(|&id| nodes.any(|node| node.get_region() == id));
     region.ok_or_else(|| {
         InvalidRequest::new(format!("name is {name:?}, expected the name of a region that has had a node"))
     })
@@ -73,7 +74,13 @@ fn parse_founded_region(topology: &Topology, name: &str) -> Result<RegionId, Inv
 /// Returns the next records to write. The nodes come last, because the shards' records name them.
 pub(crate) fn plan_retirement(topology: &Topology, name: &str) -> Result<Vec<Record>, RequestError> {
     let region = parse_founded_region(topology, name)?;
-    let mut records = Vec::new();
+    let (mut records, control_shard) = (Vec::new(), get_control_shard(region));
+    // The record of the control shard marks the region as retired, also if it has no founder.
+    if topology.list_replica_peers(control_shard, None).is_empty() && !topology.is_region_retired(region) {
+        let shard =
+            ShardRecord::from_founders(control_shard, Survive::Zone, ShardPurpose::Shared, Vec::new());
+        records.push(Record::Shard(Box::new(ShardRecord { state: ShardState::Lost, ..shard })));
+    }
     for shard in topology.shards.values() {
         if shard.iter_nodes().all(|node| node.get_region() != region) {
             continue;
@@ -131,7 +138,7 @@ impl Catalog {
                 sides.any(|side| (side.shard.get_region(), side.survive) == (region, survive))
             };
             let names = match record.move_target {
-                _ if record.state.get_confirmed_state() == DatabaseState::Deleted => return,
+                _ if record.state.get_confirmed_state() != DatabaseState::Active => return,
                 None if has_shard(Survive::Zone) => &mut databases.lost,
                 Some(_) if has_shard(Survive::Zone) => &mut databases.moving,
                 _ if has_shard(Survive::Region) => &mut databases.surviving,

@@ -75,7 +75,8 @@ pub struct ShardRecord {
     pub purpose: ShardPurpose,
     /// The stage of its life.
     pub state: ShardState,
-    /// The initial voters, each with the only disk that may found the shard. They never change.
+    /// The initial voters, each with the only disk that may found the shard. They change only
+    /// as [`Topology::plan_control_shard`] describes.
     pub founders: Vec<(NodeId, DiskId)>,
     /// The nodes that should be voters. The first is the preferred leader.
     pub members: Vec<NodeId>,
@@ -242,9 +243,31 @@ impl Topology {
         peers
     }
 
-    /// Iterates over the shards in which `node` is, or may still be, a voter.
+    /// Iterates over the shards in which `node` is, or may still be, a voter. It omits a control shard that is still
+    /// founding, which holds no database and has no controller that could move it.
     pub fn iter_node_shards(&self, node: NodeId) -> impl Iterator<Item = &ShardRecord> {
-        self.shards.values().filter(move |shard| shard.iter_nodes().any(|member| member == node))
+        self.shards.values().filter(move |shard| {
+            shard.iter_nodes().any(|member| member == node)
+                && (shard.id, shard.state) != (get_control_shard(node.get_region()), ShardState::Founding)
+        })
+    }
+
+    /// Returns the record that makes `node` with `disk` the founder of its region's control shard, if that has none.
+    ///
+    /// An earlier founder may have committed entries. So it is replaced only after its removal, which makes every node
+    /// refuse it, and under a higher revision.
+    pub fn plan_control_shard(&self, node: NodeId, disk: DiskId) -> Option<ShardRecord> {
+        self.nodes.get(&node).filter(|record| !record.is_draining)?;
+        let id = get_control_shard(node.get_region());
+        let revision = match self.shards.get(&id) {
+            None => 0,
+            Some(shard) if shard.state == ShardState::Founding && shard.members.is_empty() => {
+                shard.revision + 1
+            }
+            Some(_) => return None,
+        };
+        let shard = ShardRecord::from_founders(id, Survive::Zone, ShardPurpose::Shared, vec![(node, disk)]);
+        Some(ShardRecord { revision, ..shard })
     }
 
     /// Like [`Self::list_open_shards`], but fails if there is none.

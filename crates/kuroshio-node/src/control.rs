@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::future::{self, BoxFuture};
 use kuroshio_core::{ShardInput, TopologyView, sample_databases};
 use kuroshio_placement::{NodeSample, PlacementHost, ShardSample};
-use kuroshio_proto::ShardId;
+use kuroshio_proto::{DiskId, ShardId};
 use kuroshio_replica::Role;
 use tokio::sync::oneshot;
 
@@ -26,6 +26,9 @@ impl Node {
             self.get_catalog().record_own_removal();
         }
         transport.set_revoked_peers(removed_nodes);
+        for (id, address) in self.get_catalog().list_contacts(&view.topology) {
+            transport.set_peer_address(id, address);
+        }
         for (&id, record) in &view.topology.nodes {
             transport.set_peer_address(id, record.spec.peer_address.clone());
         }
@@ -54,6 +57,10 @@ impl Node {
 impl PlacementHost for Node {
     fn is_shard_leader(&self, shard: ShardId) -> bool {
         self.core.get_shard_report(shard).is_some_and(|report| report.status.role == Role::Leader)
+    }
+
+    fn get_disk(&self) -> DiskId {
+        self.directory.get_disk()
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

@@ -109,6 +109,11 @@ impl Placement<'_> {
         if reports.is_empty() {
             return Err(Unknown::new(UnknownReason::Unavailable, "no report has changed recently").into());
         }
+        // A silent node may be running with a topology whose other nodes have all left.
+        for node in topology.iter_region_nodes(region).filter(|node| !reports.contains_key(&node.spec.id)) {
+            let contacts = reports.keys().copied().chain(topology.list_replica_peers(ShardId::CATALOG, None));
+            self.catalog.announce_contacts(node.spec.id, contacts);
+        }
         let led_shards = reports.values().flat_map(|report| report.shards.keys().copied());
         let foreign_shards =
             led_shards.filter(|shard| shard.get_region() != region && topology.shards.contains_key(shard));

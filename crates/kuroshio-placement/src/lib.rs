@@ -8,6 +8,7 @@
 //! controller keeps no state that its successor needs, and two controllers at once are harmless.
 
 mod controller;
+mod founding;
 mod hysteresis;
 mod inventory;
 mod liveness;
@@ -134,6 +135,9 @@ pub trait PlacementHost: Send + Sync {
     /// Returns whether the node's replica of `shard` is in the leader role.
     fn is_shard_leader(&self, shard: ShardId) -> bool;
 
+    /// Returns the current lifetime of the data directory.
+    fn get_disk(&self) -> DiskId;
+
     /// Measures the node, and restarts the request counts.
     fn sample_node(&self) -> BoxFuture<'_, NodeSample>;
 }
@@ -156,5 +160,6 @@ pub async fn run_placement(
 ) {
     let placement = Placement { catalog, node, config, host };
     let reporting = future::join(placement.synchronize_clock(), placement.run_reporting());
-    future::join3(reporting, placement.run_controller(), catalog.run_confirmation(node)).await;
+    let control = future::join(placement.run_control_shard_founding(), placement.run_controller());
+    future::join3(reporting, control, catalog.run_confirmation(node)).await;
 }

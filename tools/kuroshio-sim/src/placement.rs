@@ -102,6 +102,13 @@ impl Simulation {
 
     /// Registers a new node, and starts it.
     pub fn join_node(&mut self, region: RegionId, zone: &str) -> NodeId {
+        let node = self.register_node(region, zone);
+        self.start_node(node);
+        node
+    }
+
+    /// Registers a new node, and leaves it stopped.
+    pub fn register_node(&mut self, region: RegionId, zone: &str) -> NodeId {
         let name = format!("joined-{}", self.nodes.len());
         let definition = NodeDefinition {
             region: format!("region-{}", region.0),
@@ -125,8 +132,13 @@ impl Simulation {
         let id = node.id;
         self.environment.joined_specs.insert(id, Arc::new(spec));
         self.nodes.insert(id, node);
-        self.start_node(id);
         id
+    }
+
+    /// Gives `node`, from its next start, the specification with which `source` has joined.
+    pub fn copy_spec(&mut self, source: NodeId, node: NodeId) {
+        let spec = self.environment.joined_specs[&source].clone();
+        self.environment.joined_specs.insert(node, spec);
     }
 
     /// Stops `node` for ever.

@@ -6,16 +6,18 @@ use std::sync::Arc;
 use kuroshio_proto::{Key, NodeId, RequestError};
 use serde::{Deserialize, Serialize};
 
+use super::Contacts;
 use super::event_log::EncodedEvent;
 use crate::DatabaseRecord;
 use crate::catalog_client::Stored;
 use crate::record::{Record, RecordChange};
 
-/// Each variant holds the id of the call.
+/// A request and a reply hold the id of their call.
 #[derive(Serialize, Deserialize)]
 pub(super) enum PeerMessage {
     Request(u64, PeerRequest),
     Reply(u64, Result<PeerReply, RequestError>),
+    Contacts(Contacts),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,14 +8,14 @@ use kuroshio_proto::NodeId;
 
 use super::source::{SILENCE_TIMEOUT, Source};
 use super::tree::{FAN_OUT, PeerSurvey, TreePosition, WITNESS_COUNT};
-use crate::{Catalog, NodeRecord, Topology};
+use crate::{Catalog, Topology};
 
 /// The time after which a node that does not follow its preferred source looks for a better one.
 const RESELECTION_INTERVAL_US: u64 = 10_000_000;
 /// The time per rank for which a node must lack a parent before it asks the catalog. Probes that time out on a busy
 /// machine then do not send a whole region there at once.
 const RANK_DELAY_US: u64 = 250_000;
-/// The random peers, of its region and again of the cluster, that a root asks for a copy.
+/// The random peers, of its region and again of the cluster and of its contacts, that a root asks for a copy.
 const SAMPLE_COUNT: usize = 4;
 
 #[derive(Debug, Clone, Copy)]
@@ -116,16 +116,17 @@ impl<'a> SourceSelector<'a> {
             && needs_copy
             && PeerSurvey::new(candidates, statuses.clone()).parents.len() < WITNESS_COUNT
         {
-            let mut sample =
-                self.sample_nodes(self.topology.iter_region_nodes(self.catalog.node.get_region()));
-            sample.extend(self.sample_nodes(self.topology.nodes.values()));
+            let region_nodes = self.topology.iter_region_nodes(self.catalog.node.get_region());
+            let mut sample = self.sample_nodes(region_nodes.map(|node| node.spec.id));
+            sample.extend(self.sample_nodes(self.topology.nodes.keys().copied()));
+            sample.extend(self.sample_nodes(self.catalog.list_contacts(&self.topology).into_keys()));
             statuses.extend(peers.probe_peers(sample).await);
         }
         PeerSurvey::new(candidates, statuses)
     }
 
-    fn sample_nodes<'b>(&self, nodes: impl Iterator<Item = &'b NodeRecord>) -> BTreeSet<NodeId> {
-        let mut nodes: Vec<_> = nodes.map(|node| node.spec.id).collect();
+    fn sample_nodes(&self, nodes: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
+        let mut nodes: Vec<_> = nodes.collect();
         nodes.retain(|node| *node != self.catalog.node && !self.position.candidates.contains(node));
         let draws = 0..SAMPLE_COUNT.min(nodes.len());
         draws

@@ -40,6 +40,7 @@ impl Catalog {
         self.peers.mark_reachable(sender);
         match codec::decode(&message) {
             Ok(PeerMessage::Reply(call_id, result)) => self.peers.handle_reply(sender, call_id, result),
+            Ok(PeerMessage::Contacts(contacts)) => self.record_contacts(contacts),
             // Not queued, so that a backlog does not make this node look unreachable.
             Ok(PeerMessage::Request(call_id, PeerRequest::Status)) => {
                 self.peers.send_message(sender, &PeerMessage::Reply(call_id, Ok(self.build_status(sender))));

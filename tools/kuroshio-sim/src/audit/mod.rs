@@ -27,6 +27,8 @@ pub(crate) use self::shard::{ShardAudit, list_voter_sets};
 pub(crate) struct Auditor {
     shards: BTreeMap<ShardId, ShardAudit>,
     abandoned_shards: BTreeSet<ShardId>,
+    /// Each shard that got other founders, with the revision of that record.
+    refoundings: BTreeSet<(ShardId, u64)>,
     pub moves: MoveAudit,
     /// The founders of new shards, which the fault model has yet to take.
     pub new_founders: Vec<(ShardId, NodeId, DiskId)>,
@@ -39,6 +41,7 @@ impl Auditor {
         Self {
             shards: audits.collect(),
             abandoned_shards: BTreeSet::new(),
+            refoundings: BTreeSet::new(),
             moves: MoveAudit::default(),
             new_founders: Vec::new(),
         }
@@ -46,6 +49,13 @@ impl Auditor {
 
     /// Records a shard that a controller may have founded, or that is abandoned or lost, and returns whether it is new.
     pub fn record_shard(&mut self, shard: &ShardRecord) -> bool {
+        // A control shard whose founder was removed during the founding begins another history.
+        if shard.state == ShardState::Founding
+            && shard.revision > 0
+            && self.refoundings.insert((shard.id, shard.revision))
+        {
+            self.shards.remove(&shard.id);
+        }
         let is_new = !self.shards.contains_key(&shard.id);
         let list_founders = || shard.founders.iter().map(|&(node, _)| node).collect();
         self.shards.entry(shard.id).or_insert_with(|| ShardAudit::new(shard.id, list_founders()));

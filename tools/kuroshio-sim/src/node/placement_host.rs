@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, FutureExt};
 use kuroshio_placement::{NodeSample, PlacementHost};
-use kuroshio_proto::ShardId;
+use kuroshio_proto::{DiskId, ShardId};
 use parking_lot::Mutex;
 
 use super::{ProcessId, ProcessInput};
@@ -13,6 +13,7 @@ use crate::ClusterHandle;
 
 pub(crate) struct SimulatedPlacementHost {
     pub process: ProcessId,
+    pub disk: DiskId,
     pub handle: ClusterHandle,
     pub led_shards: Mutex<BTreeSet<ShardId>>,
 }
@@ -20,6 +21,10 @@ pub(crate) struct SimulatedPlacementHost {
 impl PlacementHost for SimulatedPlacementHost {
     fn is_shard_leader(&self, shard: ShardId) -> bool {
         self.led_shards.lock().contains(&shard)
+    }
+
+    fn get_disk(&self) -> DiskId {
+        self.disk
     }
 
     fn sample_node(&self) -> BoxFuture<'_, NodeSample> {

@@ -179,6 +179,7 @@ impl Process {
             store,
             placement_host: Arc::new(SimulatedPlacementHost {
                 process: id,
+                disk: disk.id,
                 handle: environment.handle.clone(),
                 led_shards: Mutex::default(),
             }),

@@ -3,6 +3,7 @@
 
 mod catalog_tree;
 mod clocks;
+mod discovery;
 mod disks;
 mod domain_loss;
 mod feed;
@@ -12,8 +13,10 @@ mod lost_quorum;
 mod lost_regions;
 mod membership;
 mod moves;
+mod new_regions;
 mod old_disks;
 mod overload;
+mod pending_creations;
 mod reads;
 mod repairs;
 mod restarts;

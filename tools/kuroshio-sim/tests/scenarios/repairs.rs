@@ -8,9 +8,9 @@ use kuroshio_sim::{Simulation, SimulationConfig, build_fast_placement};
 
 use crate::scenario::*;
 
-const HOME: RegionId = RegionId(0);
+pub const HOME: RegionId = RegionId(0);
 
-fn start_placed_cluster(node_counts: &[u16], repair_delay_ms: u32) -> Simulation {
+pub fn start_placed_cluster(node_counts: &[u16], repair_delay_ms: u32) -> Simulation {
     let mut config = SimulationConfig::new(node_counts, 80.0);
     config.add_placement(PlacementConfig { repair_delay_ms, ..build_fast_placement() });
     let mut simulation = Simulation::new(config, 0);
