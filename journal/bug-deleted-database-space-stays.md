@@ -1,19 +1,19 @@
-# The history of a deleted database stays on the disk if it was under an eighth of the node's history
+# The history of a deleted database stayed on the disk if it was under an eighth of the node's history
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/deleted-database-space-stays.py` shows it.
+**Found by** model-run tests of storage.
 
-**Class:** other promise.
+**Symptom:** one of nine equal databases was deleted. None of its 50 MiB of history had returned after 70 s.
 
-**Trigger:** nine databases write in turn, so their data is mostly feed and shares segments. One is deleted: 50 MiB of history, or 10.3% of the store. There is no fault.
+**Cause:** segments were rewritten only while over an eighth of the history was dead. Also, a deletion purged only those outcomes that shrank to a quarter.
 
-**Expected:** about 50 MiB return within seconds.
+**Fix:** each segment durably counts the records that were deleted rather than trimmed, and is rewritten once they exceed a twentieth of it. A rule per segment
+needs no state to continue after a restart. A lower global threshold would have multiplied the rewrites under mixed retentions. Outcomes are purged if they shrink
+to half; their ids must stay, so that none executes twice.
 
-**Actual:** no byte of it has returned after 70 s. With five databases (`--database-count 5`, 19.6% of the store), 39 of 89 MiB return.
+The first version took 46 s for 450 MiB on a busy machine, almost half of it between rounds, so due rewrites now follow each other at once. They also stop while a
+snapshot retains their sources, where they could otherwise double the history.
 
-**Cause:** `select_rewritten_segments` in crates/kuroshio-storage/src/history/reclamation.rs rewrites segments only while the garbage exceeds an eighth of the history (`MIN_TOTAL_TO_GARBAGE_RATIO`), and stops as soon as it is below that. So up to an eighth of the history stays after any deletion, also at the disk reserve, until the neighbors' retention ends or for 6 hours. docs/storage.md states the eighth; the runbook's tenth holds only for rows and blobs.
+**Cost:** a deletion, or the removal of a replica, rewrites up to 19 bytes of history per freed byte.
 
-**Repeats:** 2 of 2 runs with nine databases, 1 of 1 with five. Control (all nine are deleted): all 446 MiB return in 7 s, exit 0.
-
-**Same mistake elsewhere:** restart-forgets-deleted-database. `purge_outcomes` in crates/kuroshio-pipeline/src/format/request_record.rs also keeps small outcomes for the whole `request_retention_ms`: in one run, a node's only database had 600,000 adds (40 MiB), and the store still had 34 MiB 80 s after its deletion.
-
-**Suggested fix:** count the bytes that section deletions free, as `deleted_blob_bytes` does, and rewrite until they are gone once they reach a tenth. Or state the real bound in the runbook.
+**Tests:** `deleted_database_with_a_twelfth_of_the_history_leaves_the_disk_also_after_a_restart`,
+`rewrites_stay_within_the_reserve_while_a_snapshot_retains_their_sources` and `deletion_also_purges_small_outcomes`.

@@ -1,19 +1,20 @@
-# A snapshot that is paused at the disk reserve never ends, so deleting the database frees nothing and `disk_full` persists
+# A snapshot that was paused at the disk reserve never ended, so deleting the database freed nothing
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/paused-snapshot-pins-deleted-data.py` shows it.
+**Found by** model-run tests of storage.
 
-**Class:** crash or hang.
+**Symptom:** a node returned with a disk too small for a database of 300 MiB. A minute after that database's deletion no store had shrunk, and the
+other shards still answered `disk_full`.
 
-**Trigger:** one node of three returns with an empty disk that has too little space for a 300 MiB database, so its learner's snapshot pauses at the reserve. The operator deletes that database, which was nearly all of the data. By reading, a `corrupt-TIME` directory on a half-full disk leaves too little space in the same way.
+**Cause:** the paused learner kept answering offers. Its sources therefore kept their views, which retain the deleted data of their whole nodes, and the
+learner kept the partial copy that filled its disk.
 
-**Expected:** every store shrinks within seconds, the learner catches up, and the other databases commit again.
+**Fix:** a recipient that is paused, or whose write has hung for 20 s, answers no offer, so the existing timeout of 10 s releases the views. A paused one
+then deletes its copy and reports `Suspended`. A plain backoff would either fill the disk every minute or delay the recovery, so the next attempt also starts
+when the shard's size, which heartbeats now carry, or the available space has changed.
 
-**Actual:** 60 s after the deletion nothing has changed. The stores still have 303, 307 and 142 MiB, the node is not ready, and the databases of the other shards still get `disk_full`, although the cluster holds almost no data.
+A new test showed a second cause: a deleted range was compacted once, and then forgotten, even if a view still saw it. It now waits for such views.
 
-**Cause:** `Replica::is_install_paused` in crates/kuroshio-replica/src/replica/snapshot_receiver.rs pauses without a time limit, and the learner keeps answering offers, so `OutgoingSnapshot::advance_transfer` in crates/kuroshio-replica/src/snapshot_source.rs never abandons the transfer. The learner keeps its partial copy of the state before the deletion, which is what fills its disk, and it accepts no entry. Each source keeps its view: a RocksDB snapshot and the pins of all history segments, which cover all shards of the node.
+**Cost:** a pause of 10 s loses the progress of the snapshot. The test of a pause that resumes now pauses for 9 s instead of 33 s. A snapshot that makes
+progress still retains deleted data on its sources until it ends.
 
-**Repeats:** 2 of 2 runs. Control (the same steps with a disk that is large enough): the space returns, exit 0.
-
-**Same mistake elsewhere (by reading):** during the pause, no data that existed at its start leaves the disks of the healthy nodes, whichever shard deletes, overwrites or trims it. Their shared logs are pinned too; see hung-disk-pins-other-logs.
-
-**Suggested fix:** abandon a transfer that has been paused for `ABANDON_TIMEOUT_US`: delete the partial copy, release the views, and start again with a backoff, from a current index, once the shard's estimated size fits.
+**Tests:** `paused_snapshots.rs` of the replica, and `deleted_range_leaves_the_disk_after_a_snapshot_that_outlasts_many_rounds`.

@@ -59,7 +59,8 @@ impl Node {
         let start_time = Instant::now();
         self.start_history_thread("history-reclaim", move |store| {
             std::thread::sleep(RECLAMATION_INTERVAL);
-            store.reclaim_segments(start_time.elapsed().as_millis() as u64)
+            while store.reclaim_segments(start_time.elapsed().as_millis() as u64)? {}
+            Ok(())
         })
     }
 
@@ -119,7 +120,9 @@ impl Node {
                 Some(IDLE_POLL_MARGIN_BYTES..) if is_idle => IDLE_DISK_POLL_INTERVAL,
                 _ => DISK_POLL_INTERVAL,
             };
-            let _suspension = disk.is_full().then(|| self.store.rocksdb.suspend_compaction_pacing());
+            let _suspensions = (disk.is_full()).then(|| {
+                (self.store.rocksdb.suspend_compaction_pacing(), self.store.segmented.suspend_pacing())
+            });
             tokio::time::sleep(interval).await;
         }
     }

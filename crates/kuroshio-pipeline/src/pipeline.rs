@@ -323,6 +323,15 @@ impl Pipeline {
         self.is_schedule_complete.then_some(loads)
     }
 
+    /// Returns the size of the rows and feeds of all databases, once it is known.
+    pub fn measure_database_bytes(&self) -> Option<u64> {
+        let evicted_loads = self.loads.values().copied().filter(|load| {
+            self.databases.get(&load.database).and_then(|database| database.get_load()).is_none()
+        });
+        let loads = self.databases.values().filter_map(|database| database.get_load()).chain(evicted_loads);
+        self.is_schedule_complete.then(|| loads.map(|load| load.size_bytes + load.feed_bytes).sum())
+    }
+
     /// Returns a database, which it creates in memory if necessary, and queues it for the next `advance_stages`.
     fn wake_database(&mut self, id: DatabaseId) -> (&mut Database, &mut Context) {
         let database = self.databases.entry(id).or_insert_with(|| Box::new(Database::new(id)));

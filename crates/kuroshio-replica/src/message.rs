@@ -115,6 +115,8 @@ pub(crate) struct Heartbeat {
     pub permits_stop: bool,
     /// Whether the next commit needs a follower that lacks committed entries.
     pub is_quorum_lagging: bool,
+    /// The size of the shard's databases, if it is known and the recipient has an incomplete snapshot.
+    pub shard_bytes: Option<u64>,
     /// Whether the recipient is a learner that has caught up, and whose promotion waits for another node.
     pub is_promotion_deferred: bool,
     /// The members that do not answer, each with the time since its last reply.
@@ -152,6 +154,8 @@ pub(crate) enum InstallState {
     },
     /// It needs another transfer.
     Interrupted,
+    /// It needs another transfer, but has no disk space for one.
+    Suspended,
 }
 
 /// A message from a source of a snapshot to its recipient.

@@ -7,6 +7,7 @@ mod flush;
 mod follower_reads;
 mod follower_steps;
 mod handover;
+mod install_backoff;
 mod invariants;
 mod leader_steps;
 mod lifecycle;
@@ -76,6 +77,7 @@ pub struct Replica {
     flush: Flush,
     truncation: Truncation,
     incoming_snapshot: Option<IncomingSnapshot>,
+    install_backoff: install_backoff::InstallBackoff,
 
     requests: Requests,
     follower_reads: FollowerReads,

@@ -1,6 +1,7 @@
 //! Weighs the obsolete data of a table against the cost of its compaction. Both are in bytes of rewritten files.
 
 use rocksdb::LiveFile;
+use serde::{Deserialize, Serialize};
 
 /// A compaction also flushes the memtables of all tables, however small its input.
 const MIN_COST_BYTES: u64 = 10 << 20;
@@ -8,7 +9,7 @@ const MIN_COST_BYTES: u64 = 10 << 20;
 const MAX_RANGE_COUNT: usize = 256;
 
 /// The keys from `start` through `end`, and the cost at which compacting them is still worthwhile.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct GarbageRange {
     pub start: Vec<u8>,
     pub end: Vec<u8>,
@@ -36,6 +37,10 @@ impl GarbageList {
             self.0.sort();
             self.0 = self.0.chunks(2).filter_map(GarbageRange::merge_ranges).collect();
         }
+    }
+
+    pub fn take_ranges(&mut self, source: &mut Self) {
+        source.0.drain(..).for_each(|range| self.add_range(&range.start, &range.end, range.benefit_bytes));
     }
 
     pub fn remove_covered_ranges(&mut self, compacted: &GarbageRange) {

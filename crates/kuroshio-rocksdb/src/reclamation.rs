@@ -4,6 +4,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use kuroshio_proto::codec;
 use kuroshio_storage::{StorageError, Table};
 use parking_lot::Mutex;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range, properties};
@@ -12,7 +13,7 @@ use crate::RocksStore;
 use crate::error::convert_error;
 use crate::garbage::{GarbageList, GarbageRange, get_file_bounds, select_compaction};
 use crate::options::get_family_name;
-use crate::store::get_family;
+use crate::store::{build_write_options, get_family};
 
 /// The bytes that are rewritten, at most, to free one byte of a deleted range.
 pub(crate) const DELETED_RANGE_REWRITE_RATIO: u64 = 10;
@@ -28,16 +29,45 @@ const SAMPLE_TOMBSTONE_COUNT: u64 = 16_384;
 const SCAN_ROUND_COUNT: u64 = 16;
 /// RocksDB rewrites the files of its last level by itself, once no snapshot needs their tombstones.
 const LAST_LEVEL: i32 = 6;
+/// The key, in the default column family, of [`PendingDeletions`]. Each batch with a range deletion also writes it.
+pub(crate) const PENDING_DELETIONS_KEY: &str = "pending_deletions";
+
+/// [`Reclamation::deleted_blob_bytes`], and for each table the deleted ranges whose compaction has not ended.
+type PendingDeletions = (u64, [Vec<GarbageRange>; Table::ALL.len()]);
 
 #[derive(Default)]
 struct TableGarbage {
+    /// Deleted ranges pass through three lists. Those in the first two may still be visible to a snapshot.
+    recent_ranges: GarbageList,
+    waiting_ranges: GarbageList,
     deleted_ranges: GarbageList,
+    /// A sequence number at which all `waiting_ranges` are deleted.
+    waiting_sequence: u64,
     scanned_ranges: GarbageList,
+    /// The span of the running compaction, which replaces the deleted ranges in it.
+    running_span: Option<GarbageRange>,
     /// Whether the previous round found a compaction, and deferred it.
     is_due: bool,
 }
 
 impl TableGarbage {
+    /// Releases the ranges that no snapshot sees. An earlier compaction would keep their data, and not be repeated.
+    fn release_ranges(&mut self, deletion_sequence: u64, oldest_snapshot_sequence: u64) {
+        if self.waiting_sequence <= oldest_snapshot_sequence {
+            self.deleted_ranges.take_ranges(&mut self.waiting_ranges);
+            self.waiting_ranges.take_ranges(&mut self.recent_ranges);
+            self.waiting_sequence = deletion_sequence;
+        }
+        if deletion_sequence <= oldest_snapshot_sequence {
+            self.deleted_ranges.take_ranges(&mut self.waiting_ranges);
+        }
+    }
+
+    fn list_pending_ranges(&self) -> Vec<GarbageRange> {
+        let lists = [&self.recent_ranges, &self.waiting_ranges, &self.deleted_ranges];
+        lists.into_iter().flat_map(|list| &list.0).chain(&self.running_span).cloned().collect()
+    }
+
     /// Ends a round, and returns the span to compact now. `files` are those of the table, ordered by level. With its
     /// blob files, it has `size_bytes`.
     fn take_due_span(&mut self, table: Table, files: &[&LiveFile], size_bytes: u64) -> Option<GarbageRange> {
@@ -56,6 +86,7 @@ impl TableGarbage {
             return None;
         }
         self.deleted_ranges.remove_covered_ranges(&span);
+        self.running_span = Some(span.clone());
         Some(span)
     }
 }
@@ -82,9 +113,18 @@ pub(crate) struct Reclamation {
     pub compaction_count: AtomicU64,
     /// The size of the blobs of deleted ranges, less what collections have freed since.
     pub deleted_blob_bytes: AtomicU64,
+    /// A sequence number at which all recorded ranges are deleted. The lock is held from the recording of a range until its
+    /// deletion is written, and for every write of [`PendingDeletions`], so that no older value replaces a newer one.
+    pub deletion_sequence: Mutex<u64>,
 }
 
 impl Reclamation {
+    pub fn encode_pending_deletions(&self) -> bytes::Bytes {
+        let ranges = self.tables.lock().each_ref().map(TableGarbage::list_pending_ranges);
+        let deletions: PendingDeletions = (self.deleted_blob_bytes.load(Ordering::Relaxed), ranges);
+        codec::encode(&deletions)
+    }
+
     /// Records that a scan of `Table::Data` passed `tombstone_count` tombstones from `start` through `end`. It never blocks.
     pub fn record_scan(&self, start: &[u8], end: &[u8], tombstone_count: u64) {
         let previous_count = self.passed_tombstone_count.fetch_add(tombstone_count, Ordering::Relaxed);
@@ -117,17 +157,50 @@ impl RocksStore {
         let benefit_bytes =
             (self.estimate_table_bytes(table, start, end) + blob_bytes) * DELETED_RANGE_REWRITE_RATIO;
         if benefit_bytes > 0 {
-            self.reclamation.tables.lock()[table as usize].deleted_ranges.add_range(
-                start,
-                end,
-                benefit_bytes,
-            );
+            self.reclamation.tables.lock()[table as usize].recent_ranges.add_range(start, end, benefit_bytes);
         }
+    }
+
+    /// Resumes the reclamation of the ranges that were deleted before the store was opened.
+    pub(crate) fn load_pending_deletions(&self) -> Result<(), StorageError> {
+        let Some(value) = self.database.get(PENDING_DELETIONS_KEY).map_err(convert_error)? else {
+            return Ok(());
+        };
+        let (blob_bytes, ranges): PendingDeletions = codec::decode(&value)
+            .map_err(|error| StorageError::UnsupportedFormat(format!("{PENDING_DELETIONS_KEY}: {error}")))?;
+        self.reclamation.deleted_blob_bytes.store(blob_bytes, Ordering::Relaxed);
+        for (table, ranges) in self.reclamation.tables.lock().iter_mut().zip(ranges) {
+            table.deleted_ranges = GarbageList(ranges);
+        }
+        Ok(())
+    }
+
+    /// The next flush makes the record durable. A crash before that only repeats a compaction.
+    fn save_pending_deletions(&self) -> Result<(), StorageError> {
+        let _deletion_guard = self.reclamation.deletion_sequence.lock();
+        let value = self.reclamation.encode_pending_deletions();
+        self.database
+            .put_opt(PENDING_DELETIONS_KEY, value, &build_write_options(false))
+            .map_err(convert_error)
+    }
+
+    fn release_deleted_ranges(&self) -> Result<(), StorageError> {
+        let deletion_sequence = self.reclamation.deletion_sequence.lock();
+        // It is 0 without a snapshot.
+        let oldest_sequence =
+            self.database.property_int_value("rocksdb.oldest-snapshot-sequence").map_err(convert_error)?;
+        let oldest_sequence = oldest_sequence.filter(|&sequence| sequence > 0).unwrap_or(u64::MAX);
+        for table in self.reclamation.tables.lock().iter_mut() {
+            table.release_ranges(*deletion_sequence, oldest_sequence);
+        }
+        Ok(())
     }
 
     /// Performs one round, which compacts at most one span per table, and only if one was already due at the previous
     /// round. Call it every few seconds: the delay lets the snapshots end that still see the deleted data. It blocks.
     pub fn reclaim_garbage(&self) -> Result<(), StorageError> {
+        let compaction_count = self.reclamation.compaction_count.load(Ordering::Relaxed);
+        self.release_deleted_ranges()?;
         let mut all_files = self.database.live_files().map_err(convert_error)?;
         all_files.sort_by_key(|file| file.level);
         let mut options = CompactOptions::default();
@@ -142,12 +215,17 @@ impl RocksStore {
             if let Some(span) = span {
                 let family = get_family(&self.database, table);
                 self.database.compact_range_cf_opt(family, Some(&span.start), Some(&span.end), &options);
+                let garbage = &mut self.reclamation.tables.lock()[table as usize];
+                garbage.running_span = None;
                 // Scans passed the tombstones until the compaction ended.
-                self.reclamation.tables.lock()[table as usize].scanned_ranges.remove_covered_ranges(&span);
+                garbage.scanned_ranges.remove_covered_ranges(&span);
                 self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
             }
         }
         self.collect_blob_garbage(self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?);
+        if self.reclamation.compaction_count.load(Ordering::Relaxed) > compaction_count {
+            self.save_pending_deletions()?;
+        }
         Ok(())
     }
 }

@@ -12,7 +12,9 @@ use kuroshio_storage::{
     WriteOperation, create_directory,
 };
 use parking_lot::Mutex;
-use rocksdb::{Cache, ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteOptions};
+use rocksdb::{
+    Cache, ColumnFamily, DB, DEFAULT_COLUMN_FAMILY_NAME, FlushOptions, ReadOptions, ReadTier, WriteOptions,
+};
 
 use crate::RocksOptions;
 use crate::error::convert_error;
@@ -20,7 +22,7 @@ use crate::file_format::check_directory;
 use crate::flush_listener::FlushListener;
 use crate::manifest::recover_manifest;
 use crate::options::get_family_name;
-use crate::reclamation::Reclamation;
+use crate::reclamation::{PENDING_DELETIONS_KEY, Reclamation};
 use crate::snapshot::RocksSnapshot;
 use crate::write_pacing::StorePacers;
 
@@ -83,12 +85,13 @@ impl RocksStore {
             pacers,
         };
         store.check_format_version()?;
+        store.load_pending_deletions()?;
         store.enable_compactions()?;
         Ok(store)
     }
 }
 
-fn build_write_options(has_range_deletion: bool) -> WriteOptions {
+pub(crate) fn build_write_options(has_range_deletion: bool) -> WriteOptions {
     let mut options = WriteOptions::default();
     options.disable_wal(true);
     // With a hint, each insertion of a sorted batch resumes the skip list search at the previous key. RocksDB
@@ -137,27 +140,34 @@ impl StateStore for RocksStore {
         let start_time = Instant::now();
         let families = Table::ALL.map(|table| get_family(&self.database, table));
         let mut encoded = rocksdb::WriteBatch::with_capacity_bytes(batch.get_size_bytes() * 5 / 4);
-        let mut has_range_deletion = false;
+        let mut deletion_sequence = None;
         for (table, operation) in batch.iter_operations() {
             let family = families[table as usize];
             match operation {
                 WriteOperation::Put(key, value) => encoded.put_cf(family, key, value),
                 WriteOperation::Delete(key) => encoded.delete_cf(family, key),
                 WriteOperation::DeleteRange(start, end) if start < end => {
+                    deletion_sequence.get_or_insert_with(|| self.reclamation.deletion_sequence.lock());
                     self.record_deleted_range(table, start, end);
-                    has_range_deletion = true;
                     encoded.delete_range_cf(family, start, end);
                 }
                 WriteOperation::DeleteRange(..) => {}
             }
         }
         self.update_pacers(batch.get_size_bytes())?;
+        let has_range_deletion = deletion_sequence.is_some();
+        if has_range_deletion {
+            encoded.put(PENDING_DELETIONS_KEY, self.reclamation.encode_pending_deletions());
+        }
         self.gaps.track_write(batch, || {
             self.database
                 .write_opt(encoded, &build_write_options(has_range_deletion))
                 .map_err(convert_error)?;
             Ok::<_, StorageError>(self.database.latest_sequence_number())
         })?;
+        if let Some(mut sequence) = deletion_sequence {
+            *sequence = self.database.latest_sequence_number();
+        }
         let mut progress = self.progress.lock();
         progress.write_count += 1;
         progress.write_time += start_time.elapsed();
@@ -178,7 +188,10 @@ impl StateStore for RocksStore {
         let mut flushed_write_count = self.flushed_write_count.lock();
         if *flushed_write_count < required_write_count {
             let write_count = self.progress.lock().write_count;
-            let families = Table::ALL.map(|table| get_family(&self.database, table));
+            let mut families = Table::ALL.map(|table| get_family(&self.database, table)).to_vec();
+            families.push(
+                self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("the default family is open"),
+            );
             self.database.flush_cfs_opt(&families, &FlushOptions::default()).map_err(convert_error)?;
             *flushed_write_count = write_count;
             self.progress.lock().flush_count += 1;

@@ -153,6 +153,36 @@ fn deleted_values_leave_the_disk_of_an_idle_store() {
     }
 }
 
+/// Durably deletes the first eighth of the documents, and returns the size that the blob files should then reach.
+fn delete_first_documents(fixture: &mut Fixture) -> u64 {
+    let (mut batch, end) = (WriteBatch::default(), build_key(DOCUMENT_COUNT / 8));
+    batch.delete_range(Table::Data, &build_key(0), &end);
+    fixture.store.write_batch(&batch).and_then(|()| fixture.store.flush_writes()).unwrap();
+    fixture.rows = fixture.rows.split_off(&end);
+    TOTAL_BYTES * 89 / 100
+}
+
+#[test]
+fn deleted_range_leaves_the_disk_after_a_restart() {
+    for round_count in 0..3 {
+        let mut fixture = Fixture::new();
+        let max_bytes = delete_first_documents(&mut fixture);
+        (0..round_count).for_each(|_| fixture.store.reclaim_garbage().unwrap());
+        fixture.reopen_store().reopen_store().assert_reclaimed(max_bytes);
+    }
+}
+
+#[test]
+fn deleted_range_leaves_the_disk_after_a_snapshot_that_outlasts_many_rounds() {
+    let mut fixture = Fixture::new();
+    let snapshot = fixture.store.take_snapshot();
+    let max_bytes = delete_first_documents(&mut fixture);
+    (0..5).for_each(|_| fixture.store.reclaim_garbage().unwrap());
+    let _later_snapshot = fixture.store.take_snapshot();
+    drop(snapshot);
+    fixture.assert_reclaimed(max_bytes);
+}
+
 #[test]
 fn size_of_a_range_includes_only_its_own_large_values() {
     let mut fixture = Fixture::new();

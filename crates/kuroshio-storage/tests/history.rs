@@ -144,7 +144,7 @@ fn history_equals_a_plain_store_at_the_same_batch_after_any_crash() {
                 0 => disk.files.fail_after_operations(random.random_range(0..12)),
                 1 => result = store.flush_writes().map(|()| flushed_number = images.len() - 1),
                 2..5 => result = store.maintain_tail(),
-                5..8 => result = store.reclaim_segments(step * 1000),
+                5..8 => result = store.reclaim_segments(step * 1000).map(drop),
                 8 => snapshots.push((store.take_snapshot(), model.take_snapshot())),
                 9 => snapshots.clear(),
                 _ => {
@@ -290,6 +290,53 @@ fn deleted_records_leave_the_disk_once_no_snapshot_needs_them() {
     drop(snapshot);
     store.reclaim_segments(100_000 + disk.options.max_garbage_age_ms).unwrap();
     assert_eq!((list_history(&*store.take_snapshot()).len(), has_deleted_value()), (290, false));
+}
+
+#[test]
+fn deleted_database_with_a_twelfth_of_the_history_leaves_the_disk_also_after_a_restart() {
+    for has_restart in [false, true] {
+        let mut disk = Disk::new(1, 256 << 10);
+        let mut store = disk.open_store().unwrap();
+        (0..120).for_each(|second| append_and_trim(&store, second, &[1000; 12]));
+        store.flush_writes().unwrap();
+        let (initial_bytes, mut batch) = (disk.measure_files(), WriteBatch::default());
+        batch.delete_range(Table::History, &build_key(1, 7, 2, &[]), &build_key(1, 7, 3, &[]));
+        store.write_batch(&batch).unwrap();
+        for minute in 2..12 {
+            store.reclaim_segments(minute * 60_000).unwrap();
+            if has_restart && minute == 3 {
+                store.flush_writes().unwrap();
+                store = disk.open_store().unwrap();
+            }
+        }
+        assert!(
+            disk.measure_files() <= initial_bytes - 120 * 2000,
+            "{} of {initial_bytes} bytes",
+            disk.measure_files()
+        );
+        assert_eq!(list_history(&*store.take_snapshot()).len(), 120 * 11);
+    }
+}
+
+#[test]
+fn rewrites_stay_within_the_reserve_while_a_snapshot_retains_their_sources() {
+    let mut disk = Disk::new(1, 64 << 10);
+    let store = disk.open_store().unwrap();
+    (0..300).for_each(|second| append_and_trim(&store, second, &[1000; 4]));
+    store.flush_writes().unwrap();
+    let (snapshot, initial_bytes, mut batch) =
+        (store.take_snapshot(), disk.measure_files(), WriteBatch::default());
+    batch.delete_range(Table::History, &build_key(1, 0, 2, &[]), &build_key(1, 0, 3, &[]));
+    store.write_batch(&batch).unwrap();
+    (5..30).for_each(|minute| _ = store.reclaim_segments(minute * 60_000).unwrap());
+    assert!(
+        disk.measure_files() <= initial_bytes + store.get_reserve_bytes(),
+        "{} bytes",
+        disk.measure_files()
+    );
+    drop(snapshot);
+    while store.reclaim_segments(30 * 60_000).unwrap() {}
+    assert!(disk.measure_files() <= initial_bytes * 4 / 5, "{} bytes", disk.measure_files());
 }
 
 #[test]

@@ -226,6 +226,11 @@ impl Database {
         is_loaded.then(|| self.committed.get_load(self.id, std::mem::take(&mut self.request_count)))
     }
 
+    /// Like [`Self::take_load`], without resetting the request count.
+    pub fn get_load(&self) -> Option<DatabaseLoad> {
+        (self.load_state == LoadState::Loaded).then(|| self.committed.get_load(self.id, self.request_count))
+    }
+
     fn complete_task(
         &mut self,
         task: Task,

@@ -5,7 +5,7 @@
 //! `(id, hash, reply)` per bundle. A lookup scans the id's bucket.
 //!
 //! The records of UUIDv7s outlast the deletion of their database, so that no id executes twice. Their outcomes are then
-//! never returned, and maintenance purges the large ones: it leaves the id, with an empty reply.
+//! never returned, and maintenance purges them: it leaves the id, with an empty reply.
 
 use std::ops::{ControlFlow, Range};
 
@@ -25,7 +25,7 @@ const CHARGED_LEAD_MS: u64 = 24 * 3600 * 1000;
 /// The size that a record adds to its id and outcome in the size quota.
 pub(crate) const RECORD_OVERHEAD_BYTES: usize = 32;
 /// A purge passes through the log, so it rewrites only a value that shrinks by at least this factor.
-const MIN_PURGE_RATIO: usize = 4;
+const MIN_PURGE_RATIO: usize = 2;
 
 /// The durable answer to a request id.
 #[derive(Debug, Clone)]

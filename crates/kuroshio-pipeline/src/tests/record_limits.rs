@@ -7,6 +7,7 @@ use super::host::Host;
 use super::scenarios::{DATABASE, build_add, build_pop, get_unknown_reason, start_host};
 use crate::PipelineConfig;
 use crate::format::descriptor::Descriptor;
+use crate::format::layout::Section;
 
 const VALUE_BYTES: u64 = 64 << 10;
 const MAX_RECORD_BYTES: u64 = VALUE_BYTES + 200;
@@ -52,7 +53,11 @@ impl Host {
     }
 
     fn measure_stored_records(&self) -> usize {
-        self.replica.list_records(Table::Requests).iter().map(|(_, value)| value.len()).sum()
+        let mut records = self.replica.list_records(Table::History);
+        records.retain(|(key, _)| {
+            key[size_of::<ShardId>() + size_of::<DatabaseId>()] == Section::TimedRequests as u8
+        });
+        records.iter().chain(&self.replica.list_records(Table::Requests)).map(|(_, value)| value.len()).sum()
     }
 
     fn assert_request_bytes(&mut self, limit_bytes: u64) {
@@ -149,6 +154,24 @@ fn deletion_purges_the_outcomes_and_keeps_the_ids() {
     assert_eq!(host.execute_operation(new_commit), Ok(new_outcome));
     host.pass_retention();
     assert_eq!((host.describe_database().request_bytes, host.measure_stored_records()), (0, 0));
+}
+
+#[test]
+fn deletion_also_purges_small_outcomes() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    for _ in 0..1000 {
+        host.send_mutations(DATABASE, vec![build_add()]);
+    }
+    host.run_until_idle();
+    let initial_bytes = host.measure_stored_records();
+    host.execute_operation(Operation::Delete { revision: 2 }).unwrap();
+    host.advance_time(1000);
+    host.run_until_idle();
+    let stored_bytes = host.measure_stored_records();
+    assert!(
+        (1..initial_bytes / 2).contains(&stored_bytes),
+        "stored_bytes is {stored_bytes} of {initial_bytes}"
+    );
 }
 
 #[test]

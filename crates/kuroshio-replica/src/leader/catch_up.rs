@@ -66,7 +66,7 @@ impl Peer {
         match (context.outgoing_snapshots.find_initiated_index(self.address.id), self.install) {
             (Some(index), _) => Some(index),
             (None, InstallState::Receiving { index, .. }) => Some(index),
-            (None, InstallState::None | InstallState::Interrupted) => None,
+            (None, InstallState::None | InstallState::Interrupted | InstallState::Suspended) => None,
         }
     }
 
@@ -103,7 +103,7 @@ impl Peer {
             && self.lag_start.is_some_and(|(_, start_us)| time_us - start_us >= ABANDON_TIMEOUT_US);
         if is_progressing && !context.budget.is_disk_full() {
             index
-        } else if is_stalled && is_urgent {
+        } else if (is_stalled && is_urgent) || self.install == InstallState::Suspended {
             u64::MAX
         } else if is_progressing || is_receiving || self.is_reachable(time_us, context.detector.timeout_us) {
             index.max(context.raft.store().find_suffix_start(context.config.max_log_bytes))
@@ -177,6 +177,7 @@ impl Leader {
             let is_interrupted = snapshot_index.is_none() && peer.install == InstallState::Interrupted;
             // The snapshot may be empty: a follower with an interrupted install accepts no entry until it has completed one.
             if (is_interrupted || progress.next_idx <= base_index)
+                && peer.install != InstallState::Suspended
                 && peer.is_reachable(time_us, context.detector.timeout_us)
             {
                 peer.record_catch_up(time_us, 0);

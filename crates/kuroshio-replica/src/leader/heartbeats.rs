@@ -5,7 +5,7 @@ use kuroshio_proto::NodeId;
 use super::Leader;
 use crate::context::Context;
 use crate::membership::Address;
-use crate::message::{Body, Heartbeat, HeartbeatReply};
+use crate::message::{Body, Heartbeat, HeartbeatReply, InstallState};
 
 impl Leader {
     pub fn get_round(&self) -> u64 {
@@ -59,6 +59,8 @@ impl Leader {
                 is_voter_stopping: self.is_voter_stopping,
                 permits_stop: peer.stop_round.is_some_and(|round| self.permits_stop(context, round)),
                 is_quorum_lagging,
+                shard_bytes: (self.get_pipeline().filter(|_| peer.install != InstallState::None))
+                    .and_then(|pipeline| pipeline.measure_database_bytes()),
                 is_promotion_deferred: self.is_promotion_deferred(context, peer.address),
                 silences_us: silences_us.clone(),
             };

@@ -117,7 +117,7 @@ impl Peer {
             {
                 self.record_catch_up(time_us, received_bytes - previous_bytes)
             }
-            (InstallState::None | InstallState::Interrupted, Receiving { .. }) => {
+            (InstallState::None | InstallState::Interrupted | InstallState::Suspended, Receiving { .. }) => {
                 self.record_catch_up(time_us, 0)
             }
             _ => {}

@@ -96,6 +96,9 @@ impl Replica {
         follower.record_heartbeat(context, &heartbeat);
         self.context.outages.inherit_silences(&heartbeat.silences_us, self.context.clock.age_us);
         self.context.throttle.is_bypassed = heartbeat.is_quorum_lagging;
+        if let Some(shard_bytes) = heartbeat.shard_bytes {
+            self.install_backoff.record_shard_bytes(shard_bytes);
+        }
         if let Some(handover) = &mut self.handover {
             handover.is_permitted = heartbeat.permits_stop;
         }
@@ -109,7 +112,7 @@ impl Replica {
             log_stall_us: self.context.budget.get_log_stall_us(),
             is_probe_durable: self.probe_log(heartbeat.is_voter_stopping),
             install: self.get_install_state(),
-            disk_state: if self.is_install_paused() {
+            disk_state: if self.is_install_paused() || self.install_backoff.is_suspended() {
                 DiskState::Available
             } else {
                 self.context.budget.get_disk_state()

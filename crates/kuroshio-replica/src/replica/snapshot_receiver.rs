@@ -9,6 +9,9 @@
 //!
 //! Only the current leader can begin an install. Later messages of that transfer are accepted from any source and in any
 //! term, and change neither the term nor the leader.
+//!
+//! The view of a source retains the deleted data of its whole node. A follower that cannot write therefore answers no
+//! offer, so that the sources abandon the transfer. If it lacks disk space, it then deletes its partial copy.
 
 use bytes::Bytes;
 use kuroshio_pipeline::DiskState;
@@ -25,6 +28,8 @@ use crate::snapshot_download::Download;
 
 /// The election timeouts without a chunk after which another source gets the requests of a source.
 const OVERDUE_TIMEOUT_COUNT: u64 = 4;
+/// The duration of a write to the store from which the follower answers no offer.
+const MAX_WRITE_US: u64 = 20_000_000;
 
 pub(super) struct IncomingSnapshot {
     transfer: TransferId,
@@ -38,6 +43,8 @@ pub(super) struct IncomingSnapshot {
     submitted_bytes: Option<u64>,
     /// The largest size of the log after the snapshot that a source has reported.
     log_bytes: u64,
+    /// The time since which the install waits for disk space.
+    paused_since_us: Option<u64>,
 }
 
 impl Replica {
@@ -49,6 +56,7 @@ impl Replica {
                 let received_bytes = incoming.submitted_bytes.unwrap_or(0);
                 InstallState::Receiving { index: incoming.transfer.index, received_bytes }
             }
+            _ if self.install_backoff.is_suspended() => InstallState::Suspended,
             _ if self.context.store.is_installing => InstallState::Interrupted,
             _ => InstallState::None,
         }
@@ -75,6 +83,9 @@ impl Replica {
         transfer: TransferId,
         message: SnapshotMessage,
     ) {
+        if self.install_backoff.is_suspended() {
+            return;
+        }
         if let SnapshotMessage::Offer(SnapshotOffer { applied, .. }) = &message
             && self.incoming_snapshot.as_ref().is_none_or(|incoming| incoming.transfer < transfer)
             && transfer.term == term
@@ -140,6 +151,7 @@ impl Replica {
         (self.context.store.is_installing, self.context.store.catch_up_index) = (true, None);
         self.apply = Default::default();
         self.flush.begin_install();
+        self.install_backoff.begin_attempt(&self.context);
         self.incoming_snapshot = Some(IncomingSnapshot {
             transfer,
             applied,
@@ -148,10 +160,13 @@ impl Replica {
             received_chunks: Vec::new(),
             submitted_bytes: None,
             log_bytes: 0,
+            paused_since_us: None,
         });
     }
 
     pub(super) fn advance_incoming_snapshot(&mut self) {
+        self.install_backoff.advance_suspension(&self.context);
+        self.abandon_paused_install();
         self.write_received_chunks();
         self.request_chunks();
     }
@@ -160,21 +175,52 @@ impl Replica {
     /// old data. A voter may use most of the reserve, because the commits that free space may need it.
     pub(super) fn is_install_paused(&self) -> bool {
         self.incoming_snapshot.as_ref().is_some_and(|incoming| {
-            let is_voter = incoming.applied.membership.has_voter(self.context.raft.id);
-            let pausing_state = if is_voter { DiskState::Exhausted } else { DiskState::AtReserve };
-            incoming.submitted_bytes.is_some() && self.context.budget.get_disk_state() >= pausing_state
+            incoming.submitted_bytes.is_some()
+                && self.context.budget.get_disk_state() >= self.get_pausing_state(incoming)
         })
     }
 
+    fn get_pausing_state(&self, incoming: &IncomingSnapshot) -> DiskState {
+        let is_voter = incoming.applied.membership.has_voter(self.context.raft.id);
+        if is_voter { DiskState::Exhausted } else { DiskState::AtReserve }
+    }
+
+    /// Deletes the partial copy once the install has been paused for as long as its sources wait.
+    fn abandon_paused_install(&mut self) {
+        let (is_paused, time_us) = (self.is_install_paused(), self.context.clock.time_us);
+        let Some(incoming) = self.incoming_snapshot.take_if(|incoming| {
+            incoming.paused_since_us = is_paused.then(|| incoming.paused_since_us.unwrap_or(time_us));
+            incoming.paused_since_us.is_some_and(|since_us| time_us - since_us >= ABANDON_TIMEOUT_US)
+                && !incoming.download.is_complete()
+                && self.context.store.write_started_us.is_none()
+        }) else {
+            return;
+        };
+        let (shard, store) = (self.context.config.shard, self.context.store.handle.clone());
+        tracing::warn!(%shard, received_bytes = incoming.submitted_bytes, "abandoning a snapshot for lack of disk space");
+        self.install_backoff.suspend_attempts(time_us, self.get_pausing_state(&incoming));
+        self.context.store.write_started_us = Some(time_us);
+        self.context.outbox.start_job(JobKind::Snapshot, move || {
+            let mut batch = WriteBatch::default();
+            records::delete_replicated_tables(&mut batch, shard);
+            store.write_batch(&batch)?;
+            store.flush_writes()?;
+            Ok(Completion::ChunksWritten { installed: None, has_backlog: false })
+        });
+    }
+
     fn request_chunks(&mut self) {
-        let is_paused = self.is_install_paused();
+        let write_us =
+            self.context.store.write_started_us.map(|start_us| self.context.clock.time_us - start_us);
+        if self.is_install_paused() || write_us >= Some(MAX_WRITE_US) {
+            return;
+        }
         let (Some(incoming), context) = (&mut self.incoming_snapshot, &mut self.context) else { return };
         let (download, time_us) = (&mut incoming.download, context.clock.time_us);
         let overdue_us = time_us.saturating_sub(OVERDUE_TIMEOUT_COUNT * context.detector.timeout_us);
         context.metrics.replaced_source_count +=
             u64::from(download.withdraw_overdue_requests(overdue_us) > 0);
-        while !is_paused
-            && download.can_request()
+        while download.can_request()
             && download.count_requests() + incoming.received_chunks.len() < WINDOW_CHUNK_COUNT
             && context.permits_bulk_message()
         {

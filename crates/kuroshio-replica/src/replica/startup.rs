@@ -191,6 +191,7 @@ impl Replica {
             flush,
             truncation: Default::default(),
             incoming_snapshot: None,
+            install_backoff: Default::default(),
             requests: Default::default(),
             follower_reads: Default::default(),
             reported_group: None,

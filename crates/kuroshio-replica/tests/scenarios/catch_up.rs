@@ -28,7 +28,7 @@ fn start_with_lag(adjust_config: fn(&mut ReplicaConfig)) -> Cluster {
     cluster
 }
 
-fn count_sent_snapshots(cluster: &Cluster) -> u64 {
+pub fn count_sent_snapshots(cluster: &Cluster) -> u64 {
     (0..3).map(|index| cluster.get_metrics(index).sent_snapshot_count).sum()
 }
 
@@ -55,7 +55,7 @@ fn snapshot_and_the_log_after_it_survive_leader_changes() {
 }
 
 /// Returns a cluster whose learner, node 3, has received a part of a snapshot.
-fn start_with_partial_snapshot() -> Cluster {
+pub fn start_with_partial_snapshot() -> Cluster {
     let mut cluster = Cluster::start(3, slow_down_catch_up);
     cluster.commit_many(400);
     cluster.set_members(1, &[0, 1, 2, 3]).unwrap();
@@ -114,7 +114,7 @@ fn full_disk_pauses_the_snapshot_of_a_learner_and_no_commit() {
     cluster.nodes[3].budget.set_disk_state(DiskState::AtReserve);
     cluster.run_for(3 * SECOND);
     let received_bytes = cluster.get_metrics(3).received_snapshot_bytes;
-    cluster.run_for(30 * SECOND);
+    cluster.run_for(6 * SECOND);
     assert!(cluster.get_status(3).is_installing_snapshot);
     assert_eq!(cluster.get_metrics(3).received_snapshot_bytes, received_bytes);
     cluster.commit_once();

@@ -6,6 +6,7 @@ mod cluster;
 mod elections;
 mod membership;
 mod overload;
+mod paused_snapshots;
 mod quiescence;
 mod random_faults;
 mod replication;

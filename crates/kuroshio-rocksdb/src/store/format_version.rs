@@ -75,8 +75,7 @@ impl RocksStore {
 
     /// Frees the space of the migrated history, once per upgrade. Call it after the migration. It blocks.
     ///
-    /// [`Self::reclaim_garbage`] knows no range that was deleted before a restart, and the later writes to these tables
-    /// are too small to cause a compaction of the old files.
+    /// The later writes to these tables are too small to cause a compaction of the old files.
     pub fn finish_upgrade(&self) -> Result<(), StorageError> {
         if !self.has_pending_upgrade()? {
             return Ok(());

@@ -1,6 +1,7 @@
 //! Changes to the index. One lock orders them, and each is one write batch of the base store.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::SegmentedStore;
@@ -34,7 +35,9 @@ impl IndexUpdate<'_> {
     }
 
     pub fn remove_segment(&mut self, segment: u64) {
-        self.index.segments.remove(&segment);
+        if self.index.segments.remove(&segment).is_some_and(|usage| usage.deleted_bytes > 0) {
+            self.batch.delete_key(Table::Replica, &ManifestRecord::DeletedBytes.build_key(segment));
+        }
         self.changed_segments.insert(segment);
     }
 
@@ -67,6 +70,13 @@ impl IndexUpdate<'_> {
         Ok(())
     }
 
+    /// Counts those of `records` in `segment` that `purges` remove.
+    fn account_purges(&mut self, segment: u64, records: &[Record], purges: &DeletionMap) {
+        let purged_bytes: u64 =
+            records.iter().filter(|record| purges.is_deleted(record)).map(Record::get_stored_bytes).sum();
+        self.index.segments.entry(segment).and_modify(|usage| usage.deleted_bytes += purged_bytes);
+    }
+
     /// Applies the operations of the next sealed segment.
     pub fn apply_segment(&mut self, directory: SegmentDirectory) -> Result<(), StorageError> {
         let SegmentDirectory { segment, size, shards } = directory;
@@ -74,9 +84,10 @@ impl IndexUpdate<'_> {
         self.index.header.indexed_segment = segment;
         for ShardOperations { shard, last_number, deletions, mut records, .. } in shards {
             let deletion_map = DeletionMap::new(&deletions);
+            let purges = DeletionMap::new(deletions.iter().filter(|deletion| !deletion.is_trim()));
             match deletions.iter().find(|deletion| deletion.covers_shard(shard)) {
                 Some(deletion) => self.remove_shard(shard, deletion),
-                None => self.remove_records(&deletion_map)?,
+                None => self.remove_records(&deletion_map, &purges)?,
             }
             records.dedup_by(|later, earlier| {
                 let is_overwrite = later.key == earlier.key;
@@ -85,6 +96,7 @@ impl IndexUpdate<'_> {
                 }
                 is_overwrite
             });
+            self.account_purges(segment, &records, &purges);
             deletion_map.remove_deleted_records(&mut records);
             self.insert_records(Location { origin: segment, segment }, &records)?;
             ManifestRecord::IndexedNumber.put_record(shard.into(), &last_number, &mut self.batch);
@@ -102,17 +114,19 @@ impl IndexUpdate<'_> {
         for (&segment, usage) in &mut self.index.segments {
             if let size_bytes @ 1.. = usage.get_shard_bytes(shard) {
                 usage.change_shard_bytes(shard, -(size_bytes as i64));
+                usage.deleted_bytes += size_bytes;
                 self.changed_segments.insert(segment);
             }
         }
     }
 
-    fn remove_records(&mut self, deletions: &DeletionMap) -> Result<(), StorageError> {
+    fn remove_records(&mut self, deletions: &DeletionMap, purges: &DeletionMap) -> Result<(), StorageError> {
         scan_extents_of_ranges(&*self.store.base.take_snapshot(), &deletions.list_spans(), |extent| {
             let records = extent.decode_records()?;
             let mut retained = records.clone();
             deletions.remove_deleted_records(&mut retained);
             if retained.len() < records.len() {
+                self.account_purges(extent.location.segment, &records, purges);
                 self.replace_extent((extent.location, &records), (extent.location.segment, &retained))?;
             }
             Ok(())
@@ -121,6 +135,12 @@ impl IndexUpdate<'_> {
 }
 
 impl Deletion {
+    /// Returns whether it removes a part of one stream. The deletion of a database removes whole streams and single keys.
+    fn is_trim(&self) -> bool {
+        let Range { start, end } = self.range;
+        start.get_stream() == end.get_stream() && end != start.get_successor()
+    }
+
     fn covers_shard(&self, shard: u32) -> bool {
         usize::from(self.range.start.size_bytes) <= size_of_val(&shard) && self.range.end.shard > shard
     }
@@ -148,7 +168,16 @@ impl SegmentedStore {
             }
             for segment in changed_segments {
                 match index.segments.get(&segment) {
-                    Some(usage) => ManifestRecord::Segment.put_record(segment, usage, &mut batch),
+                    Some(usage) => {
+                        ManifestRecord::Segment.put_record(segment, usage, &mut batch);
+                        if usage.deleted_bytes > 0 {
+                            ManifestRecord::DeletedBytes.put_record(
+                                segment,
+                                &usage.deleted_bytes,
+                                &mut batch,
+                            );
+                        }
+                    }
                     None => batch.delete_key(Table::Replica, &ManifestRecord::Segment.build_key(segment)),
                 }
             }

@@ -24,6 +24,8 @@ pub(super) enum ManifestRecord {
     IndexedNumber,
     /// By segment: [`SegmentUsage`].
     Segment,
+    /// By segment: [`SegmentUsage::deleted_bytes`], unless that is 0.
+    DeletedBytes,
 }
 
 impl ManifestRecord {
@@ -85,6 +87,9 @@ pub(super) struct SegmentUsage {
     pub size: SegmentSize,
     /// The shards that have live records, each with their stored size.
     pub shard_bytes: Vec<(u32, u64)>,
+    /// The size of the dead records that were not trimmed: those of deleted databases and replicas.
+    #[serde(skip)]
+    pub deleted_bytes: u64,
     /// The time at which reclamation first found a dead record.
     #[serde(skip)]
     pub garbage_time_ms: Option<u64>,

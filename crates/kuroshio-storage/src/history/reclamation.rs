@@ -12,10 +12,12 @@ use super::extent::{Extent, Location, scan_extents_of_ranges};
 use super::manifest::{IndexHeader, ManifestRecord, SegmentUsage, decode_record};
 use super::operations::{Record, ShardOperations};
 use super::segment::{SegmentDirectory, ValueReader, format_file_name};
-use crate::{ReadError, ReadMode, StorageError, Table};
+use crate::{PacingSuspension, ReadError, ReadMode, StorageError, Table, WritePacer};
 
 /// Segments are rewritten while their records exceed their garbage by less than this factor.
 const MIN_TOTAL_TO_GARBAGE_RATIO: u64 = 8;
+/// A segment is also rewritten if its records exceed those of deleted databases and replicas by less than this factor.
+const MIN_SEGMENT_TO_DELETED_RATIO: u64 = 20;
 /// The bounds on the work of one call, so that it soon removes the files that it has made obsolete.
 const MAX_REWRITE_COUNT: usize = 8;
 const MAX_SOURCE_COUNT: usize = 256;
@@ -35,6 +37,8 @@ const MINOR_SIZE_RATIO: u64 = 32;
 struct ObsoleteSegment {
     segment: u64,
     file_bytes: u64,
+    /// Its share of the segment to which it was rewritten, if it was.
+    copied_bytes: u64,
     /// The first revision of the index that does not refer to it.
     revision: u64,
     pin: Arc<()>,
@@ -49,20 +53,31 @@ pub(super) struct Reclamation {
 }
 
 impl SegmentedStore {
-    /// Removes and rewrites the segments that are due at the monotonic time `now_ms`. Call it every few seconds. It blocks.
-    pub fn reclaim_segments(&self, now_ms: u64) -> Result<(), StorageError> {
+    /// Removes and rewrites the segments that are due at the monotonic time `now_ms`. Call it every few seconds, and at
+    /// once if it returns `true`, which means that more are due. It blocks.
+    pub fn reclaim_segments(&self, now_ms: u64) -> Result<bool, StorageError> {
         let reclamation = &mut *self.reclamation.lock();
         self.index_deletions(reclamation, now_ms)?;
         self.retire_segments(reclamation, now_ms)?;
         for _ in 0..MAX_REWRITE_COUNT {
             let sources = self.select_rewritten_segments(now_ms);
-            if sources.is_empty() {
+            if sources.is_empty() || !self.can_rewrite(reclamation) {
                 break;
             }
-            self.rewrite_segments(&sources)?;
+            let copied_bytes = self.rewrite_segments(&sources)?;
             self.retire_segments(reclamation, now_ms)?;
+            let obsolete_segments = reclamation.obsolete_segments.iter_mut();
+            for source in obsolete_segments.filter(|obsolete| sources.contains(&obsolete.segment)) {
+                source.copied_bytes = copied_bytes / sources.len() as u64;
+            }
         }
-        self.remove_files(&mut reclamation.obsolete_segments, now_ms)
+        self.remove_files(&mut reclamation.obsolete_segments, now_ms)?;
+        Ok(self.can_rewrite(reclamation) && !self.select_rewritten_segments(now_ms).is_empty())
+    }
+
+    /// Lets segments be written at full speed until the result is dropped.
+    pub fn suspend_pacing(&self) -> Option<PacingSuspension<'_>> {
+        self.tail.file_system.get_pacer().map(WritePacer::suspend_pacing)
     }
 
     /// Returns the disk space that sealing and rewriting may need before they free any.
@@ -70,6 +85,14 @@ impl SegmentedStore {
         let rewritten_bytes = 2 * MAX_REWRITE_COUNT as u64 * self.options.get_segment_bytes() as u64;
         let statistics = self.get_statistics();
         statistics.memory_bytes as u64 + rewritten_bytes.min(statistics.get_live_bytes())
+    }
+
+    /// Returns whether the copies whose sources still exist fit in [`Self::get_reserve_bytes`]. A snapshot may retain
+    /// those sources for hours.
+    fn can_rewrite(&self, reclamation: &Reclamation) -> bool {
+        let copied_bytes: u64 =
+            reclamation.obsolete_segments.iter().map(|obsolete| obsolete.copied_bytes).sum();
+        copied_bytes <= (MAX_REWRITE_COUNT * self.options.get_segment_bytes()) as u64
     }
 
     fn index_deletions(&self, reclamation: &mut Reclamation, now_ms: u64) -> Result<(), StorageError> {
@@ -103,6 +126,7 @@ impl SegmentedStore {
             reclamation.obsolete_segments.push(ObsoleteSegment {
                 segment,
                 file_bytes,
+                copied_bytes: 0,
                 revision,
                 pin,
                 time_ms: now_ms,
@@ -173,8 +197,17 @@ impl SegmentedStore {
             });
         } else {
             let is_overdue = |time_ms: u64| now_ms - time_ms >= options.max_garbage_age_ms;
-            candidates
-                .extend(segments.iter().filter(|(_, usage)| usage.garbage_time_ms.is_some_and(is_overdue)));
+            candidates.extend(segments.iter().filter(|(_, usage)| {
+                MIN_SEGMENT_TO_DELETED_RATIO * usage.deleted_bytes > usage.size.record_bytes
+            }));
+            if candidates.iter().map(|(_, usage)| usage.deleted_bytes).sum::<u64>()
+                <= options.min_garbage_bytes
+            {
+                candidates = segments
+                    .iter()
+                    .filter(|(_, usage)| usage.garbage_time_ms.is_some_and(is_overdue))
+                    .collect();
+            }
         }
         if candidates.is_empty() {
             candidates
@@ -222,7 +255,8 @@ impl SegmentedStore {
     }
 
     /// Copies the live records of `sources` without holding the index, and then relocates those that are still live.
-    fn rewrite_segments(&self, sources: &[u64]) -> Result<(), StorageError> {
+    /// Returns the size of the new segment.
+    fn rewrite_segments(&self, sources: &[u64]) -> Result<u64, StorageError> {
         let extents = self.list_live_extents(sources)?;
         let mut writer = self.tail.create_segment()?;
         let mut shards = BTreeMap::new();
@@ -265,6 +299,6 @@ impl SegmentedStore {
                 Ok(())
             })?;
         }
-        Ok(())
+        Ok(size.file_bytes)
     }
 }

@@ -25,10 +25,13 @@ impl SegmentedStore {
         options: HistoryOptions,
     ) -> Result<Self, StorageError> {
         let snapshot = base.take_snapshot();
-        let index = Index {
+        let mut index = Index {
             header: ManifestRecord::Header.load_records(&*snapshot)?.remove(&0).unwrap_or_default(),
             segments: ManifestRecord::Segment.load_records(&*snapshot)?,
         };
+        for (segment, deleted_bytes) in ManifestRecord::DeletedBytes.load_records(&*snapshot)? {
+            index.segments.entry(segment).and_modify(|usage| usage.deleted_bytes = deleted_bytes);
+        }
         let load_numbers = |kind: ManifestRecord| {
             let numbers = kind.load_records::<u64>(&*snapshot)?;
             Ok::<BTreeMap<_, _>, _>(

@@ -1,0 +1,56 @@
+//! A snapshot that its recipient cannot write holds no disk space. Durations are in virtual time.
+
+use kuroshio_pipeline::DiskState;
+use kuroshio_proto::{DatabaseSettings, Operation};
+use kuroshio_replica::JobKind;
+
+use crate::catch_up::{count_sent_snapshots, start_with_partial_snapshot};
+use crate::cluster::*;
+
+const LEARNER: usize = 3;
+
+/// Keeps the learner's disk at its reserve until it has deleted its partial copy.
+fn fail_attempt(cluster: &mut Cluster) {
+    cluster.wait_until(|cluster| !cluster.list_store_items(LEARNER).is_empty());
+    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::AtReserve);
+    cluster.run_for(11 * SECOND);
+    assert!(cluster.list_store_items(LEARNER).is_empty(), "the learner keeps its partial copy");
+    cluster.commit_once();
+    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::Available);
+}
+
+#[test]
+fn snapshot_that_did_not_fit_is_repeated_after_a_change_of_size_or_a_delay() {
+    let add_space: fn(&mut Cluster) =
+        |cluster| cluster.nodes[LEARNER].budget.set_available_disk_bytes(2 << 30);
+    let trim_feed: fn(&mut Cluster) = |cluster| {
+        let settings = DatabaseSettings { feed_retention_ms: 1, ..DatabaseSettings::default() };
+        cluster.call_leader(&Operation::Configure { revision: 9, settings }).unwrap();
+    };
+    for (change_cluster, timeout_us) in [(add_space, SECOND), (trim_feed, 5 * SECOND), (|_| {}, 30 * SECOND)]
+    {
+        let mut cluster = start_with_partial_snapshot();
+        cluster.nodes[LEARNER].budget.set_available_disk_bytes(1 << 30);
+        fail_attempt(&mut cluster);
+        cluster.run_for(9 * SECOND);
+        fail_attempt(&mut cluster);
+        cluster.run_for(20 * SECOND);
+        assert_eq!(count_sent_snapshots(&cluster), 2);
+        change_cluster(&mut cluster);
+        assert!(cluster.run_until(timeout_us, |cluster| count_sent_snapshots(cluster) == 3));
+        cluster.assert_convergence(&[0, 1, 2, LEARNER]);
+    }
+}
+
+#[test]
+fn sources_replace_their_views_while_a_write_of_the_recipient_hangs() {
+    let mut cluster = start_with_partial_snapshot();
+    cluster.nodes[LEARNER].job_durations_us.insert(JobKind::Snapshot, 60 * SECOND);
+    cluster.run_for(25 * SECOND);
+    assert_eq!(count_sent_snapshots(&cluster), 1);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(count_sent_snapshots(&cluster), 2);
+    cluster.nodes[LEARNER].job_durations_us.clear();
+    cluster.run_for(15 * SECOND);
+    cluster.assert_convergence(&[0, 1, 2, LEARNER]);
+}
