@@ -108,7 +108,7 @@ impl MoveDriver {
     pub async fn drive_move(&self, assignment: MoveAssignment) {
         let MoveAssignment { route, generation, term } = assignment;
         let (mut slot, mut progress_us, mut failure_count) = (None, self.read_time_us(), 0);
-        let mut start_cursor = None;
+        let mut known_cursor = None;
         loop {
             let previous_progress_us = progress_us;
             let result = match self.perform_step(route, generation, MoveStep::Describe).await {
@@ -144,7 +144,7 @@ impl MoveDriver {
                     Residence::Exporting { target } | Residence::Sealed { target } => {
                         // A sealed move cannot be aborted, so an unavailable target would occupy its slot forever.
                         slot.take_if(|_| matches!(status.residence, Residence::Sealed { .. }));
-                        self.export_database(assignment, target, &status, &mut start_cursor, &mut progress_us)
+                        self.export_database(assignment, target, &status, &mut known_cursor, &mut progress_us)
                             .await
                     }
                     Residence::Importing { source, .. } => {
@@ -216,14 +216,14 @@ impl MoveDriver {
         }
     }
 
-    /// Brings the target from wherever it is to its activation, and then frees the source. `start_cursor` is the
-    /// target's cursor at the start of the previous attempt.
+    /// Brings the target from wherever it is to its activation, and then frees the source. `known_cursor` is the
+    /// last cursor that the target acknowledged in an earlier attempt.
     async fn export_database(
         &self,
         assignment: MoveAssignment,
         target: ShardId,
         source_status: &MoveStatus,
-        start_cursor: &mut Option<MoveCursor>,
+        known_cursor: &mut Option<MoveCursor>,
         progress_us: &mut u64,
     ) -> Result<(), RequestError> {
         let MoveAssignment { route, generation, .. } = assignment;
@@ -233,13 +233,14 @@ impl MoveDriver {
         match status.residence {
             Residence::Importing { cursor, .. } if status.move_generation == generation => {
                 // The target may have written chunks whose acknowledgments came too late.
-                if start_cursor.replace((*cursor).clone()).is_some_and(|previous| previous < *cursor) {
+                if known_cursor.take().is_some_and(|previous| previous < *cursor) {
                     *progress_us = self.read_time_us();
                 }
                 let latency_us = self.read_time_us() - start_us;
-                Transfer::new(self, assignment, target, *cursor, latency_us, progress_us)
-                    .run_to_end()
-                    .await?;
+                let mut transfer = Transfer::new(self, assignment, target, *cursor, latency_us, progress_us);
+                let result = transfer.run_to_end().await;
+                *known_cursor = Some(transfer.acknowledged_cursor);
+                result?;
             }
             _ if status.generation >= generation => {}
             _ => {

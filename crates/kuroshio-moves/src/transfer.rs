@@ -46,7 +46,7 @@ pub(crate) struct Transfer<'a> {
     assignment: MoveAssignment,
     target: Route,
     /// The target durably holds everything before this position.
-    acknowledged_cursor: MoveCursor,
+    pub(crate) acknowledged_cursor: MoveCursor,
     unacknowledged_chunks: FuturesUnordered<BoxFuture<'a, Acknowledgment>>,
     unacknowledged_bytes: usize,
     window_bytes: usize,
@@ -88,7 +88,7 @@ impl<'a> Transfer<'a> {
     }
 
     /// Succeeds once the target is active.
-    pub(crate) async fn run_to_end(mut self) -> Result<(), RequestError> {
+    pub(crate) async fn run_to_end(&mut self) -> Result<(), RequestError> {
         let (mut cursor, mut is_sealed) = (self.acknowledged_cursor.clone(), false);
         while cursor != MoveCursor::End {
             // While commits pause, the remaining batches should not wait for acknowledgments.
