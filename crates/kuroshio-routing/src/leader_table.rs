@@ -4,7 +4,7 @@ use kuroshio_proto::{NodeId, ShardId};
 
 use crate::DeterministicMap;
 use crate::message::GroupView;
-use crate::router::FeedOffload;
+use crate::router::{FeedOffload, MemberRelay};
 
 #[derive(Default)]
 pub(crate) struct ShardState {
@@ -25,6 +25,7 @@ pub(crate) struct ShardState {
     /// The time of the first `QueryGroup` since the leader last answered or changed.
     pub first_query_us: Option<u64>,
     pub feed_offload: FeedOffload,
+    pub member_relay: Option<MemberRelay>,
 }
 
 impl ShardState {

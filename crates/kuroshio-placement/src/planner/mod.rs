@@ -81,8 +81,12 @@ pub(super) fn requires_remote_reports(
     let get_rtt_ms = |other| topology.get_rtt_ms(region, other);
     let max_rtt_ms = nearest_regions.iter().copied().map(get_rtt_ms).fold(0.0, f64::max);
     let is_ideal = |shard: &ShardRecord, status: &ShardStatus| {
-        let is_serving =
-            |node: &NodeId| status.healthy_nodes.contains(node) && !topology.nodes[node].is_draining;
+        let is_serving = |node: &NodeId| {
+            let record = &topology.nodes[node];
+            status.healthy_nodes.contains(node)
+                && !record.is_draining
+                && !(record.is_dead && node.get_region() == region)
+        };
         let regions: BTreeSet<_> = shard.members.iter().map(|node| node.get_region()).collect();
         shard.members.len() >= REPLICA_COUNT.min(topology.nodes.len())
             && shard.members.iter().all(is_serving)
@@ -314,6 +318,11 @@ impl<'a> Planner<'a> {
         self.dead_nodes.contains(&node) && !status.healthy_nodes.contains(&node)
     }
 
+    /// Returns whether `node` is dead for its own region, and so can take part in `shard` only through other regions.
+    fn is_partitioned(&self, shard: &ShardRecord, node: NodeId) -> bool {
+        shard.spans_regions() && node.get_region() == self.region && self.dead_nodes.contains(&node)
+    }
+
     /// Takes the next step of the founding or the membership change that `shard` records.
     fn advance_shard(&mut self, shard: &ShardRecord) {
         let Some(status) = self.observation.statuses.get(&shard.id) else {
@@ -332,6 +341,15 @@ impl<'a> Planner<'a> {
         if status.revision < shard.revision {
             let (revision, nodes) = (shard.revision, shard.members.clone());
             self.plan.operations.push((shard.id, ShardOperation::SetMembers { revision, nodes }));
+        }
+        // Such a leader would not reach its replacement.
+        if self.is_partitioned(shard, status.leader)
+            && let Some(&successor) = status
+                .voters
+                .iter()
+                .find(|node| status.healthy_nodes.contains(node) && !self.dead_nodes.contains(node))
+        {
+            self.plan.operations.push((shard.id, ShardOperation::TransferLeadership(successor)));
         }
         // The promotion of a learner that has caught up may wait for the replacement of a failed member.
         let has_failed_member = shard.members.iter().any(|&node| self.has_failed(status, node));

@@ -157,7 +157,10 @@ impl Planner<'_> {
             count_control_replicas(iter_nodes().count(), live_nodes.map(|node| &node.spec));
         for (shard, status) in shards {
             let failed_members = shard.members.iter().filter(|&&node| self.has_failed(status, node));
-            let draining_members = shard.members.iter().filter(|node| self.topology.nodes[node].is_draining);
+            let draining_members = shard
+                .members
+                .iter()
+                .filter(|&node| self.topology.nodes[node].is_draining || self.is_partitioned(shard, *node));
             let old_members: Vec<_> = failed_members.chain(draining_members).copied().map(Some).collect();
             let is_control_shard = shard.id == get_control_shard(self.region);
             let replica_count = if is_control_shard { control_replica_count } else { REPLICA_COUNT };

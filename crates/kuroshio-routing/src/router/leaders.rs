@@ -8,7 +8,7 @@ use crate::message::{GroupView, Header};
 /// The time that an ordinary failover takes. After it queries back off, because those of all gateways together can
 /// saturate the members, and so prevent the election for which they wait.
 const QUERY_BACKOFF_DELAY_US: u64 = 500_000;
-const MAX_QUERY_BACKOFF_US: u64 = 500_000;
+pub(super) const MAX_QUERY_BACKOFF_US: u64 = 500_000;
 
 impl<C> Router<C> {
     /// Sets the nodes with a replica of `shard`. The first is presumed to lead until a replica says otherwise.
@@ -77,6 +77,7 @@ impl<C> Router<C> {
         if state.merge_view(sender, view) {
             self.redirect_requests(now_us, shard);
         }
+        self.update_member_relay(now_us, sender, shard, view);
     }
 
     /// Sends the direct requests of `shard` to its new leader, in arrival order.

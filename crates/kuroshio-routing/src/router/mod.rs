@@ -3,6 +3,7 @@
 mod admission;
 mod feed_offload;
 mod leaders;
+mod member_relay;
 mod replies;
 mod scheduling;
 mod timeouts;
@@ -21,6 +22,7 @@ use kuroshio_proto::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::feed_offload::FeedOffload;
+pub(crate) use self::member_relay::MemberRelay;
 use self::scheduling::{Permits, Stages};
 use self::transit::{Announcement, OutgoingRequest, OutgoingResults};
 use crate::ingress_table::IngressTable;

@@ -46,6 +46,7 @@ impl<C> Router<C> {
     }
 
     pub(super) fn transmit_request(&mut self, now_us: u64, token: u64, target: Target) {
+        let target = self.apply_member_relay(now_us, token, target);
         let feed_follower = self.choose_feed_follower(now_us, token, target);
         let target = feed_follower.map_or(target, Target::Replica);
         let pending = self.pending.get_mut(&token).expect("only a pending request is transmitted");

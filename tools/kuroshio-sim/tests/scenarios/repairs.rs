@@ -1,10 +1,10 @@
 //! Lasting failures that the leaders and the controllers must repair. Node `N` of a region is in zone `N % 3`.
 
-use kuroshio_catalog::{MembershipChange, get_control_shard};
+use kuroshio_catalog::{MembershipChange, Survive, get_control_shard};
 use kuroshio_placement::PlacementConfig;
-use kuroshio_proto::RegionId;
+use kuroshio_proto::{Consistency, NodeId, RegionId, ShardId};
 use kuroshio_replica::Role;
-use kuroshio_sim::{Simulation, SimulationConfig, build_fast_placement};
+use kuroshio_sim::{LinkFault, Simulation, SimulationConfig, build_fast_placement};
 
 use crate::scenario::*;
 
@@ -77,4 +77,41 @@ fn node_with_a_stalled_disk_leaves_its_idle_shards_too_and_is_replaced() {
         simulation.run_for(25 * SECOND);
         assert!(!simulation.wait_until_placed().nodes[&stalled].is_dead);
     }
+}
+
+/// Partitions the leader of `shard` from the other nodes of its region, and returns it.
+fn partition_leader_from_its_region(simulation: &mut Simulation, shard: ShardId) -> NodeId {
+    let (leader, mut peers) = (simulation.find_leader(shard).unwrap(), simulation.list_nodes());
+    peers.retain(|&node| node != leader && node.get_region() == leader.get_region());
+    simulation.disrupt_links(&[leader], &peers, LinkFault::Drop);
+    simulation.disrupt_links(&peers, &[leader], LinkFault::Drop);
+    leader
+}
+
+#[test]
+fn every_node_reaches_a_leader_that_is_partitioned_from_its_region() {
+    let mut simulation = start_placed_cluster(&[3, 3, 3], 600_000);
+    let client = simulation.create_database("game", RegionId(1), Survive::Region);
+    simulation.wait_until_placed();
+    let shard = client.get_route().shard;
+    let leader = partition_leader_from_its_region(&mut simulation, shard);
+    for gateway in simulation.list_nodes() {
+        let read = build_gold_read(Consistency::Strong);
+        expect_read(simulation.block_on(client.clone().call_operation(gateway, read, 3 * SECOND)));
+    }
+    assert_eq!(simulation.find_leader(shard), Some(leader));
+}
+
+#[test]
+fn leader_that_is_partitioned_from_its_region_is_replaced() {
+    let mut simulation = start_placed_cluster(&[3, 3, 3], 5_000);
+    let leader = partition_leader_from_its_region(&mut simulation, ShardId::CATALOG);
+    simulation.wait_until("another node of the region leads without it", |simulation| {
+        simulation.find_leader(ShardId::CATALOG).is_some_and(|node| {
+            let status = simulation.get_status(ShardId::CATALOG, node).unwrap();
+            node.get_region() == leader.get_region() && !status.members.contains(&leader)
+        })
+    });
+    simulation.heal_network();
+    simulation.wait_until_placed();
 }
