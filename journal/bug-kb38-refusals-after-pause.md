@@ -1,15 +1,17 @@
-# A disk stall of 3 s makes the SDK refuse half of the calls of that time
+# A disk stall of 3 s made the SDK refuse half of the calls of that time
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/kb38-refusals-after-pause.py` shows it.
+Found by model-run tests of the known issues.
 
-- **Class:** other promise. The manual does not warn of it.
-- **Trigger:** `kuroshio bench` at 20,000 purchases/s with default SDK settings and `memory_mib = 512`. The fsyncs of all three nodes stall for 3 s.
-- **Expected:** no refusal; the cluster completes over 70,000/s while it drains a backlog.
-- **Actual:** 29,915 to 30,204 calls end as `overloaded`. With `memory_mib = 4096`, a stall of 3 s refused none, and one of 10 s refused 24,156.
-- **Cause (by reading):** the backlog fills a memory share, and `record_result` (crates/kuroshio-routing/src/router/scheduling.rs) gives each such refusal no credit.
-  In `Throttle::record_reply` (crates/kuroshio-client/src/throttle.rs) refusals end intervals, and `finish_interval` counts one with `answer_count == 0` as
-  growth. So 700 ms of refusals without any answer are an overload.
-- **Repeats:** 3 of 3. The control passes. At this rate, none was refused after a leader's death, a restart of all nodes, a pause of all for 3 s, or a pause of two
-  for 3 s and 7 s (one run each).
-- **Fix (possible):** do not count an interval without answers as growth. Let a node refuse with `unavailable` while the log makes no progress, as
-  `admit_request` (router/admission.rs) does for a shard without a leader. The TypeScript SDK was not run.
+**Symptom.** At 20,000 commits/s, a stall of all fsyncs for 3 s ended 30,000 calls as `overloaded`. On a loaded machine, a TypeScript test lost a part of a burst of 100,000 commits in the same way.
+
+**Cause.** The backlog filled a memory share of the leader, which then refused the SDK's probes. Both SDKs counted an interval with refusals and no answer as growth, even if no call had started.
+The gateway also took the first refusal for an overload.
+
+**Fix.** Only an answer ends an interval. A gateway without a recent answer starts no overload, and [queues the refused request again](bug-fixed-concurrency-refused.md).
+
+**Cost.** Calls to a database that answers none of them end after `total_timeout`, not after `overload_timeout`.
+
+**Tests.** `stall_in_which_a_node_refuses_the_probes_causes_no_refusal`, `refusal_during_a_stall_starts_no_overload`, and "calls wait in the client while their database answers none".
+The last replaces a test that required a constant backlog to fail. Two such tests of the Rust SDK now have a growing backlog. The cluster tests and `kuroshio verify` use the default `overload_timeout`.
+
+The earlier bound of 40 ms on waits at 1.1 times the capacity was not restored. It needs the newest call to go first at any growth, which [caused refusals below the capacity](delay-based-credits.md).

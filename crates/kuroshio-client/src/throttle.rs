@@ -19,7 +19,8 @@ const UNLIMITED_CREDIT_COUNT: u32 = 8;
 const PROBE_INTERVAL_MS: u64 = 10;
 /// The time without a reply that names credits after which the throttle ends.
 const EXPIRY_MS: u64 = 1000;
-/// The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall of any length counts once.
+/// The interval at which the growth of the backlog is tested. Only an answer ends one, so a stall of any length counts once,
+/// also if it fills a memory share and causes refusals.
 const GROWTH_INTERVAL_MS: u64 = 100;
 /// The backlog has grown if it exceeds its maximum by more than one call for this many answers.
 const ANSWERS_PER_EXCESS_CALL: i64 = 32;
@@ -104,7 +105,7 @@ impl Throttle {
         }
         self.excess_count -= i64::from(is_answer);
         self.interval_answer_count += i64::from(is_answer);
-        if now_ms >= self.interval_start_ms + GROWTH_INTERVAL_MS {
+        if is_answer && now_ms >= self.interval_start_ms + GROWTH_INTERVAL_MS {
             self.finish_interval(now_ms);
         }
     }
@@ -122,12 +123,11 @@ impl Throttle {
         let has_backlog = !self.waiting_calls.is_empty();
         self.max_excess_count =
             if has_backlog { self.max_excess_count.max(self.excess_count) } else { self.excess_count };
-        if has_backlog && (has_grown || answer_count == 0) {
+        if has_backlog && has_grown {
             self.growth_ms = self.overload_timeout_ms.min(self.growth_ms + GROWTH_INTERVAL_MS);
-            let drain_ms = (self.waiting_calls.len() as u64 * GROWTH_INTERVAL_MS)
-                .checked_div(self.peak_answer_count as u64);
-            self.is_overloaded |=
-                self.growth_ms.min(drain_ms.unwrap_or(u64::MAX)) == self.overload_timeout_ms;
+            let drain_ms =
+                self.waiting_calls.len() as u64 * GROWTH_INTERVAL_MS / self.peak_answer_count as u64;
+            self.is_overloaded |= self.growth_ms.min(drain_ms) == self.overload_timeout_ms;
         } else {
             self.growth_ms = self.growth_ms.saturating_sub(GROWTH_INTERVAL_MS);
             self.is_overloaded &= self.growth_ms > 0;
@@ -262,6 +262,20 @@ mod tests {
         }
         model.run_load(40_000, 0, CAPACITY_PER_MS);
         assert_eq!(model.sent_waits_ms.len(), model.start_times_ms.len());
+    }
+
+    #[test]
+    fn stall_in_which_a_node_refuses_the_probes_causes_no_refusal() {
+        for calls_per_ms in [0, 8] {
+            let mut model = Model::new();
+            model.run_load(1, 1000 * CAPACITY_PER_MS, 0);
+            for _ in 0..300 {
+                model.run_load(PROBE_INTERVAL_MS, calls_per_ms, 0);
+                model.throttle.record_reply(model.now_ms, 0, Some(0), false);
+            }
+            model.run_load(20_000, calls_per_ms, CAPACITY_PER_MS);
+            assert_eq!(model.sent_waits_ms.len(), model.start_times_ms.len());
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ const UNLIMITED_CREDIT_COUNT = 8;
 const PROBE_INTERVAL_MS = 10;
 /** The probes without a reply that names credits after which the throttle ends, and releases all calls. */
 const MAX_PROBE_COUNT = 100;
-/** The interval at which the growth of the backlog is tested. Only a reply ends one, so a stall counts once. */
+/** The interval at which the growth of the backlog is tested. Only an answer ends one, so a stall counts once. */
 const GROWTH_INTERVAL_MS = 100;
 /** The backlog has grown if it exceeds its maximum by more than one call for this many answers. */
 const ANSWERS_PER_EXCESS_CALL = 32;
@@ -80,7 +80,7 @@ export class Throttle {
     this.#excessCount -= Number(isAnswer);
     this.#intervalAnswerCount += Number(isAnswer);
     const nowMs = performance.now();
-    if (nowMs >= this.#intervalStartMs + GROWTH_INTERVAL_MS) this.#finishInterval(nowMs);
+    if (isAnswer && nowMs >= this.#intervalStartMs + GROWTH_INTERVAL_MS) this.#finishInterval(nowMs);
     this.#serveCalls(nowMs);
   }
 
@@ -103,7 +103,7 @@ export class Throttle {
     const hasGrown = this.#excessCount > this.#maxExcessCount + answerCount / ANSWERS_PER_EXCESS_CALL;
     const hasBacklog = this.#findOldestCall() !== undefined;
     this.#maxExcessCount = hasBacklog ? Math.max(this.#maxExcessCount, this.#excessCount) : this.#excessCount;
-    if (hasBacklog && (hasGrown || answerCount === 0)) {
+    if (hasBacklog && hasGrown) {
       this.#growthMs = Math.min(this.#growthMs + GROWTH_INTERVAL_MS, this.overloadTimeoutMs);
       const drainMs = ((this.#calls.length - this.#headIndex) * GROWTH_INTERVAL_MS) / this.#peakAnswerCount;
       this.#isOverloaded ||= Math.min(this.#growthMs, drainMs) === this.overloadTimeoutMs;

@@ -151,7 +151,6 @@ impl Run {
                 Client::connect(ClientConfig {
                     attempt_timeout: Duration::from_millis(attempt_timeout_ms),
                     total_timeout: Duration::from_millis(total_timeout_ms),
-                    overload_timeout: Duration::MAX,
                     ..file.build_client_config(region)
                 })
             }))

@@ -276,9 +276,7 @@ impl Drop for TestCluster {
     }
 }
 
-/// Connects a client whose calls wait for up to `WAIT_TIMEOUT`, also during an overload.
+/// Connects a client whose calls wait for up to `WAIT_TIMEOUT`.
 pub async fn connect_test_client(config: ClientConfig) -> Client {
-    Client::connect(ClientConfig { total_timeout: WAIT_TIMEOUT, overload_timeout: WAIT_TIMEOUT, ..config })
-        .await
-        .unwrap()
+    Client::connect(ClientConfig { total_timeout: WAIT_TIMEOUT, ..config }).await.unwrap()
 }

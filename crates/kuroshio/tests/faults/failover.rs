@@ -58,7 +58,6 @@ async fn speculate_additions(
     let config = ClientConfig {
         attempt_timeout: WAIT_TIMEOUT / 10,
         total_timeout: 2 * WAIT_TIMEOUT,
-        overload_timeout: Duration::MAX,
         min_retries_per_s: u32::MAX,
         ..ClientConfig::new([&cluster.get_node(leader).url], &cluster.file.admin_token)
     };
@@ -137,7 +136,6 @@ async fn retry_storm_applies_each_addition_once() {
         let config = ClientConfig {
             attempt_timeout: Duration::from_millis(40),
             total_timeout: WAIT_TIMEOUT,
-            overload_timeout: Duration::MAX,
             min_retries_per_s: u32::MAX,
             ..ClientConfig::new([url], &cluster.file.admin_token)
         };

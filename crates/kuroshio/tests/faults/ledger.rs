@@ -180,9 +180,7 @@ impl TestCluster {
     /// Connects to the gateway of one node only.
     pub async fn connect_gateway(&self, name: &str, total_timeout: Duration) -> Client {
         let config = ClientConfig::new([&self.get_node(name).url], &self.file.admin_token);
-        Client::connect(ClientConfig { total_timeout, overload_timeout: Duration::MAX, ..config })
-            .await
-            .unwrap()
+        Client::connect(ClientConfig { total_timeout, ..config }).await.unwrap()
     }
 
     pub async fn connect_each_gateway(&self) -> Vec<Client> {
