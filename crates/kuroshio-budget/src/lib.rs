@@ -4,6 +4,8 @@
 //! limit, and `n` overloaded holders leave `1 / (2n + 1)` of it to the others. Bulk reservations stop at three
 //! quarters of the limit, so they never exclude small ones, not even those of the same holder.
 
+mod partition;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,6 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{Unknown, UnknownReason};
+
+pub use self::partition::PartitionCharge;
 
 /// The number of counters to which holders are hashed.
 pub const SHARE_COUNT: usize = 1 << 12;
@@ -42,6 +46,8 @@ pub struct ByteBudget {
     reserved_bytes: AtomicUsize,
     /// The reserved bytes of the holders that hash to each index.
     share_bytes: Box<[AtomicUsize]>,
+    /// The same for each [`PartitionCharge`].
+    partition_bytes: Box<[AtomicUsize]>,
 }
 
 impl std::fmt::Debug for ByteBudget {
@@ -53,8 +59,9 @@ impl std::fmt::Debug for ByteBudget {
 impl ByteBudget {
     /// Creates a budget of `max_bytes`.
     pub fn new(name: &'static str, max_bytes: usize) -> Arc<Self> {
-        let share_bytes = (0..SHARE_COUNT).map(|_| AtomicUsize::new(0)).collect();
-        Arc::new(Self { name, max_bytes, reserved_bytes: AtomicUsize::new(0), share_bytes })
+        let [share_bytes, partition_bytes] =
+            std::array::from_fn(|_| (0..SHARE_COUNT).map(|_| AtomicUsize::new(0)).collect());
+        Arc::new(Self { name, max_bytes, reserved_bytes: AtomicUsize::new(0), share_bytes, partition_bytes })
     }
 
     /// Returns an empty reservation of `holder`. With `None`, only the limit of the whole budget applies.

@@ -97,9 +97,11 @@ impl GrpcApi {
         parse_message: fn(M) -> Result<DatabaseOperation, InvalidRequest>,
     ) -> CallResult<v1::Outcome> {
         self.handle_call(request, |session, message| async move {
+            let body_bytes = message.encoded_len();
             let DatabaseOperation { database, operation } = parse_message(message)?;
             let route =
                 self.0.resolve_database(&session, &database, get_required_access(&operation)).await?.route;
+            let _charge = self.0.charge_database(&session, route, body_bytes)?;
             Ok(self.0.fetch_outcome(&session, route, &operation).await?.into())
         })
         .await
@@ -125,9 +127,11 @@ impl Kuroshio for GrpcApi {
 
     async fn read(&self, request: Request<v1::ReadRequest>) -> CallResult<v1::ReadResponse> {
         let response = self.handle_call(request, |session, message| async move {
+            let body_bytes = prost::Message::encoded_len(&message);
             let (name, read) = message.parse_request()?;
             let database = self.0.resolve_database(&session, &name, Access::Read).await?;
             let mut reservation = self.0.create_reservation(&session);
+            let _charge = self.0.charge_database(&session, database.route, body_bytes)?;
             let response = self.0.read_entries(&session, &database, read, &mut reservation).await?;
             let message = convert_result(reservation.get_size_bytes(), move || {
                 let message = v1::ReadResponse::from(response);

@@ -14,7 +14,7 @@ use super::reply::{
     GATEWAY_HEADER, HttpError, HttpResult, PREFERRED_GATEWAY_HEADER, add_node_header, reply_with_json,
     reply_within_budget,
 };
-use crate::service::{Service, Session, check_escape_bytes, convert_result};
+use crate::service::{Service, Session, check_escape_bytes, convert_result, get_body_bytes};
 
 /// Names this gateway and the preferred one for `route` in the headers of `response`.
 fn add_gateway_hint(service: &Service, route: FencedRoute, mut response: Response) -> Response {
@@ -36,9 +36,10 @@ pub async fn commit_bundle(
     body: Body,
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Write).await?.route;
-    let (CommitRequest { request_id, bundle }, _reservation) = read_json(&service, &session, body).await?;
+    let (CommitRequest { request_id, bundle }, reservation) = read_json(&service, &session, body).await?;
     let request_id = require_request_id(request_id)?;
     bundle.validate_limits()?;
+    let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
     let response =
         reply_with_outcome(&service, &session, route, Operation::new_commit(request_id, bundle)).await?;
     Ok(add_gateway_hint(&service, route, response))
@@ -73,8 +74,9 @@ pub async fn cancel_request(
     body: Body,
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Write).await?.route;
-    let (OutcomeRequest { request_id }, _reservation) =
+    let (OutcomeRequest { request_id }, reservation) =
         read_json(&service, &session, body).await.map_err(HttpError::into_unknown)?;
+    let _charge = service.charge_database(&session, route, get_body_bytes(&reservation))?;
     reply_with_outcome(&service, &session, route, Operation::Cancel(request_id.parse()?)).await
 }
 
@@ -84,6 +86,7 @@ pub async fn look_up_request(
     PathParameters((name, request_id)): PathParameters<(String, String)>,
 ) -> HttpResult {
     let route = service.resolve_database(&session, &name, Access::Read).await?.route;
+    let _charge = service.charge_database(&session, route, 0)?;
     reply_with_outcome(&service, &session, route, Operation::Lookup(request_id.parse()?)).await
 }
 
@@ -95,6 +98,7 @@ pub async fn read_entries(
 ) -> HttpResult {
     let database = service.resolve_database(&session, &name, Access::Read).await?;
     let (request, mut reservation) = read_json::<ReadRequest>(&service, &session, body).await?;
+    let _charge = service.charge_database(&session, database.route, get_body_bytes(&reservation))?;
     let ranges = request.ranges.clone();
     let response = service.read_entries(&session, &database, request, &mut reservation).await?;
     let reply = convert_result(reservation.get_size_bytes(), move || {

@@ -33,7 +33,7 @@ use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 pub use self::resend_guard::KvWritePolicy;
 use crate::UNBUFFERED_HEADER;
-use crate::service::{Reservation, Service, Session};
+use crate::service::{DatabaseCharge, Reservation, Service, Session};
 
 /// The elements of the largest valid request.
 const MAX_FIELD_COUNT: usize = MAX_CHECK_COUNT + MAX_MUTATION_COUNT;
@@ -90,6 +90,7 @@ struct AdmittedRequest<M> {
     database: AuthorizedDatabase,
     message: M,
     reservation: Reservation,
+    charge: DatabaseCharge,
 }
 
 async fn admit_request<M: Message + Default>(
@@ -102,7 +103,8 @@ async fn admit_request<M: Message + Default>(
     let session = service.open_session(&head.headers, &head.extensions).await?;
     let database = service.resolve_database(&session, name, access).await?;
     let (content, reservation) = service.read_body(&session, body).await?;
-    Ok(AdmittedRequest { session, database, message: decode_message(&content)?, reservation })
+    let charge = service.charge_database(&session, database.route, content.len())?;
+    Ok(AdmittedRequest { session, database, message: decode_message(&content)?, reservation, charge })
 }
 
 /// Counts the fields first, because a field of two bytes occupies more than 100 once it is decoded.

@@ -25,8 +25,13 @@ pub(super) async fn read_snapshot(
     consistency: Consistency,
     request: Request,
 ) -> Result<Response, KvError> {
-    let AdmittedRequest { session, database, message: SnapshotRead { ranges }, mut reservation } =
-        admit_request(&service, &name, Access::Read, request).await?;
+    let AdmittedRequest {
+        session,
+        database,
+        message: SnapshotRead { ranges },
+        mut reservation,
+        charge: _charge,
+    } = admit_request(&service, &name, Access::Read, request).await?;
     validate_limits(&ranges)?;
     let is_point_read: Vec<bool> = ranges.iter().map(covers_one_key).collect();
     let mut request = ReadRequest { consistency, is_unpaged: true, ..ReadRequest::default() };

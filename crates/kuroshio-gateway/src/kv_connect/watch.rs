@@ -39,8 +39,13 @@ pub(super) async fn watch_keys(
     request: Request,
 ) -> Result<Response, KvError> {
     let window = request.extensions().get::<Arc<SendWindow>>().cloned();
-    let AdmittedRequest { session, database, message: Watch { keys }, reservation: _reservation } =
-        admit_request(&service, &name, Access::Read, request).await?;
+    let AdmittedRequest {
+        session,
+        database,
+        message: Watch { keys },
+        reservation: _reservation,
+        charge: _charge,
+    } = admit_request(&service, &name, Access::Read, request).await?;
     if keys.len() > MAX_WATCHED_KEY_COUNT {
         let message = format!("keys has {} elements, expected at most {MAX_WATCHED_KEY_COUNT}", keys.len());
         return Err(InvalidRequest::new(message).into());

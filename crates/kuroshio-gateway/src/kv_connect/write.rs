@@ -58,7 +58,7 @@ pub(super) async fn write_atomically(
 ) -> Result<Response, KvError> {
     let resend_check = policy.check_write_without_id(&request);
     let receipt = request.extensions_mut().remove::<HeaderReceipt>();
-    let AdmittedRequest { session, database, message, reservation } =
+    let AdmittedRequest { session, database, message, reservation, charge } =
         admit_request::<AtomicWrite>(&service, &name, Access::Write, request).await?;
     let write = KvWrite::try_from(message)?;
     let is_idempotent = write.request_id.is_some();
@@ -78,7 +78,7 @@ pub(super) async fn write_atomically(
                 Err(_) => Err(WriteError::Rejected(format!("no PING was acknowledged in {WRITE_TIMEOUT:?}"))),
             };
             let output = result.unwrap_or_else(describe_error_in_body);
-            drop(reservation);
+            drop((reservation, charge));
             Ok::<_, Infallible>(output.encode_to_vec())
         }))));
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use kuroshio_proto::{InvalidRequest, RequestError, Unknown, UnknownReason};
+use kuroshio_budget::PartitionCharge;
+use kuroshio_proto::{FencedRoute, InvalidRequest, RequestError, Unknown, UnknownReason};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Reservation, Service, Session};
@@ -21,7 +22,33 @@ const ADVANCE_RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The memory that a request holds besides its body.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 
+/// Counts a unary request toward its database, in the budgets of requests in flight and of open requests.
+pub type DatabaseCharge = [Option<PartitionCharge>; 2];
+
 impl Service {
+    /// Refuses a request with a body of `body_bytes` if its database leaves too little of the session's shares to others. The
+    /// caller holds the result until the request is answered.
+    pub fn charge_database(
+        &self,
+        session: &Session,
+        route: FencedRoute,
+        body_bytes: usize,
+    ) -> Result<DatabaseCharge, Unknown> {
+        let (partition, is_bulk) = (route.route.database.0, body_bytes >= SMALL_BODY_BYTES);
+        Ok([
+            self.create_reservation(session).charge_partition(
+                partition,
+                REQUEST_OVERHEAD_BYTES + body_bytes,
+                is_bulk,
+            )?,
+            self.create_request_reservation(session).charge_partition(
+                partition,
+                REQUEST_OVERHEAD_BYTES,
+                false,
+            )?,
+        ])
+    }
+
     /// Returns all of `body`, and the reservation to hold until the request is answered.
     pub async fn read_body(
         &self,
@@ -96,6 +123,11 @@ pub async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, Unknown> {
             }
         }),
     }
+}
+
+/// Returns the size of the body that [`Service::read_body`] returned with `reservation`.
+pub fn get_body_bytes(reservation: &Reservation) -> usize {
+    reservation.get_size_bytes() - REQUEST_OVERHEAD_BYTES
 }
 
 fn check_body_size(size_bytes: u64, max_bytes: usize) -> Result<(), InvalidRequest> {

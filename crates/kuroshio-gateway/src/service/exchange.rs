@@ -9,6 +9,7 @@
 //! Backpressure: requests are read only while replies can be sent and the [`ReplyQueue`] has capacity.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -133,6 +134,17 @@ enum Dispatch {
     Feed(Box<(String, ChangesRequest)>),
 }
 
+impl Dispatch {
+    fn identify_database(&self, hasher: &impl BuildHasher) -> u64 {
+        match self {
+            Self::Routed(request) | Self::SmallRead(request) => request.route.database.0,
+            Self::Read(request) => hasher.hash_one(&request.0),
+            Self::Unresolved(request) => hasher.hash_one(&request.database),
+            Self::Feed(request) => hasher.hash_one(&request.0),
+        }
+    }
+}
+
 /// The calls that a client sent together.
 pub struct CallBatch<C> {
     pub calls: Vec<C>,
@@ -243,6 +255,8 @@ impl<C: EncodedCall> Exchange<C> {
                     pending_requests.push(PendingRequest {
                         client_tag,
                         size_bytes,
+                        partition: dispatch.identify_database(&self.service.token_hasher),
+                        charge: None,
                         is_write,
                         preferred_gateway,
                         credit_count: None,
@@ -254,15 +268,16 @@ impl<C: EncodedCall> Exchange<C> {
             }
         }
         let timeout = timeout.unwrap_or(Duration::MAX).min(self.service.request_timeout);
-        self.reserve_refusals(&refusals)?;
-        match self.queue.admit_requests(&mut pending_requests) {
-            Ok(tags) => self.dispatch_requests(tags, dispatches, timeout),
-            Err(refusal) => {
-                let tags = pending_requests.iter().map(|request| request.client_tag);
-                refusals.extend(tags.map(|client_tag| Reply::new_refusal(client_tag, refusal.clone())));
-                self.reserve_refusals(&refusals)?;
+        let mut admitted_requests = Vec::with_capacity(dispatches.len());
+        for (admission, dispatch) in self.queue.admit_requests(pending_requests).into_iter().zip(dispatches) {
+            match admission {
+                Ok(tag) => admitted_requests.push((tag, dispatch)),
+                Err((client_tag, refusal)) => refusals.push(Reply::new_refusal(client_tag, refusal)),
             }
         }
+        self.reserve_refusals(&refusals)
+            .inspect_err(|_| self.queue.remove_requests(admitted_requests.iter().map(|(tag, _)| *tag)))?;
+        self.dispatch_requests(admitted_requests, timeout);
         self.refusals = refusals;
         Ok(())
     }
@@ -311,11 +326,11 @@ impl<C: EncodedCall> Exchange<C> {
         })
     }
 
-    fn dispatch_requests(&mut self, tags: Vec<u64>, dispatches: Vec<Dispatch>, timeout: Duration) {
+    fn dispatch_requests(&mut self, requests: Vec<(u64, Dispatch)>, timeout: Duration) {
         while self.tasks.try_join_next().is_some() {}
-        let mut submissions = Vec::with_capacity(tags.len());
+        let mut submissions = Vec::with_capacity(requests.len());
         let mut unresolved_operations = BTreeMap::<_, Vec<_>>::new();
-        for (tag, dispatch) in tags.into_iter().zip(dispatches) {
+        for (tag, dispatch) in requests {
             match dispatch {
                 Dispatch::Read(request) => self.spawn_read(tag, request.0, request.1, timeout),
                 Dispatch::Routed(request) | Dispatch::SmallRead(request) => {

@@ -35,7 +35,7 @@ use kuroshio_proto::{
 use kuroshio_routing::{ClusterClient, Submission, create_oneshot_sink, decode_result};
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::body::{MAX_BODY_BYTES, read_chunk};
+pub(crate) use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read_chunk};
 pub use self::conversion::convert_result;
 pub(crate) use self::escapes::check_escape_bytes;
 use self::exchange::describe_discarded_result;

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::task::Waker;
 
 use bytes::Bytes;
+use kuroshio_budget::PartitionCharge;
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
 use kuroshio_proto::{NodeId, OperationResult, OrderedSlab, Response, ShardRequest, Unknown, codec};
 use kuroshio_routing::{Delivery, ResultSink, decode_result};
@@ -31,6 +32,9 @@ pub struct PendingRequest {
     pub client_tag: u64,
     /// Its share of the node's byte budget.
     pub size_bytes: usize,
+    /// Identifies its database.
+    pub partition: u64,
+    pub charge: Option<PartitionCharge>,
     /// Whether it can have an effect.
     pub is_write: bool,
     /// The hint that its reply carries.
@@ -95,16 +99,26 @@ impl ReplyQueue {
         }))
     }
 
-    /// Takes all `requests` or none, and returns the tags under which their results must be delivered.
-    pub fn admit_requests(&self, requests: &mut Vec<PendingRequest>) -> Result<Vec<u64>, Unknown> {
+    /// Returns for each of `requests` the tag under which its result must be delivered, or its client's tag and its refusal.
+    pub fn admit_requests(&self, requests: Vec<PendingRequest>) -> Vec<Result<u64, (u64, Unknown)>> {
         let size_bytes = requests.iter().map(|request| request.size_bytes).sum();
-        let mut state = self.0.lock();
-        if requests.iter().any(|request| request.size_bytes > SMALL_RESULT_BYTES) {
-            state.reservation.add_bulk_bytes(size_bytes)?;
-        } else {
-            state.reservation.add_bytes(size_bytes)?;
-        }
-        Ok(requests.drain(..).map(|request| state.pending_requests.insert(request) as u64).collect())
+        let QueueState { pending_requests, reservation, .. } = &mut *self.0.lock();
+        let is_reserved =
+            !reservation.needs_partition_charge(size_bytes) && reservation.add_bulk_bytes(size_bytes).is_ok();
+        let admit_request = |mut request: PendingRequest| {
+            if !is_reserved {
+                request.charge = reserve_request(reservation, &request)
+                    .map_err(|refusal| (request.client_tag, refusal))?;
+            }
+            Ok(pending_requests.insert(request) as u64)
+        };
+        requests.into_iter().map(admit_request).collect()
+    }
+
+    /// Removes the admitted requests with `tags`, which were not started.
+    pub fn remove_requests(&self, tags: impl Iterator<Item = u64>) {
+        let QueueState { pending_requests, reservation, .. } = &mut *self.0.lock();
+        reservation.release_bytes(tags.map(|tag| pending_requests.remove(tag as usize).size_bytes).sum());
     }
 
     /// Returns the number of admitted requests whose results have not been taken.
@@ -190,6 +204,17 @@ impl QueueState {
             self.reservation.add_bytes(size_bytes)
         }
     }
+}
+
+fn reserve_request(
+    reservation: &mut Reservation,
+    &PendingRequest { size_bytes, partition, .. }: &PendingRequest,
+) -> Result<Option<PartitionCharge>, Unknown> {
+    let is_bulk = size_bytes > SMALL_RESULT_BYTES;
+    if is_bulk { reservation.add_bulk_bytes(size_bytes) } else { reservation.add_bytes(size_bytes) }?;
+    reservation
+        .charge_partition(partition, size_bytes, is_bulk)
+        .inspect_err(|_| reservation.release_bytes(size_bytes))
 }
 
 fn is_result_too_large(result: &[u8]) -> bool {
