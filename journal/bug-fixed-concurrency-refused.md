@@ -1,17 +1,26 @@
-# Callers with a fixed concurrency are refused as `overloaded`
+# Callers with a fixed concurrency were refused as `overloaded`
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/fixed-concurrency-refused.py` shows it.
+Found by model-run tests of the pipeline.
 
-- **Class:** other promise. KB-38 concerns failovers and the SDK's rule; this needs no fault and no SDK.
-- **Trigger:** after light traffic, 256 HTTP callers each keep one commit in flight. Each commit has a `count_at_most` check over 9,000 keys.
-- **Expected:** no 429.
-- **Actual:** 954 to 962 of about 4,000 requests in 5 s get 429 "the gateway has no credit", although refused callers wait 1 s.
-  The highest latency is 0.3 to 0.6 s, and there are 1 or 2 retransmissions.
-- **Cause (by reading):** once the flow's window is limited, `Limit::earn_credits` in `crates/kuroshio-scheduler/src/window.rs` shrinks it over several
-  round trips. That moves the same callers from the window to its queue. `OverloadDetector::record_delay` in `crates/kuroshio-scheduler/src/detector.rs`
-  sees only the queue's length, and takes this for growth. `Stages::check_admission` in `crates/kuroshio-routing/src/router/scheduling.rs` then
-  renews the overload with each refusal.
-- **Repeats:** 3 of 3 with 256 callers on 4 cores; 1 of 3 with 128 callers on all cores. `--control` (no check): 0 of 421,625.
-- **Elsewhere:** also seen with 64 callers of this check, 256 callers of strong counts of 10,000 small keys, 128 callers of eventual counts,
-  and 12 callers of counts over 8 KB values. The leader's read queue refuses too ("the read waited more than 30 ms").
-- **Fix:** give the detector the queued plus the in-flight requests of the stage, and do not count retransmitted copies at the leader.
+**Symptom.** 256 HTTP callers with one slow commit each got 429 for a quarter of their requests.
+
+**Cause.** Each queue saw only its own length. A window moves a constant backlog between queues over several round trips, and the receiving queue took that for growth.
+
+**Fix**, in `router/scheduling.rs`:
+
+| The backlog moves | Change |
+|---|---|
+| From a window to its queue | The requests in flight count |
+| From a flow's queue to that of its region | The region counts the queues of its flows |
+| From before the flow's stage into it | A new stage takes over the requests in flight |
+| From several gateways to the leader, or by retransmission | Unless its own backlog grows, the gateway queues a refused request again, for at most 8 transmissions |
+
+The first change alone passed with one gateway. With 768 callers on three, the leader still started an overload that refused half of the requests.
+
+**A side effect.** The storm of 10,000 callers in `retry_storms.rs` then became one of timeouts, whose replies saturated the node. Timeouts are now [paced](bug-kb21-retry-storm.md) too,
+and an expiry in a gateway's queue counts as growth.
+
+**Limits.** Callers that start gradually cannot be told from an overload, and refused callers that retry at once sustain it. Gateways get unequal shares: with 768 callers, the slowest request took 4 to 7 s.
+
+**Tests.** `callers_with_a_fixed_concurrency_*`, of the router and of the simulator. `onset_of_an_overload_is_short_and_later_refusals_are_immediate` bounds the price of the rule. Beyond the round trip,
+the first credit takes 126 ms within a region and 495 ms between regions, and the first refusal 495 to 614 ms. An earlier refusal would also hit bursts.

@@ -8,7 +8,7 @@ cancellations got only refusals or, in 8000097, timeouts.
 
 **Cause.** Refusals and admitted requests shared one FIFO run queue. Each step of an admitted request waited behind thousands of refusals, and the window took that delay for a queue of the database.
 
-**Fix.** `RefusalQueue` sends 8 refusals per pass over the run queue, in the gateway and in the simulator. A caller cannot retry before its refusal, so the retries get only the spare CPU time.
+**Fix.** `RefusalQueue` sends 8 refusals or timeouts per pass over the run queue, in the gateway and in the simulator. A caller cannot retry before its refusal, so the retries get only the spare CPU time.
 While refusals wait, the gateway accepts one connection per pass.
 
 | Attempt, one run each on a loaded machine | Commits/s in the worst 8 s | In all 40 s |

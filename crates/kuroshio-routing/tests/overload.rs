@@ -106,6 +106,13 @@ impl Model {
         interval_ms
     }
 
+    /// Keeps `caller_count` requests pending.
+    fn run_callers(&mut self, duration_ms: u64, caller_count: u64) {
+        for _ in 0..duration_ms {
+            self.run_load(1, caller_count.saturating_sub(self.router.get_metrics().pending_count));
+        }
+    }
+
     fn advance_server(&mut self) {
         let mut served_count = 0;
         while served_count < self.service_per_ms
@@ -356,4 +363,54 @@ fn lost_requests_do_not_block_the_window() {
     let interval_ms = model.run_load(2000, 2 * CAPACITY_PER_MS);
     let goodput_percent = model.compute_goodput_percent(&interval_ms);
     assert!(goodput_percent >= 90, "goodput_percent is {goodput_percent}");
+}
+
+#[test]
+fn callers_with_a_fixed_concurrency_are_not_refused_while_their_window_shrinks() {
+    for (caller_count, has_fair_queue) in [(1500, false), (4000, false), (1500, true), (4000, true)] {
+        let mut model = Model::new(1, 10);
+        model.advance_server();
+        model.fair_queue = has_fair_queue.then(FairQueue::default);
+        model.run_callers(10_000, caller_count);
+        assert!(model.completions.iter().any(|completion| completion.credit_count.is_some()));
+        assert_eq!(model.count_refusals(&(0..model.time_ms)), 0, "caller_count is {caller_count}");
+    }
+}
+
+#[test]
+fn refusal_during_a_stall_starts_no_overload() {
+    let mut model = Model::new(1, 10);
+    model.service_per_ms = 0;
+    model.run_load(400, 5);
+    let address = model.queue.pop_back().unwrap();
+    model.replies.push_back((model.time_ms, address, Verdict::Refuse));
+    model.run_load(400, 5);
+    model.service_per_ms = CAPACITY_PER_MS;
+    let end_ms = model.run_load(5000, 5).end;
+    assert_eq!(model.count_refusals(&(0..end_ms)), 0);
+}
+
+#[test]
+fn onset_of_an_overload_is_short_and_later_refusals_are_immediate() {
+    for latency_ms in [10, 150, 300] {
+        let mut model = Model::new(1, latency_ms);
+        model.advance_server();
+        model.fair_queue = Some(FairQueue::default());
+        let interval_ms = model.run_load(4000, 3 * CAPACITY_PER_MS);
+        let find_first_ms = |predicate: fn(&&Completion) -> bool| {
+            model.iter_completions(&interval_ms).find(predicate).unwrap().end_ms
+                - interval_ms.start
+                - latency_ms
+        };
+        let credit_ms = find_first_ms(|completion| completion.credit_count.is_some());
+        let refusal_ms = find_first_ms(|completion| completion.is_refused);
+        let later_ms = interval_ms.start + 2000..interval_ms.end;
+        let refusals = model.iter_completions(&later_ms).filter(|completion| completion.is_refused);
+        let wait_ms = refusals.map(|refusal| refusal.end_ms - refusal.call.start_ms).max().unwrap();
+        let max_credit_ms = if latency_ms == 10 { 150 } else { 500 };
+        assert!(
+            credit_ms <= max_credit_ms && refusal_ms < 650 && wait_ms < latency_ms + 40,
+            "credit_ms {credit_ms}, refusal_ms {refusal_ms}, wait_ms {wait_ms} with latency_ms {latency_ms}"
+        );
+    }
 }

@@ -32,7 +32,7 @@ pub struct OverloadDetector {
 }
 
 impl OverloadDetector {
-    /// Records that a request left the queue after `delay_us`, with `backlog_count` requests behind it. A queue that serves
+    /// Records that a request left the queue after `delay_us`, with `backlog_count` requests unfinished. A queue that serves
     /// nothing records nothing, so a stall is no overload.
     pub fn record_delay(&mut self, now_us: u64, delay_us: u64, backlog_count: usize) {
         if delay_us <= TARGET_DELAY_US {
@@ -49,13 +49,21 @@ impl OverloadDetector {
         episode.peak_count = episode.peak_count.max(backlog_count);
         if now_us >= episode.interval_start_us + GROWTH_INTERVAL_US {
             episode.interval_start_us = now_us;
-            let has_grown = episode.peak_count > episode.reference_count + episode.reference_count / 8;
-            if std::mem::take(&mut episode.has_overflowed) || has_grown {
+            if std::mem::take(&mut episode.has_overflowed)
+                || has_grown(episode.peak_count, episode.reference_count)
+            {
                 episode.reference_count = episode.peak_count;
                 episode.growth_count = episode.growth_count.saturating_add(1);
             }
         }
-        if delay_us > MAX_ONSET_DELAY_US && episode.growth_count == GROWTH_INTERVAL_COUNT - 1 {
+    }
+
+    /// Follows [`Self::record_delay`] in a queue that sees only a part of the backlog.
+    pub(crate) fn limit_onset_delay(&mut self, delay_us: u64) {
+        if let Some(episode) = &mut self.episode
+            && delay_us > MAX_ONSET_DELAY_US
+            && episode.growth_count == GROWTH_INTERVAL_COUNT - 1
+        {
             episode.growth_count = GROWTH_INTERVAL_COUNT;
         }
     }
@@ -87,5 +95,33 @@ impl OverloadDetector {
             episode.growth_count >= GROWTH_INTERVAL_COUNT
                 && now_us < episode.last_sample_us + OVERLOAD_TIMEOUT_US
         })
+    }
+}
+
+fn has_grown(backlog_count: usize, reference_count: usize) -> bool {
+    backlog_count > reference_count + reference_count / 8
+}
+
+/// Observes whether a backlog grows, wherever its requests wait.
+#[derive(Default)]
+pub struct GrowthTracker {
+    /// The backlog at the latest growth, or after most of it has drained.
+    reference_count: usize,
+    growth_end_us: u64,
+}
+
+impl GrowthTracker {
+    /// Records that `backlog_count` requests are unfinished.
+    pub fn record_backlog(&mut self, now_us: u64, backlog_count: usize) {
+        if self.reference_count == 0 || backlog_count < self.reference_count / 4 {
+            self.reference_count = backlog_count;
+        } else if has_grown(backlog_count, self.reference_count) {
+            (self.reference_count, self.growth_end_us) = (backlog_count, now_us + GROWTH_INTERVAL_US);
+        }
+    }
+
+    /// Returns whether the backlog has exceeded its maximum by an eighth within the last interval.
+    pub fn is_growing(&self, now_us: u64) -> bool {
+        now_us < self.growth_end_us
     }
 }

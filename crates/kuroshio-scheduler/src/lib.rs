@@ -13,7 +13,7 @@ mod refusal_queue;
 mod window;
 
 pub use bulk_rate::BulkRate;
-pub use detector::{OverloadDetector, TARGET_DELAY_US};
+pub use detector::{GrowthTracker, OverloadDetector, TARGET_DELAY_US};
 pub use queue::{FairQueue, Terms, Verdict};
 pub use refusal_queue::RefusalQueue;
 pub use window::{Permit, RequestWindow, ResultKind, WindowPolicy};

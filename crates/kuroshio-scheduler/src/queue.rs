@@ -60,6 +60,7 @@ pub struct FairQueue<K, T> {
     /// The keys of `flows`, in the order of their turns.
     turns: VecDeque<K>,
     item_count: usize,
+    external_count: Option<usize>,
     size_bytes: usize,
     detector: OverloadDetector,
     /// Earlier waiting does not count as delay.
@@ -73,6 +74,7 @@ impl<K, T> Default for FairQueue<K, T> {
             flows: DeterministicMap::default(),
             turns: VecDeque::new(),
             item_count: 0,
+            external_count: None,
             size_bytes: 0,
             detector: OverloadDetector::default(),
             resume_us: 0,
@@ -85,6 +87,16 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// Returns whether no item waits.
     pub fn is_empty(&self) -> bool {
         self.turns.is_empty()
+    }
+
+    /// Returns the number of items that wait.
+    pub fn count_items(&self) -> usize {
+        self.item_count
+    }
+
+    /// Returns whether late items are refused.
+    pub fn is_overloaded(&self, now_us: u64) -> bool {
+        self.detector.is_overloaded(now_us)
     }
 
     /// Returns the keys of the flows that have items, in the order of their turns.
@@ -159,6 +171,12 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         }
     }
 
+    /// Sets the number of unfinished items before and behind this queue. They are part of the backlog, which therefore does not
+    /// grow when the same items merely wait here instead.
+    pub fn set_external_count(&mut self, external_count: usize) {
+        self.external_count = Some(external_count);
+    }
+
     /// Adds a measured cost to the flow of `key`, if it still has items.
     pub fn charge_cost(&mut self, key: K, cost_us: u32) {
         if let Some(flow) = self.flows.get_mut(&key) {
@@ -231,7 +249,16 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         match verdict {
             _ if !entry.terms.is_refusable || delay_us <= TARGET_DELAY_US => {}
             Verdict::Expire => self.detector.record_overflow(),
-            Verdict::Serve | Verdict::Refuse => self.detector.record_delay(now_us, delay_us, self.item_count),
+            Verdict::Serve | Verdict::Refuse => {
+                self.detector.record_delay(
+                    now_us,
+                    delay_us,
+                    self.item_count + self.external_count.unwrap_or(0),
+                );
+                if self.external_count.is_none() {
+                    self.detector.limit_onset_delay(delay_us);
+                }
+            }
         }
         if self.is_empty() {
             self.detector.record_empty_queue();

@@ -45,6 +45,8 @@ const SPARE_REQUEST_COUNT: f64 = 1.0;
 const REGROWTH_ROUND_TRIP_COUNT: u64 = 3;
 /// The time without an answer after which a delay is obsolete.
 const IDLE_TIMEOUT_US: u64 = 2_000_000;
+/// The time since the start of the latest round after which the requests are not being served.
+const STALL_TIMEOUT_US: u64 = 2 * MAX_ROUND_US;
 /// A later answer was probably retransmitted, and counts with this delay.
 const MAX_MEAN_DELAY_US: u64 = 600_000;
 
@@ -167,6 +169,11 @@ impl RequestWindow {
         self.in_flight_count == 0
             || !self.is_limited(now_us)
             || self.limit.as_ref().is_some_and(|limit| limit.credit_count > 0)
+    }
+
+    /// Returns whether a request was answered recently. Otherwise a refusal may be due to the backlog of a stall.
+    pub fn has_recent_answer(&self, now_us: u64) -> bool {
+        self.round.answer_count > 0 && now_us < self.round.start_us + STALL_TIMEOUT_US
     }
 
     /// Returns the mean time by which the latest answers were late.

@@ -133,7 +133,7 @@ fn start_overload(simulation: &mut Simulation, client: DatabaseClient, random: &
     let options = FixedRateOptions {
         kind: random.choose_value(&[Commit, Commit, Scan, Read]),
         operations_per_s: 2_000,
-        duration: Duration::from_millis(random.random_range(100..=500)),
+        duration: Duration::from_millis(random.random_range(100..=1_000)),
         gateways: simulation.list_nodes(),
         timeout: Duration::from_millis(random.choose_value(&[50, 500, 4_000])),
         max_attempt_count: random.choose_value(&[1, 4]),

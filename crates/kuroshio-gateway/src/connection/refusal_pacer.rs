@@ -12,7 +12,7 @@ use tonic::{Code, Status};
 pub(super) fn is_refusal(response: &Response) -> bool {
     let grpc_code = response.headers().get(Status::GRPC_STATUS).map(|code| Code::from_bytes(code.as_bytes()));
     matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
-        || matches!(grpc_code, Some(Code::ResourceExhausted | Code::Unavailable))
+        || matches!(grpc_code, Some(Code::ResourceExhausted | Code::Unavailable | Code::DeadlineExceeded))
 }
 
 /// One task serves the queue while it is not empty.

@@ -57,7 +57,9 @@ impl<C> Router<C> {
             state.feed_offload.record_large_page(now_us);
         }
         let known_leader = state.leader;
-        self.finish_request(now_us, token, known_leader, result);
+        if !self.requeue_refused_request(now_us, token, &result) {
+            self.finish_request(now_us, token, known_leader, result);
+        }
         self.serve_queues(now_us, permits);
     }
 

@@ -10,7 +10,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use kuroshio_proto::{Flow, RegionId, RequestClass, RequestError, ShardRequest, UnknownReason};
-use kuroshio_scheduler::{FairQueue, Permit, RequestWindow, ResultKind, Terms, Verdict, WindowPolicy};
+use kuroshio_scheduler::{
+    FairQueue, GrowthTracker, Permit, RequestWindow, ResultKind, Terms, Verdict, WindowPolicy,
+};
 
 use super::admission::get_share_index;
 use super::{Origin, Pending, Router, Target, encode_unknown};
@@ -34,6 +36,8 @@ const REGION_POLICY: WindowPolicy = WindowPolicy {
 /// of a lighter flow is probably the queue of another.
 const HEAVY_REQUEST_COUNT: usize = 32;
 const HEAVY_SHARE_DIVISOR: usize = 4;
+/// The transmissions after which the refusal of a later stage is final.
+const MAX_REFUSED_SEND_COUNT: u32 = 8;
 /// The interval at which the stages of idle flows are removed.
 const CLEANUP_INTERVAL_US: u64 = 1_000_000;
 
@@ -52,6 +56,29 @@ struct Stage {
     window: RequestWindow,
     /// The tokens of requests whose target is `Queued`, and of some that have expired.
     queue: FairQueue<Flow, u64>,
+    growth: GrowthTracker,
+    region: RegionId,
+    /// In the stage of a region, the items in the queues of its flows.
+    upstream_count: usize,
+}
+
+impl Stage {
+    fn count_requests(&self) -> usize {
+        self.window.count_permits() + self.queue.count_items()
+    }
+
+    /// Returns whether the refusal of a later stage shows an overload. That stage also sees growth when windows release a
+    /// constant backlog, and a stall fills its memory.
+    fn confirms_overload(&self, now_us: u64) -> bool {
+        self.queue.is_overloaded(now_us)
+            || (self.growth.is_growing(now_us) && self.window.has_recent_answer(now_us))
+    }
+
+    /// Returns the queue, ready for the removal of items.
+    fn prepare_queue(&mut self) -> &mut FairQueue<Flow, u64> {
+        self.queue.set_external_count(self.window.count_permits() + self.upstream_count);
+        &mut self.queue
+    }
 }
 
 #[derive(Default)]
@@ -77,9 +104,16 @@ impl Stages {
                 }
                 StageKey::Region(_) => RequestWindow::new(REGION_POLICY),
             };
-            self.stages.insert(key, Stage { window, queue: FairQueue::default() });
+            let (queue, growth) = Default::default();
+            self.stages.insert(key, Stage { window, queue, growth, region, upstream_count: 0 });
         }
         self.get_stage(key)
+    }
+
+    /// Returns the counter that includes the queue of `key`, if that is a flow's.
+    fn find_upstream_count(&mut self, key: StageKey) -> Option<&mut usize> {
+        let region_key = StageKey::Region(self.get_stage(key).region);
+        (key != region_key).then(|| &mut self.get_stage(region_key).upstream_count)
     }
 
     fn remove_idle_stages(&mut self, now_us: u64, pending_count: usize) {
@@ -148,13 +182,32 @@ impl<C> Router<C> {
     pub(super) fn schedule_request(&mut self, now_us: u64, token: u64) {
         self.stages.remove_idle_stages(now_us, self.pending.len());
         let Pending { ref request, target, .. } = self.pending[&token];
-        let flow_key = StageKey::Flow(request.get_flow());
-        let heavy_bytes =
-            (HEAVY_REQUEST_COUNT * request.get_memory_bytes()).max(self.pending_bytes / HEAVY_SHARE_DIVISOR);
-        let is_heavy = self.share_bytes[get_share_index(request)] > heavy_bytes
-            || self.stages.stages.contains_key(&flow_key);
-        let key = if is_heavy { flow_key } else { StageKey::Region(request.route.shard.get_region()) };
+        let (flow, region) = (request.get_flow(), request.route.shard.get_region());
+        if self.share_bytes[get_share_index(request)] > HEAVY_REQUEST_COUNT * request.get_memory_bytes()
+            && self.has_large_share(request)
+        {
+            self.open_flow_stage(flow, region);
+        }
+        let has_stage = self.stages.stages.contains_key(&StageKey::Flow(flow));
+        let key = if has_stage { StageKey::Flow(flow) } else { StageKey::Region(region) };
         self.enter_stage(now_us, key, token, target);
+    }
+
+    fn has_large_share(&self, request: &ShardRequest) -> bool {
+        self.share_bytes[get_share_index(request)] > self.pending_bytes / HEAVY_SHARE_DIVISOR
+    }
+
+    /// The requests of `flow` that are in flight enter a new window, because their successors would otherwise look like growth.
+    fn open_flow_stage(&mut self, flow: Flow, region: RegionId) {
+        if self.stages.stages.contains_key(&StageKey::Flow(flow)) {
+            return;
+        }
+        let tokens = self.find_tokens(|pending| pending.request.get_flow() == flow);
+        let window = &mut self.stages.open_stage(StageKey::Flow(flow), region).window;
+        for token in tokens {
+            let permits = &mut self.pending.get_mut(&token).expect("found above").permits;
+            permits.flow = permits.region.map(|(_, permit)| (flow, window.add_request(permit.start_us)));
+        }
     }
 
     fn is_link_full(&mut self, key: StageKey, target: Target) -> bool {
@@ -166,19 +219,24 @@ impl<C> Router<C> {
     fn enter_stage(&mut self, now_us: u64, key: StageKey, token: u64, target: Target) {
         let is_link_full = self.is_link_full(key, target);
         let pending = self.pending.get_mut(&token).expect("only a pending request is scheduled");
-        let Stage { window, queue } = self.stages.open_stage(key, pending.request.route.shard.get_region());
+        let stage = self.stages.open_stage(key, pending.request.route.shard.get_region());
+        stage.growth.record_backlog(now_us, stage.count_requests());
+        let Stage { window, queue, .. } = stage;
         if queue.is_empty() && window.has_capacity(now_us) && !is_link_full {
             let permit = window.add_request(now_us);
             return self.leave_stage(now_us, key, token, target, permit);
         }
         (pending.target, pending.resend_at_us) = (Target::Queued, u64::MAX);
-        // The router itself bounds the memory, and has a timer for the deadline.
+        // The router itself bounds the memory.
         let cost_us = pending.request.estimate_cost_us();
-        let terms = Terms { cost_us, size_bytes: 0, deadline_us: u64::MAX, is_refusable: true };
+        let terms = Terms { cost_us, size_bytes: 0, deadline_us: pending.deadline_us, is_refusable: true };
         queue.push_item(now_us, pending.request.get_flow(), token, terms);
         let sweep_us = queue.get_sweep_deadline_us();
         self.stages.next_sweep_us = self.stages.next_sweep_us.or(sweep_us);
         self.stages.backlogged_keys.insert(key);
+        if let Some(upstream_count) = self.stages.find_upstream_count(key) {
+            *upstream_count += 1;
+        }
         self.schedule_check(now_us, token);
     }
 
@@ -207,13 +265,17 @@ impl<C> Router<C> {
     }
 
     fn serve_queue(&mut self, now_us: u64, key: StageKey) {
-        while let Stage { window, queue } = self.stages.get_stage(key)
+        while let Stage { window, queue, .. } = self.stages.get_stage(key)
             && window.has_capacity(now_us)
             && let Some(&next_token) = queue.peek_item(0)
             && !self.choose_first_target(next_token).is_some_and(|target| self.is_link_full(key, target))
         {
-            let (token, verdict) =
-                self.stages.get_stage(key).queue.pop_item(now_us, |_| true).expect("an item was peeked");
+            let (token, verdict) = self
+                .stages
+                .get_stage(key)
+                .prepare_queue()
+                .pop_item(now_us, |_| true)
+                .expect("an item was peeked");
             self.apply_verdict(now_us, key, token, verdict);
         }
     }
@@ -230,7 +292,7 @@ impl<C> Router<C> {
             return;
         }
         for key in Vec::from_iter(self.stages.backlogged_keys.iter().copied()) {
-            for (token, verdict) in self.stages.get_stage(key).queue.sweep_items(now_us) {
+            for (token, verdict) in self.stages.get_stage(key).prepare_queue().sweep_items(now_us) {
                 self.apply_verdict(now_us, key, token, verdict);
             }
             self.serve_queue(now_us, key);
@@ -243,8 +305,13 @@ impl<C> Router<C> {
     }
 
     fn apply_verdict(&mut self, now_us: u64, key: StageKey, token: u64, verdict: Verdict) {
+        if let Some(upstream_count) = self.stages.find_upstream_count(key) {
+            *upstream_count -= 1;
+        }
         let Some(target) = self.choose_first_target(token) else { return };
-        if verdict == Verdict::Serve {
+        if verdict == Verdict::Expire {
+            self.expire_request(now_us, token);
+        } else if verdict == Verdict::Serve {
             let permit = self.stages.get_stage(key).window.add_request(now_us);
             self.leave_stage(now_us, key, token, target, permit);
         } else {
@@ -263,7 +330,7 @@ impl<C> Router<C> {
             // Only a refusal behind this gateway is a signal, and only for its flow.
             let is_ignored = kind == ResultKind::Refusal
                 && (matches!(key, StageKey::Region(_)) || pending.target == Target::Queued);
-            let Stage { window, queue } = self.stages.get_stage(key);
+            let Stage { window, queue, .. } = self.stages.get_stage(key);
             let credit_count =
                 window.remove_request(now_us, permit, if is_ignored { ResultKind::Error } else { kind });
             // A request that waits here takes the credits before the client does.
@@ -274,12 +341,50 @@ impl<C> Router<C> {
             return credit_count;
         }
         if pending.target != Target::Queued {
-            // A later queue has seen the backlog grow, so it need not grow here a second time.
-            let Stage { window, queue } =
+            let stage =
                 self.stages.open_stage(StageKey::Flow(flow), pending.request.route.shard.get_region());
-            window.record_refusal(now_us);
-            queue.record_overload(now_us);
+            stage.window.record_refusal(now_us);
+            // A later queue has seen the backlog grow, so it need not grow here a second time.
+            if stage.confirms_overload(now_us) {
+                stage.queue.record_overload(now_us);
+            }
         }
         Some(0)
+    }
+
+    /// Returns the request `token` to the queue of its flow if `result` is a refusal without an overload. Returns whether the
+    /// request waits there.
+    pub(super) fn requeue_refused_request(&mut self, now_us: u64, token: u64, result: &[u8]) -> bool {
+        if classify_result(result) != ResultKind::Refusal {
+            return false;
+        }
+        let Pending { ref request, permits, target, send_count, .. } = self.pending[&token];
+        if target == Target::Queued {
+            return true;
+        }
+        if let Some((region, _)) = permits.region
+            && self.has_large_share(request)
+        {
+            self.open_flow_stage(request.get_flow(), region);
+        }
+        let permits = self.pending[&token].permits;
+        let Some((flow, _)) = permits.flow else { return false };
+        let stage = self.stages.get_stage(StageKey::Flow(flow));
+        if send_count >= MAX_REFUSED_SEND_COUNT
+            || stage.count_requests() == 1
+            || stage.confirms_overload(now_us)
+        {
+            return false;
+        }
+        for (key, permit) in permits.iter_permits() {
+            let kind = if key == StageKey::Flow(flow) { ResultKind::Refusal } else { ResultKind::Error };
+            self.stages.get_stage(key).window.remove_request(now_us, permit, kind);
+        }
+        let pending = self.pending.get_mut(&token).expect("found above");
+        pending.permits = Permits::default();
+        self.outputs.extend(pending.withdraw_request(token));
+        let target = self.choose_first_target(token).expect("found above");
+        self.enter_stage(now_us, StageKey::Flow(flow), token, target);
+        true
     }
 }

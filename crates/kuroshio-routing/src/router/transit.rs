@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use kuroshio_proto::{MIN_TRACKED_BYTES, NodeId, Now, ReplyAddress, TransitTracker, UnknownReason};
 
-use super::{Origin, Pending, RELAY_MARGIN_US, Router, RouterOutput, encode_unknown};
+use super::{Origin, Pending, RELAY_MARGIN_US, Router, RouterOutput, Target, encode_unknown};
 use crate::DeterministicMap;
 use crate::message::{Header, MessageId};
 
@@ -146,7 +146,9 @@ impl<C> Router<C> {
             return self.send_header(sender, &Header::CancelResult { token });
         };
         pending.announcement = Some(Announcement { sender, received_us: now_us });
-        pending.resend_at_us = now_us;
+        if pending.target != Target::Queued {
+            pending.resend_at_us = now_us;
+        }
         if let Origin::Gateway(address) = pending.origin {
             self.announce_result(address);
         }

@@ -65,7 +65,7 @@ impl<C> Router<C> {
         let request = follower_request.as_ref().unwrap_or(&pending.request);
         let wait_us = u64::from(request.wait_ms) * 1000;
         let (peer, relay, base_timeout_us, hold_us) = match target {
-            Target::Queued => unreachable!("a request is queued only before its first transmission"),
+            Target::Queued => unreachable!("target is Queued, which only the stages set"),
             Target::Parked => return self.park_request(now_us, token),
             Target::Replica(peer) if feed_follower.is_some() => (peer, None, DIRECT_RESEND_US / 2, 0),
             Target::Replica(peer) if request.allows_follower => (peer, None, RELAY_MARGIN_US, 0),

@@ -658,7 +658,7 @@ fn is_refusal(output: &NodeOutput) -> bool {
     let is_refused = |Delivery { result, .. }: &Delivery| {
         !is_ok_result(result)
             && matches!(decode_result(result), Err(RequestError::Unknown(error))
-                if error.reason.excludes_effect() || error.reason == UnknownReason::Unavailable)
+                if error.reason.excludes_effect() || matches!(error.reason, UnknownReason::Unavailable | UnknownReason::Timeout))
     };
     matches!(output, NodeOutput::DeliverResults(_, results) if results.iter().all(is_refused))
 }

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use kuroshio_proto::{DatabaseId, DatabaseSettings, Mutation, Operation, ReadRequest, Route, Value, key};
+use kuroshio_proto::{
+    DatabaseId, DatabaseSettings, KeyRange, Mutation, Operation, RangeRead, ReadRequest, Route, Value, key,
+};
 use kuroshio_sim::{DatabaseClient, FixedRateLoad, FixedRateOptions, LoadStatistics, OperationKind};
 
 use crate::scenario::*;
@@ -100,6 +102,34 @@ fn overloaded_database_keeps_its_goodput_and_short_queues() {
             overloaded.success_count >= min_success_count && overloaded.p99_success_us < 200_000,
             "{kind:?}: {overloaded:?}"
         );
+    }
+}
+
+#[test]
+fn callers_with_a_fixed_concurrency_on_several_gateways_are_not_refused() {
+    for caller_count in [60, 240, 750] {
+        let mut scenario = start_scenario();
+        scenario.commit_mutations((0..100).map(|index| build_add(key!["row", index], 1)).collect());
+        let range = KeyRange::from_prefix(&key!["row"]);
+        let ranges = vec![RangeRead { range, limit: 100, reverse: false, count_only: true }];
+        let count = Operation::Read(ReadRequest { ranges, ..ReadRequest::default() });
+        let gateways = [A, GATEWAY, SPARE];
+        for gateway in gateways.repeat(100) {
+            expect_read(scenario.call_operation(gateway, &count));
+        }
+        let end_us = scenario.simulation.get_time_us() + 15_000_000;
+        let callers = gateways.repeat(caller_count / gateways.len()).into_iter().map(|gateway| {
+            let (client, handle, count) =
+                (scenario.client.clone(), scenario.simulation.get_handle(), count.clone());
+            async move {
+                while handle.get_time_us() < end_us {
+                    expect_read(client.clone().call_operation(gateway, count.clone(), 10 * SECOND).await);
+                }
+            }
+        });
+        let callers = futures::future::join_all(callers);
+        scenario.simulation.block_on(callers);
+        scenario.finish();
     }
 }
 

@@ -44,5 +44,7 @@ fn callers_that_a_memory_share_refuses_do_not_starve_admitted_requests() {
 
 #[test]
 fn callers_that_the_scheduler_refuses_do_not_starve_admitted_requests() {
-    run_retry_storm(10_000, 256 << 20);
+    for caller_count in [3_000, 6_000, 10_000] {
+        run_retry_storm(caller_count, 256 << 20);
+    }
 }
