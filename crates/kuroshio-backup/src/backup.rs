@@ -64,8 +64,13 @@ impl Backup {
             let (position, last_sequence) =
                 (validate_source(&manifest, &source, &location)?, manifest.last_point.sequence);
             let prefetched_queue = prefetched_queue.and_then(|mut queue| {
-                // Without an id, the source is identified by the backup's last event.
-                let overlap_count = u64::from(matches!(position, FeedPosition::Unidentified(_)));
+                // Otherwise the source's history is identified by the backup's last event.
+                let is_identified = source.sequence.is_some()
+                    && matches!(position, FeedPosition::Identified(_))
+                    && source
+                        .feed_trimmed_time_ms
+                        .is_none_or(|time_ms| time_ms == manifest.last_point.time_ms);
+                let overlap_count = u64::from(!is_identified);
                 (queue.skip_pages(last_sequence)? + overlap_count <= last_sequence).then_some(queue)
             });
             let queue = prefetched_queue.unwrap_or_else(|| start_reader(position));

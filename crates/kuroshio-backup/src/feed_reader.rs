@@ -161,12 +161,18 @@ impl FeedReader {
                 result => Ok(result.map(|_| 0)?),
             };
         };
+        self.require_point(point, latest_point).await?;
+        Ok(point.sequence)
+    }
+
+    /// Refuses a source, now at `latest_point`, whose history does not include `point`.
+    async fn require_point(&self, point: Point, latest_point: Point) -> Result<()> {
         let is_included = match point.sequence.checked_sub(1) {
             _ if latest_point.sequence <= point.sequence => latest_point == point,
             None => true,
             Some(after) => match self.fetch_events(after, 1).await {
                 Err(RequestError::Unknown(cause)) if cause.reason == UnknownReason::FeedTrimmed => {
-                    if let FeedPosition::Unidentified(_) = self.position {
+                    if matches!(self.position, FeedPosition::Unidentified(position) if position == point) {
                         self.fetch_events(point.sequence, 1).await?;
                         bail!(
                             "the backup may be of another database: it has format_version 1, which identifies its \
@@ -174,7 +180,7 @@ impl FeedReader {
                             point.sequence
                         );
                     }
-                    true
+                    self.matches_trimmed_event(point).await?
                 }
                 result => validate_succession(&result?, after)? == point,
             },
@@ -186,7 +192,19 @@ impl FeedReader {
             point.sequence,
             point.time_ms
         );
-        Ok(point.sequence)
+        Ok(())
+    }
+
+    /// Returns whether `point` may be the source's latest trimmed event. It fails if a later one is trimmed.
+    async fn matches_trimmed_event(&self, point: Point) -> Result<bool, RequestError> {
+        let source = self.connection.describe_source(&mut true).await?;
+        if source.sequence.is_none() {
+            return Err(Unknown::new(UnknownReason::Unavailable, "the database has no leader").into());
+        }
+        if source.feed_trimmed_time_ms.is_none_or(|time_ms| time_ms == point.time_ms) {
+            return Ok(true);
+        }
+        self.fetch_events(point.sequence, 1).await.map(|_| false)
     }
 
     /// Queues the events up to the source's latest sequence number. It goes on to the end of a millisecond, so that
@@ -218,6 +236,14 @@ impl FeedReader {
                 "the name {:?} now belongs to another database; use a new location",
                 self.connection.get_name()
             );
+            // A retried request can span the outage after which the source resumed from old disks.
+            if !pages.is_empty()
+                && let Err(error) =
+                    self.require_point(latest_point, read_latest_point(&self.connection).await?).await
+                && !is_trimmed(&error)
+            {
+                return Err(error);
+            }
             if source.sequence == Some(sequence) {
                 min_next_time_ms = source.min_next_time_ms;
             }

@@ -2,13 +2,14 @@
 //!
 //! The change feed moves the copy from one exact state of the catalog to a later one. Strong reads and this
 //! node's own writes can be ahead of the feed, and the feed must not undo them:
-//! - A database record is never removed and carries an increasing version, so the higher version wins.
+//! - A database record is never removed and carries an increasing version, so the higher version wins. But a snapshot
+//!   replaces every record that is not known to be later, because the catalog may have lost it.
 //! - A token with a later change is suspended until the feed reaches that change. So a token is never newer than the
 //!   database records beside it, and cannot reach a database that was deleted before the token was issued.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use dashmap::DashMap;
 use futures::channel::mpsc;
@@ -21,12 +22,21 @@ use crate::{DatabaseRecord, Freshness, TokenHash, TokenRecord, Topology};
 
 pub(crate) struct CatalogCache {
     /// Includes tombstones. Its iteration order is random, so every iteration sorts its result.
-    databases: DashMap<Box<str>, Arc<DatabaseRecord>, foldhash::fast::RandomState>,
+    databases: DashMap<Box<str>, CachedDatabase, foldhash::fast::RandomState>,
     state: RwLock<CacheState>,
+    /// Spares an idle node the scan of `databases`. It is false during a scan, which holds `scan_lock`.
+    may_have_undelivered_records: AtomicBool,
+    scan_lock: Mutex<()>,
     token_revision: AtomicU64,
     topology_subscribers: Mutex<Vec<mpsc::Sender<()>>>,
     /// Has each deletion and rotation before the copy does.
     pub(crate) successions: SuccessionLog,
+}
+
+struct CachedDatabase {
+    record: Arc<DatabaseRecord>,
+    /// The sequence number that wrote `record`, or 0 once the feed has delivered it.
+    write_sequence: u64,
 }
 
 struct CacheState {
@@ -44,6 +54,11 @@ struct CacheState {
     freshness: Freshness,
 }
 
+/// Classifies a key of `CacheState::records`.
+fn is_topology_key(key: &Key) -> bool {
+    ![Table::Token, Table::Confirmation].iter().any(|table| table.get_range().contains_key(key))
+}
+
 impl CatalogCache {
     /// Creates an empty copy that reports `founding_topology` until the first snapshot.
     pub(crate) fn new(founding_topology: Topology) -> Self {
@@ -58,6 +73,8 @@ impl CatalogCache {
                 topology: Arc::new(founding_topology),
                 freshness: Freshness::Unverified,
             }),
+            may_have_undelivered_records: AtomicBool::new(false),
+            scan_lock: Mutex::default(),
             token_revision: AtomicU64::new(0),
             topology_subscribers: Mutex::default(),
             successions: SuccessionLog::new(|| 0),
@@ -68,32 +85,101 @@ impl CatalogCache {
         self.state.read().sequence
     }
 
+    pub(crate) fn get_sequence_and_digest(&self) -> Option<(u64, u64)> {
+        let state = self.state.read();
+        let digest = match state.records.get(&Record::Digest(0).build_key()) {
+            Some(&Record::Digest(digest)) => digest,
+            _ => 0,
+        };
+        Some((state.sequence?, digest))
+    }
+
+    pub(crate) fn list_topology_records(&self) -> Vec<Record> {
+        let state = self.state.read();
+        state
+            .records
+            .iter()
+            .filter(|(key, _)| is_topology_key(key))
+            .map(|(_, record)| record.clone())
+            .collect()
+    }
+
+    /// Returns the database or its tombstone.
+    pub(crate) fn get_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
+        self.databases.get(name).map(|cached| cached.record.clone())
+    }
+
     pub(crate) fn get_visible_database(&self, name: &str) -> Option<Arc<DatabaseRecord>> {
-        self.databases.get(name).filter(|record| record.state.is_visible()).map(|record| record.clone())
+        self.get_database(name).filter(|record| record.state.is_visible())
     }
 
     pub(crate) fn find_database_names(&self, ids: &[DatabaseId]) -> BTreeMap<DatabaseId, String> {
-        let records = self.databases.iter().filter(|record| ids.contains(&record.route.database));
-        records.take(ids.len()).map(|record| (record.route.database, record.name.clone())).collect()
+        let records = self.databases.iter().filter(|cached| ids.contains(&cached.record.route.database));
+        records
+            .take(ids.len())
+            .map(|cached| (cached.record.route.database, cached.record.name.clone()))
+            .collect()
     }
 
     /// Calls `visit` for every database and tombstone, in random order.
     pub(crate) fn visit_databases(&self, mut visit: impl FnMut(&Arc<DatabaseRecord>)) {
-        self.databases.iter().for_each(|record| visit(&record));
+        self.databases.iter().for_each(|cached| visit(&cached.record));
     }
 
-    /// Stores `record` unless a later version of it is known.
-    pub(crate) fn merge_database(&self, record: &Arc<DatabaseRecord>) {
+    /// Stores `record`, unless a later version of it is known. See [`CachedDatabase`] for `write_sequence`.
+    pub(crate) fn merge_database(&self, record: &Arc<DatabaseRecord>, write_sequence: u64) {
         let incarnation = record.get_current_or_next_incarnation();
         let known_incarnation =
-            self.databases.get(&*record.name).map(|known| known.get_current_or_next_incarnation());
+            self.databases.get(&*record.name).map(|known| known.record.get_current_or_next_incarnation());
         if incarnation > known_incarnation.unwrap_or_default() {
             self.successions.record_deletion(record.route.database, incarnation);
         }
-        let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(|| record.clone());
-        if current.get_version() < record.get_version() {
-            *current = record.clone();
+        let build_entry = || CachedDatabase { record: record.clone(), write_sequence };
+        let mut current = self.databases.entry(record.name.as_str().into()).or_insert_with(build_entry);
+        if current.record.get_version() < record.get_version() {
+            *current = build_entry();
+        } else if write_sequence == 0 && current.record == *record {
+            current.write_sequence = 0;
         }
+        self.may_have_undelivered_records.fetch_or(current.write_sequence > 0, Ordering::AcqRel);
+    }
+
+    /// Returns the sequence numbers of the database records that the feed has not delivered.
+    pub(crate) fn list_undelivered_sequences(&self) -> Vec<u64> {
+        let _guard = self.scan_lock.lock();
+        if !self.may_have_undelivered_records.swap(false, Ordering::AcqRel) {
+            return Vec::new();
+        }
+        let sequences: Vec<_> = self
+            .databases
+            .iter()
+            .map(|cached| cached.write_sequence)
+            .filter(|&sequence| sequence > 0)
+            .collect();
+        self.may_have_undelivered_records.fetch_or(!sequences.is_empty(), Ordering::AcqRel);
+        sequences
+    }
+
+    /// Reverts the database records that `snapshot`, which is merged, lacks although they are not later than it.
+    fn revert_lost_databases(&self, snapshot: &CatalogUpdate) {
+        // The last change to a name is its state at the snapshot's sequence number.
+        let records: foldhash::HashMap<_, _> = (snapshot.changes.iter())
+            .filter_map(|change| match change {
+                RecordChange::Put(Record::Database(record)) => Some((record.name.as_str(), record)),
+                _ => None,
+            })
+            .collect();
+        self.databases.retain(|name, cached| {
+            let record = records.get(&**name).copied();
+            if cached.write_sequence > snapshot.sequence || record == Some(&cached.record) {
+                return true;
+            }
+            let Some(record) = record else { return false };
+            self.successions
+                .revert_deletions(record.route.database, record.get_current_or_next_incarnation());
+            *cached = CachedDatabase { record: record.clone(), write_sequence: 0 };
+            true
+        });
     }
 
     pub(crate) fn get_pending_revisions(&self) -> BTreeMap<String, u64> {
@@ -173,7 +259,7 @@ impl CatalogCache {
         let mut token_hashes = BTreeMap::new();
         for change in &update.changes {
             match change {
-                RecordChange::Put(Record::Database(record)) => self.merge_database(record),
+                RecordChange::Put(Record::Database(record)) => self.merge_database(record, 0),
                 RecordChange::Put(Record::Token(token)) => {
                     let known_hash = token_hashes
                         .insert(&token.id, token.hash)
@@ -186,6 +272,9 @@ impl CatalogCache {
                 RecordChange::Put(Record::RevokedToken(id)) => self.successions.remove_token(id),
                 _ => {}
             }
+        }
+        if update.is_snapshot {
+            self.revert_lost_databases(&update);
         }
 
         let mut state = self.state.write();
@@ -220,9 +309,8 @@ impl CatalogCache {
                     key
                 }
             };
-            let is_token = Table::Token.get_range().contains_key(&key);
-            has_token_change |= is_token;
-            has_topology_change |= !is_token;
+            has_token_change |= Table::Token.get_range().contains_key(&key);
+            has_topology_change |= is_topology_key(&key);
         }
         let is_first_update = state.sequence.replace(update.sequence).is_none();
         state.suspended_tokens.retain(|_, sequence| *sequence > update.sequence);
@@ -245,7 +333,7 @@ impl CatalogCache {
             let state = self.state.read();
             (state.sequence?, state.records.values().cloned().collect::<Vec<_>>())
         };
-        let mut databases: Vec<_> = self.databases.iter().map(|record| record.clone()).collect();
+        let mut databases: Vec<_> = self.databases.iter().map(|cached| cached.record.clone()).collect();
         databases.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         let index = records.partition_point(|record| record.build_key() < Table::Database.get_range().start);
         records.splice(index..index, databases.into_iter().map(Record::Database));
@@ -297,7 +385,7 @@ mod tests {
         ];
         for (read_index, &(read_revision, read_state)) in history.iter().enumerate() {
             let cache = CatalogCache::new(Topology::default());
-            cache.merge_database(&Arc::new(build_record(read_revision, read_state)));
+            cache.merge_database(&Arc::new(build_record(read_revision, read_state)), read_index as u64);
             for (feed_index, &(revision, state)) in history.iter().enumerate() {
                 apply_changes(&cache, feed_index as u64, vec![build_database_change(revision, state)]);
                 let (latest_revision, latest_state) = history[read_index.max(feed_index)];
@@ -345,6 +433,21 @@ mod tests {
         cache.apply_update(CatalogUpdate { sequence: 9, is_snapshot: true, changes: vec![] });
         assert_eq!(cache.get_token(TOKEN_ID), None);
         assert_ne!(cache.get_token_revision(), revision);
+    }
+
+    #[test]
+    fn snapshot_reverts_only_the_databases_that_are_not_later() {
+        for (read_sequence, changes, expected_revision) in [
+            (9, vec![], None),
+            (9, vec![build_database_change(1, Active)], Some(1)),
+            (10, vec![], Some(2)),
+            (10, vec![build_database_change(1, Active)], Some(2)),
+        ] {
+            let cache = CatalogCache::new(Topology::default());
+            cache.merge_database(&Arc::new(build_record(2, Active)), read_sequence);
+            cache.apply_update(CatalogUpdate { sequence: 9, is_snapshot: true, changes });
+            assert_eq!(cache.get_database("game").map(|record| record.revision), expected_revision);
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ use kuroshio_routing::ClusterClient;
 use parking_lot::RwLock;
 
 use crate::cache::CatalogCache;
-use crate::catalog_client::{CatalogClient, build_catalog_error};
+use crate::catalog_client::{CatalogClient, Stored, build_catalog_error};
 use crate::change_finisher::FinishAttempts;
 use crate::change_permit::PermitTable;
 use crate::coalesced_reader::CoalescedReader;
@@ -33,6 +33,7 @@ use crate::moves::CONCURRENT_MOVE_COUNT;
 use crate::read_lease::ReadLeases;
 use crate::record::{Record, Table};
 use crate::replication::{Contacts, EventLog, PeerClient, PeerServer, get_initial_source, load_stored_copy};
+use crate::shard_comparison::Presence;
 use crate::succession::SuccessionLog;
 use crate::{
     ClusterSpec, ControlStorage, DatabaseDefinition, DatabaseDescription, DatabaseRecord, DatabaseState,
@@ -237,13 +238,16 @@ impl Catalog {
             return Ok(None);
         }
         let stored = self.database_reader.read_record(Table::Database.build_key(name)).await?;
-        let Some(record) = stored.and_then(|stored| stored.record.into_database()) else {
+        let Some(Stored { record, versionstamp }) =
+            stored.and_then(|stored| stored.convert_record(Record::into_database))
+        else {
             return Ok(None);
         };
-        self.cache.merge_database(&record);
+        self.cache.merge_database(&record, versionstamp.sequence);
         if matches!(record.state, DatabaseState::Creating | DatabaseState::Deleting) {
             // Other nodes may be routing to the shard, so this answer must agree with the shard's.
-            self.cache.merge_database(&self.finish_change(name.into(), record.revision).await?);
+            let finished = self.finish_change(name.into(), record.revision).await?;
+            self.cache.merge_database(&finished.record, finished.versionstamp.sequence);
         }
         Ok(self.get_cached_database(name))
     }
@@ -307,12 +311,15 @@ impl Catalog {
                 Ok(change)
             };
             let progress = self.lifecycle.change_databases(&names, &plan_change).await?;
-            let mut tombstone_moves = Vec::new();
-            for (index, name) in std::mem::take(&mut indexes).into_iter().zip(progress) {
+            let (mut tombstone_moves, mut kept_indexes, mut kept_records) =
+                (Vec::new(), Vec::new(), Vec::new());
+            for (index, name) in std::mem::take(&mut indexes).into_iter().zip(&progress) {
                 created_flags[index] = matches!(name.own_write, Some((_, DatabaseState::Creating)));
-                if name.own_write.is_none()
-                    && name.get_record().is_some_and(|record| !record.state.is_visible())
-                {
+                let Some(record) = name.get_record().filter(|_| name.own_write.is_none()) else { continue };
+                if record.state.is_visible() {
+                    kept_indexes.push(index);
+                    kept_records.push(record);
+                } else {
                     let DatabaseDefinition { name, survive, .. } = &definitions[index];
                     tombstone_moves.push(self.move_tombstone(
                         name,
@@ -322,6 +329,13 @@ impl Catalog {
                     indexes.push(index);
                 }
             }
+            let missing_flags = self.lifecycle.configure_missing_databases(&kept_records).await?;
+            indexes.extend(
+                kept_indexes
+                    .into_iter()
+                    .zip(missing_flags)
+                    .filter_map(|(index, is_missing)| is_missing.then_some(index)),
+            );
             if indexes.is_empty() {
                 return Ok(created_flags);
             }
@@ -353,9 +367,16 @@ impl Catalog {
         &self,
         grant: &Grant,
         name: &str,
-        revision: Option<u64>,
+        mut revision: Option<u64>,
     ) -> Result<(), RequestError> {
         validate_database_name(name).map_err(|_| build_not_found_error(name))?;
+        // Revision 0 follows a description that found no database, as does that of one which its shard has lost.
+        if revision == Some(0)
+            && let Some(record) = self.get_cached_database(name)
+            && self.client.fetch_presences([record.route]).await == [Presence::Missing]
+        {
+            revision = Some(record.revision);
+        }
         let plan_deletion = |_, current: Option<&DatabaseRecord>| match current {
             None => Err(build_not_found_error(name)),
             Some(record) if record.state == DatabaseState::Deleted => Ok(PlannedChange::Keep),
@@ -463,6 +484,7 @@ impl Catalog {
             request_bytes: database.as_ref().map(|status| status.request_bytes),
             feed_bytes: database.as_ref().map(|status| status.feed_bytes),
             min_next_time_ms: database.as_ref().map_or(0, |status| status.min_next_time_ms),
+            feed_trimmed_time_ms: database.as_ref().and_then(|status| status.feed_trimmed_time_ms),
             effective_feed_retention_ms: database.map(|status| status.effective_feed_retention_ms),
         })
     }

@@ -12,9 +12,9 @@ use futures::channel::mpsc;
 use futures::future::{self, Either};
 use kuroshio_proto::limits::{MAX_CHECK_COUNT, MAX_READ_KEY_COUNT};
 use kuroshio_proto::{
-    Bundle, Check, Commit, DatabaseId, Entry, Key, KeyRange, Operation, OperationResult, Outcome, RangeRead,
-    ReadRequest, RejectionReason, RequestError, RequestId, Response, Route, ShardId, ShardRequest, Unknown,
-    UnknownReason, Versionstamp,
+    Bundle, Check, Commit, DatabaseId, Entry, Key, KeyRange, MutationResult, Operation, OperationResult,
+    Outcome, RangeRead, ReadRequest, RejectionReason, RequestError, RequestId, Response, Route, ShardId,
+    ShardRequest, Unknown, UnknownReason, Value, Versionstamp,
 };
 use kuroshio_routing::{ClusterClient, Delivery, ResultSink, Submission, decode_result};
 use parking_lot::Mutex;
@@ -70,6 +70,14 @@ pub(crate) fn build_catalog_error(cause: impl Display) -> Unknown {
 /// Returns the error for a response of another type than its operation has.
 pub fn build_response_type_error() -> Unknown {
     build_catalog_error("the response does not match the operation")
+}
+
+/// Returns the value that the counter mutation at `index` of `commit` has left.
+pub(crate) fn get_counter_result(commit: &Commit, index: usize) -> Result<u64, Unknown> {
+    match commit.results.get(index) {
+        Some(&MutationResult::Value(Value::Int(counter))) => Ok(counter as u64),
+        _ => Err(build_response_type_error()),
+    }
 }
 
 /// Returns the size of the window after one of `previous_bytes` that took `elapsed_us`.
@@ -226,8 +234,8 @@ impl CatalogClient {
             };
             for entry in response.entries {
                 records.push(match entry {
-                    Some(Entry { value, versionstamp, .. }) => {
-                        Record::decode_value(&value)?.map(|record| Stored { record, versionstamp })
+                    Some(Entry { key, value, versionstamp, .. }) => {
+                        Record::decode_entry(&key, &value)?.map(|record| Stored { record, versionstamp })
                     }
                     None => None,
                 });
@@ -260,7 +268,8 @@ impl CatalogClient {
     }
 
     /// Commits independent bundles. A result is `Ok(None)` if a check failed.
-    async fn commit_bundles(&self, bundles: Vec<Bundle>) -> Vec<Result<Option<Commit>, Unknown>> {
+    async fn commit_bundles(&self, mut bundles: Vec<Bundle>) -> Vec<Result<Option<Commit>, Unknown>> {
+        bundles.iter_mut().for_each(|bundle| bundle.mutations.extend(self.build_digest_mutations()));
         let requests: Vec<_> = bundles
             .into_iter()
             .map(|bundle| ShardRequest::new(CATALOG_ROUTE, &self.build_commit(bundle)))

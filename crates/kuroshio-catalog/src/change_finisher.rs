@@ -9,12 +9,12 @@ use kuroshio_proto::RequestError;
 use parking_lot::Mutex;
 
 use crate::catalog::build_not_found_error;
-use crate::catalog_client::build_response_type_error;
+use crate::catalog_client::{Stored, build_response_type_error};
 use crate::lifecycle::Lifecycle;
 use crate::replication::{PeerReply, PeerRequest};
 use crate::{Catalog, DatabaseRecord};
 
-type Attempt = BoxFuture<'static, Result<Arc<DatabaseRecord>, RequestError>>;
+type Attempt = BoxFuture<'static, Result<Stored<Arc<DatabaseRecord>>, RequestError>>;
 
 /// The attempts on which callers wait, by name and revision.
 pub(crate) type FinishAttempts = Mutex<BTreeMap<(String, u64), WeakShared<Attempt>>>;
@@ -38,7 +38,7 @@ impl Catalog {
                 Some(_) => Err(build_response_type_error().into()),
                 None => {
                     let stored = lifecycle.finish_changes(&[&name]).await?.remove(0).current;
-                    stored.map(|stored| stored.record).ok_or_else(|| build_not_found_error(&name))
+                    stored.ok_or_else(|| build_not_found_error(&name))
                 }
             }
         };

@@ -21,7 +21,7 @@ use kuroshio_proto::{
 };
 
 use crate::Catalog;
-use crate::catalog_client::build_response_type_error;
+use crate::catalog_client::{build_response_type_error, get_counter_result};
 use crate::record::Record;
 use crate::regional::RegionalDatabase;
 
@@ -31,10 +31,18 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(7);
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const REGIONAL_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Carries the sequence numbers of stored copies with an unanswered request, from the replicator to the reporter.
+/// A state of the catalog that includes a confirmation request.
+#[derive(Clone, Copy)]
+pub(crate) struct CopyPosition {
+    pub(crate) sequence: u64,
+    /// Its `Record::MaxTime`. A report from a history that the catalog has lost can have a higher `sequence`.
+    pub(crate) time_ms: u64,
+}
+
+/// Carries the positions of stored copies with an unanswered request, from the replicator to the reporter.
 pub(crate) struct ConfirmationQueue {
-    pub(crate) sender: mpsc::UnboundedSender<u64>,
-    receiver: futures::lock::Mutex<mpsc::UnboundedReceiver<u64>>,
+    pub(crate) sender: mpsc::UnboundedSender<CopyPosition>,
+    receiver: futures::lock::Mutex<mpsc::UnboundedReceiver<CopyPosition>>,
 }
 
 impl ConfirmationQueue {
@@ -46,6 +54,10 @@ impl ConfirmationQueue {
 
 fn build_confirmation_key(node: NodeId) -> Key {
     Key::from_parts(&["catalog".into(), KeyPart::Bytes(node.0.to_be_bytes().into())])
+}
+
+fn build_time_key(node: NodeId) -> Key {
+    Key::from_parts(&["time".into(), KeyPart::Bytes(node.0.to_be_bytes().into())])
 }
 
 /// The key under which `node` reports a stored copy that it cannot confirm yet.
@@ -62,26 +74,34 @@ impl Catalog {
     /// Performs step 2.
     async fn answer_confirmation_requests(&self, node: NodeId) {
         let mut receiver = self.confirmations.receiver.lock().await;
-        while let Some(mut sequence) = receiver.next().await {
+        while let Some(mut position) = receiver.next().await {
             for attempt_index in 0.. {
-                while let Ok(later_sequence) = receiver.try_recv() {
-                    sequence = later_sequence;
+                while let Ok(later_position) = receiver.try_recv() {
+                    position = later_position;
                 }
-                let Err(error) = self.write_confirmation(node, sequence).await else { break };
-                tracing::debug!(%error, sequence, "cannot confirm the copy of the catalog");
+                let Err(error) = self.write_confirmation(node, position).await else { break };
+                tracing::debug!(%error, position.sequence, "cannot confirm the copy of the catalog");
                 self.client.sleep_backoff(attempt_index).await;
             }
         }
     }
 
-    async fn write_confirmation(&self, node: NodeId, sequence: u64) -> Result<(), RequestError> {
+    async fn write_confirmation(&self, node: NodeId, position: CopyPosition) -> Result<(), RequestError> {
+        let CopyPosition { sequence, time_ms } = position;
+        if !self.cache.list_undelivered_sequences().is_empty() {
+            self.verify_history().await?;
+        }
         if self.has_revoked_permits() {
-            self.raise_regional_counter(build_deferral_key(node), sequence).await?;
+            self.raise_regional_counters([(build_deferral_key(node), sequence)]).await?;
             return Err(
                 Unknown::new(UnknownReason::Unavailable, "an invalid secret has a change in flight").into()
             );
         }
-        self.raise_regional_counter(build_confirmation_key(node), sequence).await
+        self.raise_regional_counters([
+            (build_confirmation_key(node), sequence),
+            (build_time_key(node), time_ms),
+        ])
+        .await
     }
 
     /// Waits until the copy has every change that this node has confirmed, also in an earlier process.
@@ -101,7 +121,8 @@ impl Catalog {
 
     /// Waits until the copy includes the latest confirmation request in the catalog.
     pub(crate) async fn wait_for_latest_request(&self) -> Result<(), Unknown> {
-        let request = self.database_reader.read_record(Record::ConfirmationRequest.build_key()).await?;
+        let read = self.database_reader.read_record(Record::ConfirmationRequest.build_key());
+        let (request, _) = future::try_join(read, self.verify_history()).await?;
         self.wait_for_copy(request.map_or(0, |request| request.versionstamp.sequence)).await
     }
 
@@ -142,12 +163,19 @@ impl Catalog {
         }
     }
 
-    pub(crate) async fn raise_regional_counter(&self, key: Key, value: u64) -> Result<(), RequestError> {
+    pub(crate) async fn raise_regional_counters<const N: usize>(
+        &self,
+        counters: [(Key, u64); N],
+    ) -> Result<(), RequestError> {
         let (client, region) = (&self.client, self.node.get_region());
         RegionalDatabase::Reports.create_database(client, region, REGIONAL_TIMEOUT).await?;
         // A maximum, so that a delayed attempt cannot undo a later one.
-        let operation = CounterOperation::UnsignedMax(value);
-        let mutations = vec![Mutation::Counter { key, operation, expiry: None }];
+        let build_mutation = |(key, value)| Mutation::Counter {
+            key,
+            operation: CounterOperation::UnsignedMax(value),
+            expiry: None,
+        };
+        let mutations = counters.map(build_mutation).into();
         let commit = client.build_commit(Bundle { checks: Vec::new(), mutations });
         let route = RegionalDatabase::Reports.get_route(region);
         client.cluster.call_operation(route, &commit, REGIONAL_TIMEOUT).await.map(drop)
@@ -159,15 +187,16 @@ impl Catalog {
         self.collect_confirmations(self.request_confirmation().await?).await
     }
 
-    /// Performs step 1, and returns the sequence number of the request.
-    pub(crate) async fn request_confirmation(&self) -> Result<u64, Unknown> {
-        let mutations = vec![Record::ConfirmationRequest.build_mutation()];
+    /// Performs step 1, and returns the position of the request.
+    pub(crate) async fn request_confirmation(&self) -> Result<CopyPosition, Unknown> {
+        let mutations = vec![self.client.build_time_mutation(), Record::ConfirmationRequest.build_mutation()];
         let commit = self.client.commit_bundle(Bundle { checks: Vec::new(), mutations }).await?;
-        Ok(commit.ok_or_else(build_response_type_error)?.versionstamp.sequence)
+        let commit = commit.ok_or_else(build_response_type_error)?;
+        Ok(CopyPosition { sequence: commit.versionstamp.sequence, time_ms: get_counter_result(&commit, 0)? })
     }
 
-    /// Performs step 3 for the request at `sequence`, and returns the names of the unconfirmed nodes.
-    pub(crate) async fn collect_confirmations(&self, sequence: u64) -> Result<Vec<String>, Unknown> {
+    /// Performs step 3 for the request at `position`, and returns the names of the unconfirmed nodes.
+    pub(crate) async fn collect_confirmations(&self, position: CopyPosition) -> Result<Vec<String>, Unknown> {
         let deadline_us =
             self.client.cluster.read_clock().monotonic_us + CONFIRMATION_TIMEOUT.as_micros() as u64;
         // A node that joins after this read starts with a later copy.
@@ -177,34 +206,36 @@ impl Catalog {
             regions.entry(node.get_region()).or_default().insert(node);
         }
         let polls =
-            regions.into_iter().map(|(region, nodes)| self.poll_region(region, nodes, sequence, deadline_us));
+            regions.into_iter().map(|(region, nodes)| self.poll_region(region, nodes, position, deadline_us));
         let unconfirmed_nodes = future::join_all(polls).await.into_iter().flatten();
         Ok(unconfirmed_nodes.map(|node| topology.get_node_name(node)).collect())
     }
 
-    /// Returns those `nodes` of `region` that have not reported `sequence` by `deadline_us`, or `PERMIT_TIMEOUT`
+    /// Returns those `nodes` of `region` that have not reported `position` by `deadline_us`, or `PERMIT_TIMEOUT`
     /// later if they have deferred it.
     async fn poll_region(
         &self,
         region: RegionId,
         nodes: BTreeSet<NodeId>,
-        sequence: u64,
+        position: CopyPosition,
         deadline_us: u64,
     ) -> BTreeSet<NodeId> {
         let mut deadlines_us: BTreeMap<_, _> = nodes.into_iter().map(|node| (node, deadline_us)).collect();
         for attempt_index in 0.. {
-            for chunk in Vec::from_iter(deadlines_us.keys().copied()).chunks(MAX_READ_KEY_COUNT / 2) {
+            for chunk in Vec::from_iter(deadlines_us.keys().copied()).chunks(MAX_READ_KEY_COUNT / 3) {
                 let keys = chunk
                     .iter()
-                    .flat_map(|&node| [build_confirmation_key(node), build_deferral_key(node)])
+                    .flat_map(|&node| {
+                        [build_confirmation_key(node), build_time_key(node), build_deferral_key(node)]
+                    })
                     .collect();
                 let Ok(sequences) = self.read_regional_counters(region, keys).await else { break };
-                for (&node, &[confirmed_sequence, deferred_sequence]) in
+                for (&node, &[confirmed_sequence, confirmed_time_ms, deferred_sequence]) in
                     chunk.iter().zip(sequences.as_chunks().0)
                 {
-                    if confirmed_sequence >= sequence {
+                    if confirmed_sequence >= position.sequence && confirmed_time_ms >= position.time_ms {
                         deadlines_us.remove(&node);
-                    } else if deferred_sequence >= sequence {
+                    } else if deferred_sequence >= position.sequence {
                         deadlines_us.insert(node, deadline_us + PERMIT_TIMEOUT.as_micros() as u64);
                     }
                 }

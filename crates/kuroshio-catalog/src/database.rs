@@ -371,6 +371,8 @@ pub struct DatabaseDescription {
     pub effective_feed_retention_ms: Option<u64>,
     /// The leader gives no bundle after `sequence` an earlier commit time. It is 0 if no leader answered.
     pub min_next_time_ms: u64,
+    /// The commit time of the latest trimmed event, if a leader knows it.
+    pub feed_trimmed_time_ms: Option<u64>,
 }
 
 #[cfg(test)]

@@ -81,7 +81,7 @@ impl Catalog {
             for attempt_index in 0.. {
                 let version = self.get_topology().sum_versions();
                 if version <= reported_version
-                    || self.raise_regional_counter(build_version_key(), version).await.is_ok()
+                    || self.raise_regional_counters([(build_version_key(), version)]).await.is_ok()
                 {
                     reported_version = version;
                     break;

@@ -1,12 +1,9 @@
 //! The identity of one database among those that have had the same name.
 
-use kuroshio_proto::RequestError;
+use kuroshio_proto::{REVISIONS_PER_INCARNATION, RequestError};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::build_conflict;
-
-/// A power of ten, so that a revision shows its incarnation.
-const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
 
 /// The number of times that a name was created again. Each incarnation owns an interval of revisions, so a shard
 /// tells incarnations apart by the revision alone.

@@ -21,6 +21,7 @@ mod fence;
 #[doc(hidden)]
 pub mod fixtures;
 mod freshness;
+mod history;
 mod incarnation;
 mod lifecycle;
 mod membership;
@@ -32,6 +33,7 @@ mod record;
 mod regional;
 mod replication;
 mod retirement;
+mod shard_comparison;
 mod shard_probe;
 mod spec;
 mod storage;

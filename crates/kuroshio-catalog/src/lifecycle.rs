@@ -16,12 +16,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use kuroshio_proto::{
-    Bounds, Bundle, CounterOperation, DatabaseId, Mutation, MutationResult, RegionId, RequestError, Route,
-    ShardRequest, Unknown, UnknownReason, Value,
+    Bounds, Bundle, CounterOperation, DatabaseId, Mutation, RegionId, RequestError, Response, Route,
+    ShardRequest, Unknown, UnknownReason,
 };
 
 use crate::cache::CatalogCache;
-use crate::catalog_client::{CatalogClient, Stored, build_response_type_error};
+use crate::catalog_client::{CatalogClient, Stored, build_response_type_error, get_counter_result};
 use crate::database::{FIRST_CREATION, PlannedChange};
 use crate::moves::MoveSide;
 use crate::record::{Record, Table, build_placement_key};
@@ -94,7 +94,8 @@ impl Lifecycle {
             if progress.iter().all(|name| name.is_finished) {
                 return Ok(progress);
             }
-            let records = self.build_pending_records(names, &mut progress, changes).await?;
+            let mut records = self.build_pending_records(names, &mut progress, changes).await?;
+            self.skip_used_incarnations(&mut records).await;
             // One unavailable shard or lost bundle does not keep the other names from completing.
             let write_result = self.swap_records(&mut progress, records).await;
             self.confirm_pending_records(&mut progress).await?;
@@ -175,7 +176,7 @@ impl Lifecycle {
 
     fn set_current(&self, progress: &mut Progress, current: Option<Stored<Arc<DatabaseRecord>>>) {
         if let Some(stored) = &current {
-            self.cache.merge_database(&stored.record);
+            self.cache.merge_database(&stored.record, stored.versionstamp.sequence);
             // This request's insertion has lost or was abandoned. A further one needs a later id than the record has.
             if stored.record.state == DatabaseState::Abandoned
                 || progress
@@ -279,14 +280,16 @@ impl Lifecycle {
             operation: CounterOperation::Add(*count as i64, Bounds::default()),
             expiry: None,
         });
-        let bundle = Bundle { checks: Vec::new(), mutations: additions.collect() };
+        let mutations = additions.chain([self.client.build_time_mutation()]).collect();
+        let bundle = Bundle { checks: Vec::new(), mutations };
         let commit = self.client.commit_bundle(bundle).await?.ok_or_else(build_response_type_error)?;
-        let get_first_reserved = |counter_index: usize| match commit.results.get(counter_index) {
-            Some(MutationResult::Value(Value::Int(end))) => Ok(*end as u64 - counts[counter_index].1 as u64),
-            _ => Err(build_response_type_error()),
+        let get_first_reserved = |counter_index: usize| {
+            get_counter_result(&commit, counter_index).map(|end| end - counts[counter_index].1 as u64)
         };
 
-        let mut ids = DatabaseId::FIRST_TENANT.0 + get_first_reserved(0)?..;
+        // The counter repeats after the catalog has resumed from old disks, but not within the same second.
+        let time_s = (get_counter_result(&commit, counts.len())? / 1000).min(u64::from(u32::MAX) - 1);
+        let mut ids = (time_s << 32) + DatabaseId::FIRST_TENANT.0 + get_first_reserved(0)?..;
         let mut selections = Vec::new();
         for (group_index, (indexes, shards)) in groups.values().zip(&shard_lists).enumerate() {
             let position = get_first_reserved(group_index + 1)?;
@@ -357,13 +360,17 @@ impl Lifecycle {
             .iter()
             .map(|(_, record)| ShardRequest::new(record.route, &record.build_shard_operation()))
             .collect();
-        let mut first_error = None;
+        let (mut first_error, mut corrected) = (None, Vec::new());
         for ((index, record), result) in pending.into_iter().zip(self.client.call_requests(&requests).await) {
             let is_absent = matches!(
                 &result,
                 Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound
             );
-            if result.is_ok() || (is_absent && record.state == DatabaseState::Deleting) {
+            if let Ok(Response::Database(status)) = &result
+                && let Some(record) = record.correct_pending_record(status)
+            {
+                corrected.push((index, record));
+            } else if result.is_ok() || (is_absent && record.state == DatabaseState::Deleting) {
                 confirmed.push((index, record));
             } else if is_absent {
                 // A later revision has deleted the database.
@@ -379,7 +386,27 @@ impl Lifecycle {
         }
         confirmed.iter_mut().for_each(|(_, record)| record.state = record.state.get_confirmed_state());
         self.swap_records(progress, confirmed).await?;
+        self.swap_corrected_records(progress, corrected).await?;
         first_error.map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Replaces the pending records whose shards are beyond them. That succeeds only if the catalog has lost those later
+    /// changes. A request plans its change again unless that is still pending.
+    async fn swap_corrected_records(
+        &self,
+        progress: &mut [Progress],
+        records: Vec<(usize, DatabaseRecord)>,
+    ) -> Result<(), Unknown> {
+        let replanned_indexes: Vec<_> = (records.iter())
+            .filter(|(index, record)| progress[*index].own_write.is_none() || !record.state.is_pending())
+            .map(|&(index, _)| index)
+            .collect();
+        self.swap_records(progress, records).await?;
+        for index in replanned_indexes {
+            let Progress { own_write, is_fresh, .. } = &mut progress[index];
+            own_write.take_if(|_| *is_fresh);
+        }
+        Ok(())
     }
 }
 

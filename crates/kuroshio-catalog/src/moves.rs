@@ -8,13 +8,14 @@
 //! Any node can repeat steps 2 and 3 from the record alone. Changes of settings and deletions are independent of
 //! moves: the source records them in the move log, or forwards them once it is sealed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use kuroshio_proto::{
-    InvalidRequest, MoveStatus, MoveStep, Operation, RegionId, RequestError, Response, Route, ShardId,
-    ShardRequest, Unknown, UnknownReason,
+    InvalidRequest, MoveStatus, MoveStep, Operation, RegionId, RequestError, Residence, Response, Route,
+    ShardId, ShardRequest, Unknown, UnknownReason,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,17 @@ pub struct MoveTarget {
     pub shard: ShardId,
     /// The failure that the shard tolerates.
     pub survive: Survive,
+}
+
+impl DatabaseRecord {
+    /// Returns the record without an unfinished move, at `activated_target` if there is one.
+    fn end_move(&self, activated_target: Option<MoveTarget>) -> Self {
+        let mut ended = Self { move_target: None, ..self.clone() };
+        if let Some(MoveTarget { shard, survive }) = activated_target {
+            (ended.route.shard, ended.home_region, ended.survive) = (shard, shard.get_region(), survive);
+        }
+        ended
+    }
 }
 
 /// The shard that is asked for the result of a move.
@@ -287,8 +299,11 @@ impl Catalog {
                 }
             }
         };
-        let moving =
-            DatabaseRecord { move_count: record.move_count + 1, move_target: Some(target), ..record.clone() };
+        // The target may have taken part in a move that the catalog has lost, and would report that one as this one.
+        let request =
+            build_step_request(Route { shard: target.shard, ..record.route }, 0, MoveStep::Describe);
+        let move_count = record.move_count.max(self.client.call_step(request).await?.move_generation) + 1;
+        let moving = DatabaseRecord { move_count, move_target: Some(target), ..record.clone() };
         Ok(self.lifecycle.swap_database(stored, moving).await?)
     }
 }
@@ -303,37 +318,71 @@ impl Lifecycle {
         let stored = self.read_database(name).await?;
         let record = &*stored.record;
         let Some(target) = record.move_target else { return Ok(stored) };
-        let Some(is_activated) = self.fetch_move_result(record, target, side).await? else {
+        let Some(ended) = self.fetch_move_result(record, target, side).await? else {
             return Ok(stored);
         };
-        let mut ended = DatabaseRecord { move_target: None, ..record.clone() };
-        if is_activated {
-            (ended.route.shard, ended.home_region) = (target.shard, target.shard.get_region());
-            ended.survive = target.survive;
-        }
         self.swap_database(&stored, ended).await?;
         self.read_database(name).await
     }
 
-    /// Returns whether the target was activated, once `side` shows that this is decided. Asking the source is step 2.
+    /// Returns the record after the move, once `side` shows that it is decided. Asking the source is step 2.
     async fn fetch_move_result(
         &self,
         record: &DatabaseRecord,
         target: MoveTarget,
         side: MoveSide,
-    ) -> Result<Option<bool>, RequestError> {
+    ) -> Result<Option<DatabaseRecord>, RequestError> {
         let (topology, generation) = (self.cache.get_topology(), record.move_count);
         let is_source_lost = topology.is_shard_lost(record.route.shard);
         if side == MoveSide::Source && !is_source_lost {
             let status = self.client.call_step(build_export_request(record, target)).await?;
-            return Ok(status.has_export_ended(generation).then_some(status.generation == generation));
+            return Ok(match status.residence {
+                Residence::Departed { successor }
+                    if (successor, status.generation) == (target.shard, generation) =>
+                {
+                    Some(record.end_move(Some(target)))
+                }
+                Residence::Departed { .. } => Some(self.locate_database(record).await?),
+                _ => status.has_export_ended(generation).then(|| record.end_move(None)),
+            });
         }
         // After `Discard`, no delayed chunk of a lost source can activate the target. An active target ignores it.
         let step = if is_source_lost { MoveStep::Discard } else { MoveStep::Describe };
         let request = build_step_request(Route { shard: target.shard, ..record.route }, generation, step);
         let is_activated = !topology.is_shard_lost(target.shard)
             && self.client.call_step(request).await?.generation == generation;
-        Ok((is_activated || is_source_lost).then_some(is_activated))
+        Ok((is_activated || is_source_lost).then(|| record.end_move(is_activated.then_some(target))))
+    }
+
+    /// Returns `record` after the moves that its shards report, which the catalog may have lost.
+    pub(crate) async fn locate_database(
+        &self,
+        record: &DatabaseRecord,
+    ) -> Result<DatabaseRecord, RequestError> {
+        let (topology, mut record) = (self.cache.get_topology(), record.end_move(None));
+        let message = format!("no known shard serves database {:?}", record.name);
+        let error = Unknown::new(UnknownReason::Unavailable, message);
+        let find_target = |shard| {
+            let survive = topology.shards.get(&shard).ok_or_else(|| error.clone())?.survive;
+            Ok::<_, Unknown>(MoveTarget { shard, survive })
+        };
+        let mut visited_shards = BTreeSet::new();
+        while visited_shards.insert(record.route.shard) {
+            let status =
+                self.client.call_step(build_step_request(record.route, 0, MoveStep::Describe)).await?;
+            record.move_count = record.move_count.max(status.move_generation);
+            match status.residence {
+                Residence::Departed { successor: shard } | Residence::Importing { source: shard, .. } => {
+                    record = record.end_move(Some(find_target(shard)?));
+                }
+                Residence::Exporting { target } | Residence::Sealed { target } => {
+                    let (move_count, move_target) = (status.move_generation, Some(find_target(target)?));
+                    return Ok(DatabaseRecord { move_count, move_target, ..record });
+                }
+                Residence::Resident => return Ok(record),
+            }
+        }
+        Err(error.into())
     }
 
     pub(crate) async fn read_database(
@@ -344,7 +393,7 @@ impl Lifecycle {
         let stored = self.client.read_records(&[Table::Database.build_key(name)]).await?.remove(0);
         let stored = stored.and_then(|stored| stored.convert_record(Record::into_database));
         stored
-            .inspect(|stored| self.cache.merge_database(&stored.record))
+            .inspect(|stored| self.cache.merge_database(&stored.record, stored.versionstamp.sequence))
             .filter(|stored| stored.record.state != DatabaseState::Abandoned)
             .ok_or_else(|| build_not_found_error(name))
     }
@@ -357,7 +406,7 @@ impl Lifecycle {
         let record = Arc::new(record);
         let writes = [(Some(stored.versionstamp), Record::Database(record.clone()))];
         let versionstamp = self.client.swap_records(&writes).await.remove(0)?;
-        Ok(versionstamp.map(|_| record).inspect(|record| self.cache.merge_database(record)))
+        Ok(versionstamp.inspect(|stamp| self.cache.merge_database(&record, stamp.sequence)).map(|_| record))
     }
 }
 

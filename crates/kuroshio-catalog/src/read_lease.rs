@@ -86,9 +86,9 @@ impl Catalog {
     /// Waits until no node returns rows of the databases that were deleted before this call, and the nodes that run
     /// accept requests for their successors.
     pub(crate) async fn wait_for_read_leases(&self) -> Result<(), Unknown> {
-        let sequence = self.request_confirmation().await?;
+        let position = self.request_confirmation().await?;
         let confirmation = async {
-            if !self.collect_confirmations(sequence).await.is_ok_and(|unconfirmed| unconfirmed.is_empty()) {
+            if !self.collect_confirmations(position).await.is_ok_and(|unconfirmed| unconfirmed.is_empty()) {
                 future::pending().await
             }
         };

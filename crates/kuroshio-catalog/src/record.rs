@@ -1,7 +1,7 @@
 //! The layout of the catalog database.
 //!
 //! A key is a tuple of a table's letter and the bytes of a name or big-endian id. A record's value is a
-//! format version, then the encoded [`Record`]. Counters are plain integer values, and nodes keep no copy of them.
+//! format version, then the encoded [`Record`]. Counters are plain integer values. Nodes copy only those that a variant names.
 
 use std::sync::Arc;
 
@@ -20,7 +20,8 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) enum Table {
     /// The progress of the bootstrap.
     Bootstrap = b'b',
-    /// The latest request that all nodes confirm their copies.
+    /// The latest request that all nodes confirm their copies, and what identifies the history. It is in the first page
+    /// of a snapshot.
     Confirmation = b'c',
     Database = b'd',
     /// The versions that guard writes to the topology.
@@ -74,6 +75,13 @@ pub enum Record {
     RevokedToken(String),
     /// Each write of it makes every node report the sequence number of its stored copy.
     ConfirmationRequest,
+    /// A counter with the wrapping sum of all increments, which identifies the catalog's history.
+    Digest(u64),
+    /// The random number that the latest commit added to the digest.
+    DigestIncrement(u64),
+    /// A counter with the latest time in milliseconds at which a node allocated ids or requested a confirmation. Unlike
+    /// the other counters, it does not repeat its values after the catalog has resumed from old disks.
+    MaxTime(u64),
 }
 
 impl Record {
@@ -84,6 +92,9 @@ impl Record {
             Self::Token(token) => Table::Token.build_key(&token.id),
             Self::RevokedToken(id) => Table::Token.build_key(id),
             Self::ConfirmationRequest => Table::Confirmation.build_key([]),
+            Self::Digest(_) => Table::Confirmation.build_key("digest"),
+            Self::DigestIncrement(_) => Table::Confirmation.build_key("increment"),
+            Self::MaxTime(_) => Table::Confirmation.build_key("time"),
             Self::Region(id, _) => Table::Region.build_key(id.0.to_be_bytes()),
             Self::Node(node) => Table::Node.build_key(node.spec.id.0.to_be_bytes()),
             Self::Shard(shard) => Table::Shard.build_key(shard.id.0.to_be_bytes()),
@@ -98,6 +109,13 @@ impl Record {
 
     pub(crate) fn build_mutation(&self) -> Mutation {
         Mutation::Set { key: self.build_key(), value: self.encode_value(), expiry: None }
+    }
+
+    /// Like [`Self::decode_value`], and also decodes the counters that nodes copy.
+    pub(crate) fn decode_entry(key: &Key, value: &Value) -> Result<Option<Self>, Unknown> {
+        let &Value::Int(counter) = value else { return Self::decode_value(value) };
+        let records = [Self::Digest(counter as u64), Self::MaxTime(counter as u64)];
+        Ok(records.into_iter().find(|record| record.build_key() == *key))
     }
 
     /// Decodes a stored value, or returns `None` for a counter.

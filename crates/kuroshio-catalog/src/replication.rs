@@ -6,7 +6,7 @@
 //! A node without a copy, or with one that is older than its source's events, reads the records in pages. The pages
 //! come from different sequence numbers, so it adds the events from the first page's number to the highest, and installs
 //! the result as a whole. Then it follows the events. The copy therefore only passes through states that the catalog
-//! had, in order.
+//! had, in order. [`crate::history`] covers a catalog that has lost some of them.
 
 mod contacts;
 mod event_log;
@@ -33,6 +33,7 @@ use self::selection::{Selection, SourceSelector};
 pub(crate) use self::server::PeerServer;
 use self::source::Source;
 use crate::Catalog;
+use crate::history::{continues_history, find_last_digest};
 use crate::record::CatalogUpdate;
 
 const FEED_EVENT_LIMIT: u32 = 1_000;
@@ -151,13 +152,21 @@ impl Replicator<'_> {
             }
             result => {
                 self.page_limit.record_page(result.as_ref().ok().map(Vec::len));
-                self.apply_events(after, result?)
+                self.apply_events(after, result?).await
             }
         }
     }
 
-    fn apply_events(&mut self, after: u64, events: Vec<EncodedEvent>) -> Result<(), RequestError> {
+    async fn apply_events(&mut self, after: u64, events: Vec<EncodedEvent>) -> Result<(), RequestError> {
         let update = CatalogUpdate::from_events(after, &events)?;
+        let digest = match &self.snapshot {
+            Some(snapshot) => find_last_digest(&snapshot.update.changes),
+            None => self.catalog.cache.get_sequence_and_digest().map(|(_, digest)| digest),
+        };
+        if !continues_history(digest.unwrap_or(0), &update.changes) {
+            self.snapshot = (!self.catalog.is_ready()).then(|| PartialSnapshot::new(0));
+            return Err(self.catalog.abandon_history(after).await.into());
+        }
         if let Some(snapshot) = &mut self.snapshot {
             snapshot.update.sequence = update.sequence;
             snapshot.update.changes.extend(update.changes);

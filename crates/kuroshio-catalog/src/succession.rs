@@ -53,6 +53,13 @@ impl SuccessionLog {
         }
     }
 
+    /// Forgets the deletions of `incarnation` and of later ones, which the catalog has lost.
+    pub(crate) fn revert_deletions(&self, database: DatabaseId, incarnation: Incarnation) {
+        if let Some(mut current) = self.databases.get_mut(&database) {
+            current.incarnation = current.incarnation.min(incarnation);
+        }
+    }
+
     pub(crate) fn record_rotation(&self, token_id: &str) {
         self.token_drain_ends_us.insert(token_id.into(), self.compute_drain_end_us());
     }

@@ -190,7 +190,10 @@ impl Topology {
             Record::Database(_)
             | Record::Token(_)
             | Record::RevokedToken(_)
-            | Record::ConfirmationRequest => {}
+            | Record::ConfirmationRequest
+            | Record::Digest(_)
+            | Record::DigestIncrement(_)
+            | Record::MaxTime(_) => {}
         }
     }
 

@@ -73,6 +73,8 @@ pub struct DatabaseDescription {
     pub instance_id: String,
     /// The leader gives no bundle after `sequence` an earlier commit time. It is 0 if there is no leader.
     pub min_next_time_ms: u64,
+    /// The commit time of the latest trimmed event, if a leader knows it.
+    pub feed_trimmed_time_ms: Option<u64>,
 }
 
 impl DatabaseDefinition {
@@ -206,6 +208,7 @@ impl Client {
             revision,
             instance_id,
             min_next_time_ms,
+            feed_trimmed_time_ms,
         } = self
             .run_attempts(Duration::ZERO, v1::DatabaseName { name: name.into(), allows_stale_record }, send)
             .await?;
@@ -225,6 +228,7 @@ impl Client {
             revision,
             instance_id,
             min_next_time_ms,
+            feed_trimmed_time_ms,
         })
     }
 

@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use crate::format::descriptor::Header;
+
 use bytes::Bytes;
 use kuroshio_proto::{
     ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, OrderedSlab, ReadRequest, ReplyAddress,
@@ -74,6 +76,13 @@ impl Gate {
             max_revision,
             deadline_us,
         }))
+    }
+
+    /// Returns whether `waiter` addresses a later database than the active one of `header`, whose deletion this shard
+    /// has yet to perform or has lost.
+    pub fn awaits_deletion(&self, waiter: &Waiter, header: &Header) -> bool {
+        let max_revision = self.waiters[waiter.0].max_revision;
+        max_revision != u64::MAX && header.is_active_predecessor(max_revision)
     }
 
     /// Returns whether `waiter` may neither observe nor change a database at `revision`.

@@ -116,6 +116,7 @@ impl TrimPlan {
         contents.feed_bytes -= self.trimmed_feed_bytes;
         contents.feed_trimmed_sequence = planned.feed_trimmed_sequence;
         contents.feed_early_trim_time_ms = planned.feed_early_trim_time_ms;
+        contents.feed_trimmed_time_ms = planned.feed_trimmed_time_ms;
         contents.request_floor_ms = planned.request_floor_ms;
         contents.timed_records.remove_bytes(self.trimmed_request_bytes);
         contents.timed_records.purge_suffix = planned.timed_records.purge_suffix;
@@ -230,6 +231,7 @@ impl MaintenanceScan {
             record_count += 1;
             plan.trimmed_feed_bytes += value_bytes as u64;
             plan.contents.feed_trimmed_sequence = split_suffix(suffix)?.0;
+            plan.contents.feed_trimmed_time_ms = Some(time_ms);
             let is_early = self.time_ms.saturating_sub(time_ms) < settings.feed_retention_ms;
             plan.contents.feed_early_trim_time_ms = is_early.then_some(time_ms);
             Ok(Continue(()))

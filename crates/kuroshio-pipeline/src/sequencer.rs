@@ -58,6 +58,8 @@ pub(crate) enum FinalEffect {
     None,
     Creation,
     Deletion,
+    /// The catalog skips sequence numbers, and trims its whole feed.
+    SequenceGap,
     /// Ends a maintenance run. The plan is `None` if the settings changed after it was made.
     Trim(Option<Box<TrimPlan>>),
     /// A step of a move.
@@ -76,7 +78,7 @@ pub(crate) enum GatedOutput {
 pub(crate) enum Refusal {
     DatabaseNotFound,
     DiskFull(DiskState),
-    /// The database's revision exceeds the `max_revision` of the request's first copy.
+    /// The `max_revision` of the request's first copy belongs to another database of this name.
     Fenced,
     /// The request does not belong to the load of the settings.
     LoadMismatch {
@@ -247,7 +249,10 @@ impl Sequencer {
             match input {
                 Input::Request(index) => {
                     let request = &mut requests[index];
-                    if context.gate.is_fenced(&request.waiters[0].0, self.header.revision) {
+                    let (gate, waiter) = (&context.gate, &request.waiters[0].0);
+                    if gate.is_fenced(waiter, self.header.revision)
+                        || gate.awaits_deletion(waiter, &self.header)
+                    {
                         refusals.push((index, Refusal::Fenced));
                     } else if self.header.is_active()
                         && self.expire_request_id(&request.id, quorum_time.estimate_ms)
@@ -311,9 +316,23 @@ impl Sequencer {
                 Input::Control(control) if is_revision_obsolete(&self.header, control.0) => {
                     batch.outputs.push(GatedOutput::Status(control.2));
                 }
+                // The shard has lost the deletion, because it resumed from old disks.
+                Input::Control(control)
+                    if control.1.is_some() && self.header.is_active_predecessor(control.0) =>
+                {
+                    batch.final_effect =
+                        self.change_state(self.header.revision + 1, None, time_ms, context.term);
+                    self.queue.push_front((round, Input::Control(control)));
+                    break;
+                }
                 Input::Control(control) => {
                     let (revision, settings, query) = *control;
+                    let min_sequence = settings.as_ref().map_or(0, |settings| settings.initial_sequence);
                     batch.final_effect = self.change_state(revision, settings, time_ms, context.term);
+                    if database == DatabaseId::CATALOG && min_sequence > self.header.sequence {
+                        self.header.sequence = min_sequence;
+                        batch.final_effect = FinalEffect::SequenceGap;
+                    }
                     batch.outputs.push(GatedOutput::Status(query));
                     break;
                 }

@@ -161,5 +161,6 @@ pub async fn run_placement(
     let placement = Placement { catalog, node, config, host };
     let reporting = future::join(placement.synchronize_clock(), placement.run_reporting());
     let control = future::join(placement.run_control_shard_founding(), placement.run_controller());
-    future::join3(reporting, control, catalog.run_confirmation(node)).await;
+    let comparison = catalog.run_shard_comparison(|shard| placement.host.is_shard_leader(shard));
+    future::join4(reporting, control, catalog.run_confirmation(node), comparison).await;
 }

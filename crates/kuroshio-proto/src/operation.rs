@@ -119,7 +119,8 @@ pub struct DatabaseSettings {
     pub feed_retention_ms: u64,
     /// The size above which the oldest feed events are trimmed early.
     pub max_feed_bytes: u64,
-    /// The sequence number before the first bundle. It applies only when the database is created.
+    /// The sequence number before the first bundle. It applies only when the database is created, except that the
+    /// catalog skips to it.
     pub initial_sequence: u64,
     /// The unfinished restore or import, which alone can use the database. See [`crate::transfer`].
     pub load_id: Option<u64>,
@@ -169,7 +170,17 @@ pub struct DatabaseStatus {
     pub move_count: u64,
     /// This leader gives no bundle after `sequence` an earlier commit time. It is 0 except in the reply to a query.
     pub min_next_time_ms: u64,
+    /// The commit time of the latest trimmed event, if it is known.
+    pub feed_trimmed_time_ms: Option<u64>,
+    /// Whether `revision` is a deletion. `Describe` has `DatabaseNotFound` instead.
+    pub is_deleted: bool,
+    /// The settings of `revision`.
+    pub settings: Box<DatabaseSettings>,
 }
+
+/// The length of the interval of revisions that one database of a name owns. It is a power of ten, so that a revision
+/// shows its incarnation.
+pub const REVISIONS_PER_INCARNATION: u64 = 1_000_000_000;
 
 /// A shard's Raft group, as its leader sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

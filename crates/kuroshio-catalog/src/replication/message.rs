@@ -40,7 +40,7 @@ pub(crate) enum PeerReply {
     Page(SnapshotPage),
     Events(Vec<EncodedEvent>),
     Lookup(Vec<Option<Stored<Record>>>),
-    FinishChange(Arc<DatabaseRecord>),
+    FinishChange(Stored<Arc<DatabaseRecord>>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

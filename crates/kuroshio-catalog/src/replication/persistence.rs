@@ -6,6 +6,7 @@ use std::io;
 use kuroshio_proto::{ShardId, codec};
 
 use crate::cache::CatalogCache;
+use crate::confirmation::CopyPosition;
 use crate::record::{CatalogUpdate, Record, RecordChange};
 use crate::{Catalog, ClusterSpec, ControlStorage, Topology};
 
@@ -81,6 +82,10 @@ impl<'a> CopyWriter<'a> {
         let update = update.filter(|update| codec::measure_encoding(update) <= budget_bytes);
         let Some(update) = update.or_else(|| cache.export_snapshot()) else { return Ok(()) };
         let is_confirmation_due = update.changes.contains(&RecordChange::Put(Record::ConfirmationRequest));
+        let time_ms = update.changes.iter().fold(0, |time_ms, change| match change {
+            &RecordChange::Put(Record::MaxTime(later_ms)) => later_ms,
+            _ => time_ms,
+        });
         let (sequence, frame) = (update.sequence, codec::encode(&update));
         let (budget_bytes, write) = match update.is_snapshot {
             true => (frame.len().max(MIN_COMPACTION_BYTES), storage.replace_frames(frame)),
@@ -90,7 +95,10 @@ impl<'a> CopyWriter<'a> {
         write.await?;
         (self.stored_sequence, self.append_budget_bytes) = (Some(sequence), budget_bytes);
         if is_confirmation_due {
-            confirmations.sender.unbounded_send(sequence).expect("the catalog owns the receiver");
+            confirmations
+                .sender
+                .unbounded_send(CopyPosition { sequence, time_ms })
+                .expect("the catalog owns the receiver");
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ pub(crate) enum Source {
 
 fn encode_event(event: FeedEvent) -> Result<EncodedEvent, Unknown> {
     let decode_change = |change: Change| match change.value {
-        Some(value) => Ok(Record::decode_value(&value)?.map(RecordChange::Put)),
+        Some(value) => Ok(Record::decode_entry(&change.key, &value)?.map(RecordChange::Put)),
         None => Ok(Some(RecordChange::Remove(change.key))),
     };
     let changes = event.changes.into_iter().map(decode_change).filter_map(Result::transpose);
@@ -86,7 +86,7 @@ impl Source {
         }
         let mut changes = Vec::with_capacity(page.entries.len());
         for entry in &page.entries {
-            changes.extend(Record::decode_value(&entry.value)?.map(RecordChange::Put));
+            changes.extend(Record::decode_entry(&entry.key, &entry.value)?.map(RecordChange::Put));
         }
         Ok(SnapshotPage {
             sequence: page.sequence,

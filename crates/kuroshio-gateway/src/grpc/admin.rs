@@ -82,6 +82,7 @@ pub fn convert_description(description: DatabaseDescription, cluster_id: &str) -
         move_count,
         revision,
         min_next_time_ms,
+        feed_trimmed_time_ms,
     } = description;
     let max_request_bytes = settings.get_max_request_bytes();
     let definition = Some(build_definition(name, home_region, survive, settings));
@@ -101,6 +102,7 @@ pub fn convert_description(description: DatabaseDescription, cluster_id: &str) -
         // Backups store it, so its form must not change.
         instance_id: format!("{cluster_id}-{}", Incarnation::from_revision(revision).get_max_revision()),
         min_next_time_ms,
+        feed_trimmed_time_ms,
     }
 }
 

@@ -194,7 +194,7 @@ impl Database {
             }
             // Once the revision is committed, `answer_query` replaces this reply for each copy that is itself fenced.
             Refusal::Fenced => {
-                let message = "a copy of the request was addressed to a deleted database of this name";
+                let message = "a copy of the request was addressed to another database of this name";
                 let reply = encode_unknown(UnknownReason::Unavailable, message.to_owned());
                 return self.hold_refusal(index, &reply, context);
             }

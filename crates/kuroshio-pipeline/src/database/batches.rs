@@ -17,7 +17,8 @@ use crate::context::Context;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
 use crate::export::LoggedBatch;
 use crate::format::descriptor::{Contents, Descriptor, Header, TimedRecords, select_earliest};
-use crate::format::entry::{BatchKind, DatabasePosition};
+use crate::format::entry::{BatchKind, DatabasePosition, append_write};
+use crate::format::layout::Section;
 use crate::format::request_record::{RequestRecord, get_charged_bytes};
 use crate::gate::{encode_request_id_expired, encode_result};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, compute_expiry_delay_ms};
@@ -435,6 +436,13 @@ impl Database {
                     move_log_bytes: contents.move_log_bytes,
                     ..Contents::default()
                 };
+            }
+            FinalEffect::SequenceGap => {
+                let [start, end] = [contents.feed_trimmed_sequence, header.sequence]
+                    .map(|sequence| (sequence + 1).to_be_bytes());
+                append_write((Section::FeedTrim, &start, Some(&end)), &mut resolved.other_writes);
+                (contents.feed_trimmed_sequence, contents.feed_trimmed_time_ms) = (header.sequence, None);
+                (contents.feed_bytes, contents.oldest_feed_time_ms) = (0, None);
             }
             FinalEffect::Trim(Some(plan)) => {
                 resolved.other_writes.extend_from_slice(&plan.writes);

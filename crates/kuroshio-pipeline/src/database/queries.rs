@@ -72,6 +72,8 @@ impl Database {
         let revision = self.committed.header.revision;
         let reply = if context.gate.is_fenced(&query.waiter, revision) {
             encode_result(&Ok(Response::Superseded { database: self.id, revision }))
+        } else if context.gate.awaits_deletion(&query.waiter, &self.committed.header) {
+            encode_outdated_revision(revision)
         } else {
             reply
         };
@@ -143,6 +145,7 @@ impl Database {
                 status.min_next_time_ms = self.find_uncommitted_time_ms().unwrap_or(u64::MAX).min(time_ms);
                 encode_result(&Ok(Response::Database(status)))
             }
+            _ if header.is_active() => encode_outdated_revision(header.revision),
             _ => encode_database_not_found(),
         };
         if query.is_confirmed {
@@ -220,6 +223,12 @@ impl Database {
         let initial_sequence = header.settings.initial_sequence;
         self.dispatch_task(Task::Lookup { query, id, initial_sequence, reply }, Some(1), context)
     }
+}
+
+fn encode_outdated_revision(revision: u64) -> Bytes {
+    let message =
+        format!("the shard has revision {revision} of the database, expected the catalog's later one");
+    encode_unknown(UnknownReason::Unavailable, message)
 }
 
 fn encode_feed_trimmed(after: u64, oldest_sequence: u64) -> Bytes {

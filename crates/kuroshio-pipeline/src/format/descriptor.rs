@@ -1,7 +1,8 @@
 //! The descriptor: the per-database state that every batch replaces atomically with its effects.
 
 use kuroshio_proto::{
-    DatabaseId, DatabaseSettings, DatabaseStatus, Forwarding, MoveStatus, RequestId, Residence, codec,
+    DatabaseId, DatabaseSettings, DatabaseStatus, Forwarding, MoveStatus, REVISIONS_PER_INCARNATION,
+    RequestId, Residence, codec,
 };
 use kuroshio_storage::{ReadError, StorageError};
 use serde::{Deserialize, Serialize};
@@ -13,9 +14,11 @@ use crate::DatabaseLoad;
 use crate::feed_retention::EarlyTrim;
 
 /// The first byte of a descriptor, which covers all records of its database.
-const DESCRIPTOR_VERSION: u8 = 3;
+const DESCRIPTOR_VERSION: u8 = 4;
 /// The version whose descriptors end before `Contents::timed_records`. Those of version 2 end after it.
 const UNMETERED_VERSION: u8 = 1;
+/// The version whose descriptors end with `Contents::feed_early_trim_time_ms`.
+const EARLY_TRIM_VERSION: u8 = 3;
 
 /// The life cycle of a database on a shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +60,11 @@ impl Header {
     /// Returns whether the database is active at `min_revision` or later. An earlier state may be a deleted database's.
     pub fn is_active_since(&self, min_revision: u64) -> bool {
         self.is_active() && self.revision >= min_revision
+    }
+
+    /// Returns whether the database is active, although `revision` belongs to a later database of its name.
+    pub fn is_active_predecessor(&self, revision: u64) -> bool {
+        self.is_active() && self.revision / REVISIONS_PER_INCARNATION < revision / REVISIONS_PER_INCARNATION
     }
 
     /// Returns where requests go, if this shard does not serve the database.
@@ -122,6 +130,8 @@ pub(crate) struct Contents {
     pub preset_sequences: PresetSequences,
     /// The commit time of the event `feed_trimmed_sequence`, if `max_feed_bytes` trimmed it before its retention ended.
     pub feed_early_trim_time_ms: Option<u64>,
+    /// The commit time of the event `feed_trimmed_sequence`, by which a backup that ends there identifies its history.
+    pub feed_trimmed_time_ms: Option<u64>,
 }
 
 /// The accounting of the records of UUIDv7s.
@@ -193,7 +203,10 @@ impl Descriptor {
                 if version == UNMETERED_VERSION {
                     codec::encode_into(&TimedRecords::default(), &mut completed);
                 }
-                codec::encode_into(&(PresetSequences::UNKNOWN, None::<u64>), &mut completed);
+                if version < EARLY_TRIM_VERSION {
+                    codec::encode_into(&(PresetSequences::UNKNOWN, None::<u64>), &mut completed);
+                }
+                codec::encode_into(&None::<u64>, &mut completed);
                 let mut descriptor: Self = Reader(&completed).read_value()?;
                 if version == UNMETERED_VERSION {
                     descriptor.contents.timed_records.uncounted_sequence = descriptor.header.sequence;
@@ -247,6 +260,9 @@ impl Descriptor {
             revision: self.header.revision,
             move_count: self.header.move_generation,
             min_next_time_ms: 0,
+            feed_trimmed_time_ms: self.contents.feed_trimmed_time_ms,
+            is_deleted: self.header.state == DatabaseState::Deleted,
+            settings: Box::new(self.header.settings.clone()),
         }
     }
 }

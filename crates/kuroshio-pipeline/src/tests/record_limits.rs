@@ -192,8 +192,12 @@ pub fn downgrade_descriptors(host: &mut Host) {
     let mut batch = WriteBatch::default();
     for (key, mut record) in host.replica.list_records(Table::Metadata) {
         let contents = Descriptor::decode_record(&record).unwrap().contents;
-        let added_fields =
-            (contents.timed_records, contents.preset_sequences, contents.feed_early_trim_time_ms);
+        let added_fields = (
+            contents.timed_records,
+            contents.preset_sequences,
+            contents.feed_early_trim_time_ms,
+            contents.feed_trimmed_time_ms,
+        );
         record.truncate(record.len() - codec::encode(&added_fields).len());
         record[0] = 1;
         batch.put_key(Table::Metadata, &key, &record);

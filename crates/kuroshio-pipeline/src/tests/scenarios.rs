@@ -391,7 +391,7 @@ fn feed_is_trimmed_at_its_retention_without_taking_a_number() {
     );
 }
 
-fn list_feed_records(host: &Host) -> Vec<(Vec<u8>, Vec<u8>)> {
+pub fn list_feed_records(host: &Host) -> Vec<(Vec<u8>, Vec<u8>)> {
     let mut records = host.replica.list_records(Table::History);
     records.retain(|(key, _)| key[12] == crate::format::layout::Section::Feed as u8);
     records
@@ -474,7 +474,10 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
             effective_feed_retention_ms: 3_600_000,
             revision: 2,
             move_count: 0,
-            min_next_time_ms: 0
+            min_next_time_ms: 0,
+            feed_trimmed_time_ms: None,
+            is_deleted: true,
+            settings: Box::default(),
         }))
     );
     assert_eq!(
@@ -487,7 +490,10 @@ fn recreated_database_is_empty_continues_the_numbers_and_returns_no_old_outcome(
             effective_feed_retention_ms: 3_600_000,
             revision: 3,
             move_count: 0,
-            min_next_time_ms: 0
+            min_next_time_ms: 0,
+            feed_trimmed_time_ms: None,
+            is_deleted: false,
+            settings: Box::new(DatabaseSettings { initial_sequence: 3, ..Default::default() }),
         }))
     );
     configure(4).unwrap();

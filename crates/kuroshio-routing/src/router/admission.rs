@@ -9,7 +9,8 @@ use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target, encode
 use crate::message::{Header, Relay};
 
 pub(super) fn get_share_index(request: &ShardRequest) -> usize {
-    compute_share_index(request.route.database.0)
+    // Only the low half of the ids is consecutive, which spreads them evenly.
+    compute_share_index(request.route.database.0 & u64::from(u32::MAX))
 }
 
 impl<C> Router<C> {

@@ -9,5 +9,6 @@ mod ledger;
 mod old_disks;
 mod outages;
 mod restart;
+mod resumption;
 mod second_failure;
 mod verify_command;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kuroshio_client::Survive;
 use kuroshio_proto::{Consistency, Value};
@@ -64,7 +65,20 @@ async fn override_resumes_from_an_old_disk_only_if_the_operator_accepts_the_loss
     let client = cluster.connect_gateway(&old, WAIT_TIMEOUT).await;
     assert_eq!(ledger.read_total(&client, Consistency::Strong).await.unwrap(), Value::Int(100 * AMOUNT));
 
+    // The store of the absent node has the lost commits, so no read may come from it.
+    cluster.restart_node(&absent);
+    cluster.read_status(&absent).await;
+    let client = cluster.connect_gateway(&absent, WAIT_TIMEOUT).await;
+    for _ in 0..30 {
+        assert_eq!(
+            ledger.read_total(&client, Consistency::Eventual).await.unwrap(),
+            Value::Int(100 * AMOUNT)
+        );
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
     // The watermarks of the absent node still name the lost commits.
+    cluster.kill_node(&absent).await;
     reset_directory(cluster.get_data_directory(&absent)).unwrap();
     cluster.restart_node(&absent);
     cluster.wait_until_ready().await;

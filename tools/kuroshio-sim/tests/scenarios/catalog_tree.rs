@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future;
 use kuroshio_catalog::{Access, DatabaseDefinition, DatabaseScope, IssuedToken, TokenDefinition};
-use kuroshio_proto::{DatabaseId, NodeId, RegionId, RequestError, UnknownReason};
+use kuroshio_proto::{NodeId, RegionId, RequestError, UnknownReason};
 use kuroshio_sim::{LinkFault, Simulation, SimulationConfig};
 
 use crate::scenario::SECOND;
@@ -99,9 +99,11 @@ fn count_catalog_requests(nodes_per_region: u16) -> BTreeMap<&'static str, u64> 
             let definitions = vec![DatabaseDefinition::new("pending", "region-0")];
             let creator = catalog.clone();
             simulation.spawn_task(None, async move { creator.create_databases(definitions).await });
-            // The earlier situations have created 700 databases.
-            let ids = [DatabaseId(DatabaseId::FIRST_TENANT.0 + 700)];
-            simulation.wait_until("the record is pending", |_| !catalog.find_database_names(&ids).is_empty());
+            simulation.wait_until("the record is pending", |_| {
+                let mut has_record = false;
+                catalog.visit_databases(|record| has_record |= record.name == "pending");
+                has_record
+            });
             simulation.pause_node(SHARD_NODE, false);
             simulation.schedule_action(SECOND, |simulation| simulation.resume_node(SHARD_NODE));
             let catalogs = nodes.iter().map(|&node| simulation.get_catalog(node).unwrap());

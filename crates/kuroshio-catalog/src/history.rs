@@ -1,0 +1,143 @@
+//! Brings the copies back to a catalog that has resumed from old disks, and has lost changes that they have.
+//!
+//! Every commit adds a random increment to the catalog's **digest**, which therefore identifies its history. A node
+//! compares the digest of its copy with each page of events, and with the catalog at each renewal of its lease. A
+//! record from a strong read must arrive in the feed at its sequence number.
+//!
+//! On a mismatch, the node makes the catalog skip [`SEQUENCE_GAP`] sequence numbers. Every position in the lost history
+//! is then before the feed's start, so every node takes a snapshot, and no earlier confirmation or suspension counts.
+
+use kuroshio_proto::limits::MAX_CHECK_COUNT;
+use kuroshio_proto::{
+    CounterOperation, DatabaseSettings, Mutation, Operation, ShardId, ShardRequest, Unknown,
+};
+
+use crate::catalog_client::{CATALOG_ROUTE, CatalogClient, Stored, build_catalog_error};
+use crate::lifecycle::build_contention_error;
+use crate::record::{Record, RecordChange};
+use crate::shard_comparison::Presence;
+use crate::{Catalog, ShardState};
+
+/// More than twice the number of commits that a catalog can lose.
+pub(crate) const SEQUENCE_GAP: u64 = 1 << 32;
+
+impl CatalogClient {
+    /// Returns the mutations that every bundle for the catalog ends with.
+    pub(crate) fn build_digest_mutations(&self) -> [Mutation; 2] {
+        let increment = u64::from_le_bytes(self.generate_random_bytes());
+        let (key, operation) = (Record::Digest(0).build_key(), CounterOperation::WrappingAdd(increment));
+        [
+            Record::DigestIncrement(increment).build_mutation(),
+            Mutation::Counter { key, operation, expiry: None },
+        ]
+    }
+
+    /// Returns the mutation that raises [`Record::MaxTime`] to the present.
+    pub(crate) fn build_time_mutation(&self) -> Mutation {
+        let operation = CounterOperation::UnsignedMax(self.estimate_time_ms());
+        Mutation::Counter { key: Record::MaxTime(0).build_key(), operation, expiry: None }
+    }
+}
+
+/// Returns the digest after `changes`, if they write one.
+pub(crate) fn find_last_digest(changes: &[RecordChange]) -> Option<u64> {
+    changes.iter().rev().find_map(|change| match change {
+        &RecordChange::Put(Record::Digest(digest)) => Some(digest),
+        _ => None,
+    })
+}
+
+/// Returns whether the `changes` of consecutive events directly follow the state with `digest`.
+pub(crate) fn continues_history(digest: u64, changes: &[RecordChange]) -> bool {
+    let expected_digest = changes.iter().fold(digest, |digest, change| match change {
+        &RecordChange::Put(Record::DigestIncrement(increment)) => digest.wrapping_add(increment),
+        _ => digest,
+    });
+    find_last_digest(changes).unwrap_or(digest) == expected_digest
+}
+
+/// Returns whether the `copied` record describes a node, shard or region that the catalog's `current` one lacks.
+fn is_record_lost(copied: &Record, current: Option<&Record>) -> bool {
+    match (copied, current) {
+        (_, None) => true,
+        (Record::Region(_, copied), Some(Record::Region(_, current))) => {
+            copied.rtt_ms.len() > current.rtt_ms.len()
+        }
+        (Record::Shard(copied), Some(Record::Shard(current))) if copied.id != ShardId::CATALOG => {
+            let [copied_version, current_version] =
+                [copied, current].map(|shard| (shard.revision, shard.state != ShardState::Founding));
+            copied.founders == current.founders && copied_version > current_version
+        }
+        _ => false,
+    }
+}
+
+impl Catalog {
+    /// Fails if the catalog lacks a change in this node's copy. Returns the sequence number of its latest change.
+    pub(crate) async fn verify_history(&self) -> Result<u64, Unknown> {
+        let position = self.cache.get_sequence_and_digest();
+        let undelivered_sequences = self.cache.list_undelivered_sequences();
+        let stored = self.database_reader.read_record(Record::Digest(0).build_key()).await?;
+        let (sequence, record) =
+            stored.map_or((0, Record::Digest(0)), |stored| (stored.versionstamp.sequence, stored.record));
+        if let Some((copy_sequence, digest)) = position {
+            let later_sequences = copy_sequence + 1..=sequence;
+            if (later_sequences.is_empty() && record != Record::Digest(digest))
+                || !undelivered_sequences.iter().all(|sequence| later_sequences.contains(sequence))
+            {
+                return Err(self.abandon_history(copy_sequence).await);
+            }
+        }
+        Ok(sequence)
+    }
+
+    /// Attempts to make all nodes replace their copies, because the one at `copy_sequence` contradicts the catalog or a
+    /// peer. Returns the error for the caller, which must compare again.
+    pub(crate) async fn abandon_history(&self, copy_sequence: u64) -> Unknown {
+        tracing::warn!(copy_sequence, "the catalog has lost changes, so all nodes replace their copies");
+        let result = self.skip_lost_sequences(copy_sequence).await;
+        result.err().unwrap_or_else(|| build_catalog_error("it has lost changes that a node's copy has"))
+    }
+
+    async fn skip_lost_sequences(&self, copy_sequence: u64) -> Result<(), Unknown> {
+        let Presence::Active(status) = self.client.fetch_presences([CATALOG_ROUTE]).await.remove(0) else {
+            return Err(build_catalog_error("it has not described itself"));
+        };
+        if status.sequence > copy_sequence + SEQUENCE_GAP / 2 {
+            return Ok(());
+        }
+        self.restore_topology().await?;
+        let initial_sequence = status.sequence.max(copy_sequence) + SEQUENCE_GAP;
+        let settings = DatabaseSettings { initial_sequence, ..*status.settings };
+        // Concurrent nodes use the same revision, so only one of them has an effect.
+        let request = ShardRequest::new(
+            CATALOG_ROUTE,
+            &Operation::Configure { revision: status.revision + 1, settings },
+        );
+        self.client.call_requests(&[request]).await.remove(0).map(drop).map_err(build_catalog_error)
+    }
+
+    /// Writes back the nodes, shards and regions that only the copy has. They still run, so their ids are not free.
+    async fn restore_topology(&self) -> Result<(), Unknown> {
+        let records = self.cache.list_topology_records();
+        let keys: Vec<_> = records.iter().map(Record::build_key).collect();
+        let (mut fence_writes, mut writes) = (Vec::new(), Vec::new());
+        for (copied, stored) in records.into_iter().zip(self.client.read_records(&keys).await?) {
+            let (expected, current) =
+                stored.map(|Stored { record, versionstamp }| (versionstamp, record)).unzip();
+            if let Record::Fence(scope, version) = copied {
+                let current_version = if let Some(Record::Fence(_, version)) = current { version } else { 0 };
+                fence_writes.push((expected, Record::Fence(scope, version.max(current_version) + 1)));
+            } else if is_record_lost(&copied, current.as_ref()) {
+                writes.push((expected, copied));
+            }
+        }
+        // A record follows those that it refers to, because a large write takes several bundles.
+        writes.sort_by_key(|(_, record)| !matches!(record, Record::Region(..)));
+        writes.append(&mut fence_writes);
+        for chunk in writes.chunks(MAX_CHECK_COUNT) {
+            self.client.swap_records(chunk).await.remove(0)?.ok_or_else(build_contention_error)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,235 @@
+//! Reconciles the records of databases with their shards, after the catalog or a shard has resumed from old disks.
+//!
+//! A record is read before its shard is asked, and corrected only if it is still unchanged. Without a loss the two then
+//! agree. With one, the later revision wins. A database that its shard lacks is neither created nor deleted unaided,
+//! because the disks that have it may yet return.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kuroshio_proto::{
+    DatabaseSettings, DatabaseStatus, Operation, OperationResult, RequestError, Response, Route, ShardId,
+    ShardRequest, UnknownReason,
+};
+
+use crate::catalog_client::CatalogClient;
+use crate::database::PlannedChange;
+use crate::history::SEQUENCE_GAP;
+use crate::lifecycle::Lifecycle;
+use crate::{Catalog, DatabaseRecord, DatabaseState, Incarnation};
+
+/// Covers a failover.
+const PRESENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The databases that are described at the same time.
+const WINDOW_DATABASE_COUNT: usize = 1_000;
+/// A node compares one window per interval.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a shard reports about a database.
+#[derive(PartialEq)]
+pub(crate) enum Presence {
+    Active(DatabaseStatus),
+    /// It is deleted, or was never created there.
+    Missing,
+    Unknown,
+}
+
+impl From<OperationResult> for Presence {
+    fn from(result: OperationResult) -> Self {
+        match result {
+            Ok(Response::Database(status)) => Self::Active(status),
+            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::DatabaseNotFound => {
+                Self::Missing
+            }
+            _ => Self::Unknown,
+        }
+    }
+}
+
+impl CatalogClient {
+    pub(crate) async fn fetch_presences(&self, routes: impl AsRef<[Route]>) -> Vec<Presence> {
+        let mut presences = Vec::new();
+        for routes in routes.as_ref().chunks(WINDOW_DATABASE_COUNT) {
+            let requests: Vec<_> =
+                routes.iter().map(|&route| ShardRequest::new(route, &Operation::Describe)).collect();
+            presences
+                .extend(self.call_window(&requests, PRESENCE_TIMEOUT).await.into_iter().map(Presence::from));
+        }
+        presences
+    }
+}
+
+impl DatabaseRecord {
+    /// Returns the record of the database that the shard has.
+    fn adopt_status(&self, status: &DatabaseStatus) -> Self {
+        let (revision, settings) = (status.revision, (*status.settings).clone());
+        Self { revision, settings, state: DatabaseState::Active, ..self.clone() }
+    }
+
+    /// Returns this creation for the incarnation after that of `revision`.
+    fn skip_incarnation(&self, revision: u64) -> Self {
+        Self {
+            revision: Incarnation::from_revision(revision).get_successor().get_first_revision(),
+            ..self.clone()
+        }
+    }
+
+    /// Returns the successor of this confirmed record, if the shard's `status` contradicts it.
+    fn correct_confirmed_record(&self, status: &DatabaseStatus) -> Option<Self> {
+        if status.revision > self.revision {
+            Some(self.adopt_status(status))
+        } else if self.state == DatabaseState::Deleted {
+            Some(self.build_next_revision(DatabaseState::Deleting, self.settings.clone()))
+        } else {
+            // A shard that has lost the end of a load may also have lost a part of it.
+            let is_same_database = Incarnation::from_revision(status.revision) == self.get_incarnation();
+            let load_id = status.settings.load_id.filter(|_| is_same_database).or(self.settings.load_id);
+            let settings = DatabaseSettings { load_id, ..self.settings.clone() };
+            (status.revision < self.revision)
+                .then(|| self.build_next_revision(DatabaseState::Updating, settings))
+        }
+    }
+
+    /// Returns the successor of this pending record, if the shard's `status` shows that it had used the revision before.
+    pub(crate) fn correct_pending_record(&self, status: &DatabaseStatus) -> Option<Self> {
+        let settings =
+            DatabaseSettings { initial_sequence: status.settings.initial_sequence, ..self.settings.clone() };
+        let is_confirmed = match self.state {
+            DatabaseState::Deleting => status.is_deleted,
+            _ => !status.is_deleted && status.revision == self.revision && *status.settings == settings,
+        };
+        if is_confirmed {
+            None
+        } else if self.state == DatabaseState::Creating && status.is_deleted {
+            Some(self.skip_incarnation(status.revision))
+        } else if status.is_deleted {
+            Some(Self { revision: status.revision, state: DatabaseState::Deleted, ..self.clone() })
+        } else if self.state == DatabaseState::Creating
+            || Incarnation::from_revision(status.revision) > self.get_incarnation()
+        {
+            // The creation is complete, or the change was authorized for another database.
+            Some(self.adopt_status(status))
+        } else {
+            Some(Self { revision: status.revision + 1, ..self.clone() })
+        }
+    }
+}
+
+impl Lifecycle {
+    /// Keeps the recreations among `records` from taking over a database whose creation the catalog has lost.
+    pub(crate) async fn skip_used_incarnations(&self, records: &mut [(usize, DatabaseRecord)]) {
+        let mut recreations: Vec<_> = records.iter_mut().map(|(_, record)| record).collect();
+        recreations.retain(|record| record.state == DatabaseState::Creating && record.revision > 1);
+        let routes: Vec<_> = recreations.iter().map(|record| record.route).collect();
+        for (record, presence) in recreations.into_iter().zip(self.client.fetch_presences(routes).await) {
+            if let Presence::Active(status) = presence
+                && status.revision >= record.revision
+            {
+                *record = record.skip_incarnation(status.revision);
+            }
+        }
+    }
+
+    /// Sends the settings of those visible `records` whose shards lack them again. That creates a database whose
+    /// creation the shard has lost, and records a deletion that the catalog has lost. Returns which ones were missing.
+    pub(crate) async fn configure_missing_databases(
+        &self,
+        records: &[&DatabaseRecord],
+    ) -> Result<Vec<bool>, RequestError> {
+        let routes: Vec<_> = records.iter().map(|record| record.route).collect();
+        let presences = self.client.fetch_presences(routes).await;
+        let missing_flags: Vec<_> = presences.iter().map(|presence| *presence == Presence::Missing).collect();
+        let corrections: Vec<_> = (records.iter().zip(&missing_flags))
+            .filter(|&(_, &is_missing)| is_missing)
+            .map(|(&record, _)| {
+                (record, record.build_next_revision(DatabaseState::Updating, record.settings.clone()))
+            })
+            .collect();
+        self.correct_records(&corrections).await?;
+        Ok(missing_flags)
+    }
+
+    /// Replaces the first record of each pair by the second, unless it has changed.
+    async fn correct_records(
+        &self,
+        corrections: &[(&DatabaseRecord, DatabaseRecord)],
+    ) -> Result<(), RequestError> {
+        let names: Vec<_> = corrections.iter().map(|(record, _)| record.name.as_str()).collect();
+        let plan_correction = |index: usize, current: Option<&DatabaseRecord>| {
+            let (expected, corrected) = &corrections[index];
+            if current != Some(expected) {
+                return Ok(PlannedChange::Keep);
+            }
+            tracing::warn!(?expected, ?corrected, "the catalog or a shard has lost a change to a database");
+            Ok(PlannedChange::Replace(corrected.clone()))
+        };
+        self.change_databases(&names, &plan_correction).await.map(drop)
+    }
+
+    /// Compares the confirmed records of `names` with their shards. Returns the names that need another comparison.
+    async fn compare_databases(&self, names: &[String]) -> Result<Vec<String>, RequestError> {
+        let mut records: Vec<Arc<DatabaseRecord>> =
+            names.iter().filter_map(|name| self.cache.get_database(name)).collect();
+        records.retain(|record| matches!(record.state, DatabaseState::Active | DatabaseState::Deleted));
+        let routes: Vec<_> = records.iter().map(|record| record.route).collect();
+        let (mut corrections, mut open_names) = (Vec::new(), Vec::new());
+        for (record, presence) in records.iter().zip(self.client.fetch_presences(routes).await) {
+            match presence {
+                Presence::Active(status) if status.move_count > record.move_count => {
+                    open_names.push(record.name.clone());
+                    if record.move_target.is_none() {
+                        corrections.push((&**record, self.locate_database(record).await?));
+                    }
+                }
+                Presence::Active(status) => {
+                    corrections.extend(record.correct_confirmed_record(&status).map(|next| (&**record, next)))
+                }
+                Presence::Missing => {
+                    if record.state.is_visible() && self.read_database(&record.name).await?.record == *record
+                    {
+                        tracing::error!(record.name, %record.route.shard, "a database is missing from its shard");
+                    }
+                }
+                Presence::Unknown => open_names.push(record.name.clone()),
+            }
+        }
+        corrections.retain(|(record, corrected)| *record != corrected);
+        self.correct_records(&corrections).await?;
+        Ok(open_names)
+    }
+}
+
+impl Catalog {
+    /// Compares the databases of a shard whenever this node has become its leader, or the catalog has skipped its lost
+    /// sequence numbers. Every resumption from old disks leads to one of the two. It never returns.
+    pub async fn run_shard_comparison(&self, is_leader: impl Fn(ShardId) -> bool) {
+        // The sequence number of the copy at which the databases of each shard were queued.
+        let (mut queued_sequences, mut names) = (BTreeMap::<ShardId, u64>::new(), Vec::new());
+        loop {
+            self.client.cluster.sleep_for(COMPARISON_INTERVAL).await;
+            let Some(sequence) = self.get_replicated_sequence() else { continue };
+            queued_sequences
+                .retain(|&shard, queued| is_leader(shard) && sequence < *queued + SEQUENCE_GAP / 2);
+            let mut shards: Vec<_> = self.get_topology().shards.keys().copied().collect();
+            shards.retain(|&shard| is_leader(shard) && !queued_sequences.contains_key(&shard));
+            if !shards.is_empty()
+                && let Ok(latest_sequence) = self.verify_history().await
+                && self.wait_for_copy(latest_sequence).await.is_ok()
+            {
+                self.visit_databases(|record| {
+                    names.extend(shards.contains(&record.route.shard).then(|| record.name.clone()))
+                });
+                names.sort_unstable();
+                names.dedup();
+                queued_sequences.extend(shards.into_iter().map(|shard| (shard, sequence)));
+            }
+            let window: Vec<_> = names.drain(..names.len().min(WINDOW_DATABASE_COUNT)).collect();
+            let result = self.lifecycle.compare_databases(&window).await;
+            names.extend(result.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot compare the records of databases with their shards");
+                window
+            }));
+        }
+    }
+}

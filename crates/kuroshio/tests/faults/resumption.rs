@@ -1,0 +1,240 @@
+//! What is done after the catalog or a shard has resumed from old disks, while other nodes and backups know later changes.
+
+use std::path::PathBuf;
+
+use futures::future::join_all;
+use kuroshio_proto::ShardId;
+use kuroshio_verify::copy_directory;
+use serde_json::{Value as Json, json};
+
+use crate::common::{TestCluster, assert_failure, run_program, wait_until};
+
+/// A cluster whose `old_nodes` go back to images of their data directories.
+struct Scenario {
+    cluster: TestCluster,
+    old_nodes: Vec<String>,
+    /// The node that receives the requests. It keeps its disk if any node does.
+    gateway: String,
+}
+
+impl Scenario {
+    /// Selects the nodes of the region with `region_index` and, for the first region, the catalog's voters.
+    async fn start(region_count: usize, region_index: usize) -> Self {
+        let cluster = TestCluster::start(&[&format!("--regions={region_count}"), "--rtt-ms=10"]).await;
+        let (mut old_nodes, mut gateway) = (Vec::new(), cluster.file.nodes[0].name.clone());
+        for node in &cluster.file.nodes {
+            let replicas = cluster.read_status(&node.name).await.replicas;
+            let is_voter = replicas.iter().any(|replica| replica.shard == ShardId::CATALOG.to_string());
+            if node.region == cluster.file.regions[region_index] || (is_voter && region_index == 0) {
+                old_nodes.push(node.name.clone());
+            } else {
+                gateway = node.name.clone();
+            }
+        }
+        Self { cluster, old_nodes, gateway }
+    }
+
+    fn get_image_directory(&self, node: &str) -> PathBuf {
+        self.cluster.directory.path().join(node)
+    }
+
+    async fn restart_old_nodes(&mut self, change_disk: impl Fn(&Self, &str)) {
+        join_all(self.old_nodes.iter().map(|node| self.cluster.kill_node(node))).await;
+        self.old_nodes.iter().for_each(|node| change_disk(self, node));
+        self.old_nodes.iter().for_each(|node| self.cluster.restart_node(node));
+    }
+
+    async fn save_images(&mut self) {
+        self.restart_old_nodes(|scenario, node| {
+            copy_directory(scenario.cluster.get_data_directory(node), &scenario.get_image_directory(node))
+                .unwrap()
+        })
+        .await;
+        self.cluster.wait_until_ready().await;
+    }
+
+    async fn resume_from_images(&mut self) {
+        self.restart_old_nodes(|scenario, node| {
+            let cluster = &scenario.cluster;
+            copy_directory(&scenario.get_image_directory(node), cluster.get_data_directory(node)).unwrap();
+            std::fs::remove_dir_all(cluster.get_log_path(node).with_file_name("watermarks")).unwrap();
+        })
+        .await;
+        self.cluster.wait_until_ready().await;
+    }
+
+    /// Repeats a request until its answer is final.
+    async fn call_api(&self, method: &str, path: &str, body: Option<Json>) -> (u16, Json) {
+        wait_until(&format!("{method} {path} has a final answer"), async || {
+            let reply =
+                self.cluster.send_request(&self.gateway, method, &format!("/v1/{path}"), body.clone()).await;
+            (reply.0 < 500).then_some(reply)
+        })
+        .await
+    }
+
+    fn run_command(&self, command_line: &str) -> std::process::Output {
+        let cluster_flag = format!("--cluster={}", self.cluster.get_cluster_path().display());
+        run_program(&command_line.split(' ').chain([&*cluster_flag]).collect::<Vec<_>>())
+    }
+
+    #[track_caller]
+    fn expect_success(&self, command_line: &str) {
+        let output = self.run_command(command_line);
+        assert!(output.status.success(), "{command_line}: {output:?}");
+    }
+
+    fn create_database(&self, name: &str, region_index: usize) {
+        self.expect_success(&format!(
+            "db create {name} --home-region {}",
+            self.cluster.file.regions[region_index]
+        ));
+    }
+
+    async fn write_value(&self, name: &str, value: &str) {
+        let mutations = json!([{"op": "set", "key": ["key"], "value": {"string": value}}]);
+        let body = json!({"request_id": value, "mutations": mutations});
+        let reply = self.call_api("POST", &format!("databases/{name}/commit"), Some(body)).await;
+        assert_eq!(reply.0, 200, "{name}: {reply:?}");
+    }
+
+    /// Returns the value, which may be null, or the status code of the error.
+    async fn read_value(&self, name: &str) -> Json {
+        match self.call_api("POST", &format!("databases/{name}/read"), Some(json!({"keys": [["key"]]}))).await
+        {
+            (200, reply) => reply["entries"][0]["value"]["string"].clone(),
+            (status, _) => status.into(),
+        }
+    }
+
+    async fn describe_database(&self, name: &str) -> Json {
+        self.call_api("GET", &format!("databases/{name}"), None).await.1
+    }
+
+    /// Creates databases in the second region, saves the images, and then makes the change that each name tells.
+    async fn change_databases_after_images(&mut self) {
+        for name in ["updated", "deleted", "recreated"] {
+            self.create_database(name, 1);
+            self.write_value(name, "old").await;
+        }
+        self.save_images().await;
+        self.expect_success("db update updated --max-commits-per-s 500");
+        let paths = ["deleted", "recreated"].map(|name| format!("databases/{name}?revision=1"));
+        for reply in join_all(paths.iter().map(|path| self.call_api("DELETE", path, None))).await {
+            assert_eq!(reply.0, 200, "{reply:?}");
+        }
+        for name in ["recreated", "created", "unneeded"] {
+            self.create_database(name, 1);
+            self.write_value(name, "later").await;
+        }
+    }
+
+    async fn create_token(&self) -> Json {
+        self.call_api("POST", "tokens", Some(json!({"databases": ["updated"], "access": "read"}))).await.1
+    }
+
+    async fn fetch_read_status(&self, token: &Json) -> u16 {
+        let url = format!("{}/v1/databases/updated/read", self.cluster.get_node(&self.gateway).url);
+        let request = self.cluster.http.post(url).bearer_auth(token["token"].as_str().unwrap());
+        request.json(&json!({"keys": [["key"]]})).send().await.unwrap().status().as_u16()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_shards_follow_the_catalog() {
+    let mut scenario = Scenario::start(2, 1).await;
+    scenario.change_databases_after_images().await;
+    scenario.resume_from_images().await;
+
+    // The commit must not reach the deleted database, with which it would be removed.
+    scenario.write_value("recreated", "new").await;
+    assert_eq!(scenario.read_value("recreated").await, "new");
+    assert_eq!(scenario.read_value("updated").await, "old");
+    assert_eq!(scenario.read_value("created").await, 404);
+    scenario.expect_success("db delete unneeded --yes");
+    for name in ["deleted", "created", "unneeded"] {
+        scenario.create_database(name, 1);
+        assert_eq!(scenario.read_value(name).await, Json::Null, "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_catalog_replaces_later_copies_and_follows_the_shards() {
+    let mut scenario = Scenario::start(2, 0).await;
+    let revoked_token = scenario.create_token().await;
+    scenario.change_databases_after_images().await;
+    let lost_token = scenario.create_token().await;
+    assert_eq!(scenario.fetch_read_status(&lost_token).await, 200);
+    scenario.resume_from_images().await;
+
+    // One of the names gets the counter values of `created`.
+    for name in ["first", "second"] {
+        scenario.create_database(name, 1);
+        assert_eq!(scenario.read_value(name).await, Json::Null);
+    }
+    let revocation = format!("token revoke {}", revoked_token["id"].as_str().unwrap());
+    wait_until("the revocation is confirmed", async || scenario.run_command(&revocation).status.success())
+        .await;
+    for token in [&revoked_token, &lost_token] {
+        assert_eq!(scenario.fetch_read_status(token).await, 401);
+    }
+    for name in ["created", "deleted"] {
+        scenario.create_database(name, 1);
+        assert_eq!(scenario.read_value(name).await, Json::Null, "{name}");
+    }
+    wait_until("the catalog has the revisions of the shards", async || {
+        scenario.describe_database("updated").await["revision"] == 2
+            && scenario.describe_database("recreated").await["revision"] == 1_000_000_001
+    })
+    .await;
+    assert_eq!(scenario.read_value("recreated").await, "later");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_of_a_lost_move_keeps_later_commits() {
+    let mut scenario = Scenario::start(2, 0).await;
+    // A third of the repetitions have the target of the lost move.
+    let names: Vec<_> = (0..16).map(|index| format!("game-{index}")).collect();
+    names.iter().for_each(|name| scenario.create_database(name, 0));
+    let move_database = async |scenario: &Scenario, name: &str| {
+        let body = json!({"home_region": scenario.cluster.file.regions[1]});
+        let reply = scenario.call_api("POST", &format!("databases/{name}/move"), Some(body)).await;
+        assert!(reply.0 < 300, "{reply:?}");
+        wait_until("the move has ended, or has skipped the number of the lost one", async || {
+            let description = scenario.describe_database(name).await;
+            description["moving_to"].is_null() || description["move_count"] == 2
+        })
+        .await;
+    };
+    scenario.save_images().await;
+    join_all(names.iter().map(|name| move_database(&scenario, name))).await;
+    scenario.resume_from_images().await;
+    wait_until("all copies are replaced", async || scenario.run_command("token confirm").status.success())
+        .await;
+
+    join_all(names.iter().map(async |name| {
+        scenario.write_value(name, "new").await;
+        move_database(&scenario, name).await;
+        assert_eq!(scenario.read_value(name).await, "new", "{name}");
+    }))
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_refuses_another_history_whose_differing_event_is_trimmed() {
+    let mut scenario = Scenario::start(1, 0).await;
+    let backup = format!("backup game --to {}", scenario.cluster.directory.path().join("backup").display());
+    scenario.create_database("game", 0);
+    scenario.save_images().await;
+    scenario.write_value("game", "lost").await;
+    scenario.expect_success(&backup);
+    scenario.resume_from_images().await;
+
+    scenario.write_value("game", "trimmed").await;
+    scenario.expect_success("db update game --feed-retention-ms 1");
+    wait_until("the feed is trimmed", async || scenario.describe_database("game").await["feed_bytes"] == 0)
+        .await;
+    scenario.expect_success("db update game --feed-retention-ms 3600000");
+    scenario.write_value("game", "retained").await;
+    assert_failure(&scenario.run_command(&backup), "the source has lost commits");
+}
