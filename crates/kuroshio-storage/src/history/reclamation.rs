@@ -39,6 +39,8 @@ struct ObsoleteSegment {
     file_bytes: u64,
     /// Its share of the segment to which it was rewritten, if it was.
     copied_bytes: u64,
+    /// Whether a deletion made it obsolete, whose space must not wait for a later flush.
+    is_urgent: bool,
     /// The first revision of the index that does not refer to it.
     revision: u64,
     pin: Arc<()>,
@@ -50,6 +52,12 @@ pub(super) struct Reclamation {
     obsolete_segments: Vec<ObsoleteSegment>,
     /// The last indexed segment and the time, when the tail after that segment was first found to have a deletion.
     unsealed_deletion: Option<(u64, u64)>,
+}
+
+impl SegmentUsage {
+    fn has_many_deleted_records(&self) -> bool {
+        MIN_SEGMENT_TO_DELETED_RATIO * self.deleted_bytes > self.size.record_bytes
+    }
 }
 
 impl SegmentedStore {
@@ -64,6 +72,8 @@ impl SegmentedStore {
             if sources.is_empty() || !self.can_rewrite(reclamation) {
                 break;
             }
+            let is_urgent = self.index.lock().segments[&sources[0]].has_many_deleted_records();
+            let _suspension = is_urgent.then(|| self.suspend_pacing());
             let copied_bytes = self.rewrite_segments(&sources)?;
             self.retire_segments(reclamation, now_ms)?;
             let obsolete_segments = reclamation.obsolete_segments.iter_mut();
@@ -115,18 +125,19 @@ impl SegmentedStore {
         let (revision, retired) = self.update_index(|update| {
             let retired: Vec<_> = (update.index.segments.iter())
                 .filter(|(_, usage)| usage.get_live_bytes() == 0)
-                .map(|(&segment, usage)| (segment, usage.size.file_bytes))
+                .map(|(&segment, usage)| (segment, usage.size.file_bytes, usage.has_many_deleted_records()))
                 .collect();
-            retired.iter().for_each(|&(segment, _)| update.remove_segment(segment));
+            retired.iter().for_each(|&(segment, ..)| update.remove_segment(segment));
             Ok((update.index.header.revision + 1, retired))
         })?;
-        for (segment, file_bytes) in retired {
+        for (segment, file_bytes, is_urgent) in retired {
             let pin = Arc::make_mut(&mut self.tail.state.lock().version).segment_pins.remove(&segment);
             let pin = pin.expect("every segment of the manifest has a pin");
             reclamation.obsolete_segments.push(ObsoleteSegment {
                 segment,
                 file_bytes,
                 copied_bytes: 0,
+                is_urgent,
                 revision,
                 pin,
                 time_ms: now_ms,
@@ -156,6 +167,8 @@ impl SegmentedStore {
             .min((MAX_REWRITE_COUNT * self.options.get_segment_bytes()) as u64)
             .max(self.options.min_garbage_bytes);
         if unflushed_bytes > max_unflushed_bytes
+            || (unflushed_bytes > self.options.min_garbage_bytes
+                && unflushed.iter().any(|obsolete| obsolete.is_urgent))
             || unflushed.first().is_some_and(|oldest| now_ms >= oldest.time_ms + MINOR_FLUSH_DELAY_MS)
         {
             self.base.flush_writes_gradually()?;
@@ -197,9 +210,7 @@ impl SegmentedStore {
             });
         } else {
             let is_overdue = |time_ms: u64| now_ms - time_ms >= options.max_garbage_age_ms;
-            candidates.extend(segments.iter().filter(|(_, usage)| {
-                MIN_SEGMENT_TO_DELETED_RATIO * usage.deleted_bytes > usage.size.record_bytes
-            }));
+            candidates.extend(segments.iter().filter(|(_, usage)| usage.has_many_deleted_records()));
             if candidates.iter().map(|(_, usage)| usage.deleted_bytes).sum::<u64>()
                 <= options.min_garbage_bytes
             {
