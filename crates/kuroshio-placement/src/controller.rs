@@ -16,7 +16,7 @@ use super::Placement;
 use super::hysteresis::Hysteresis;
 use super::inventory::Inventory;
 use super::liveness::Liveness;
-use super::planner::{Observation, Plan, plan_round, requires_remote_reports};
+use super::planner::{Observation, Plan, list_foreign_shards, plan_round, requires_remote_reports};
 
 /// The timeout of a request to a shard. It covers an election and a round trip to any region.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -114,9 +114,7 @@ impl Placement<'_> {
             let contacts = reports.keys().copied().chain(topology.list_replica_peers(ShardId::CATALOG, None));
             self.catalog.announce_contacts(node.spec.id, contacts);
         }
-        let led_shards = reports.values().flat_map(|report| report.shards.keys().copied());
-        let foreign_shards =
-            led_shards.filter(|shard| shard.get_region() != region && topology.shards.contains_key(shard));
+        let foreign_shards = list_foreign_shards(topology, region, &reports).into_iter();
         let calls: Vec<_> = foreign_shards.map(|shard| (shard, ShardOperation::Describe)).collect();
         statuses.extend(self.call_shards(calls.into_iter()).await);
         let databases = Inventory::from_catalog(self.catalog, topology, region, &reports);

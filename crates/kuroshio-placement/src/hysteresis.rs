@@ -14,6 +14,8 @@ pub(super) enum Condition {
     SilentNode(NodeId),
     /// The shard has never had a leader.
     UnfoundedShard(ShardId),
+    /// The member of the shard is no voter, and has no spare disk space or does not reach the leader.
+    StalledMember(ShardId, NodeId),
     /// The shard's preferred leader is healthy and does not lead.
     DisplacedLeader(ShardId),
     /// A replica of the shard could be in a better failure domain.
@@ -36,14 +38,30 @@ pub(super) enum Condition {
     IdleDedicatedShard(ShardId),
 }
 
+/// What the planner repeats only with exponential backoff.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Attempt {
+    /// A move of the database from the shard, where it is again after an abort.
+    DatabaseMove(DatabaseId, ShardId),
+    /// A transfer to the node, which could not hold an earlier replica.
+    ReplicaTransfer(NodeId),
+}
+
+impl From<Route> for Attempt {
+    fn from(route: Route) -> Self {
+        Self::DatabaseMove(route.database, route.shard)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Hysteresis {
     now_ms: u64,
     /// The start times of the conditions that held in the previous round, and in this one so far.
     previous: BTreeMap<Condition, u64>,
     current: BTreeMap<Condition, u64>,
-    /// The recent moves, by their source.
-    move_backoffs: BTreeMap<(DatabaseId, ShardId), MoveBackoff>,
+    move_backoffs: BTreeMap<Attempt, MoveBackoff>,
+    /// For each receiver and shard, the time until which the receiver's report may omit the space of that replica.
+    transfer_expiries_ms: BTreeMap<(NodeId, ShardId), u64>,
 }
 
 #[derive(Debug, Default)]
@@ -59,6 +77,7 @@ impl Hysteresis {
     pub fn begin_round(&mut self, now_ms: u64) {
         (self.now_ms, self.previous) = (now_ms, std::mem::take(&mut self.current));
         self.move_backoffs.retain(|_, backoff| backoff.expiry_ms > now_ms);
+        self.transfer_expiries_ms.retain(|_, expiry_ms| *expiry_ms > now_ms);
     }
 
     /// Records that `condition` holds, and returns whether it has held in every round for `delay_ms`.
@@ -68,21 +87,30 @@ impl Hysteresis {
         self.now_ms - start_ms >= delay_ms.into()
     }
 
-    /// Records a move from `route`. If the database is there again, as after an abort, the next move waits for
-    /// `delay_ms`, which doubles with each attempt.
-    pub fn record_move(&mut self, route: Route, delay_ms: u32) {
-        let backoff = self.move_backoffs.entry((route.database, route.shard)).or_default();
+    /// Makes the next such `attempt` wait for `delay_ms`, which doubles with each one.
+    pub fn record_move(&mut self, attempt: impl Into<Attempt>, delay_ms: u32) {
+        let backoff = self.move_backoffs.entry(attempt.into()).or_default();
         backoff.end_ms =
             self.now_ms + (u64::from(delay_ms) << backoff.attempt_count.min(MAX_BACKOFF_EXPONENT));
         backoff.expiry_ms = backoff.end_ms + (u64::from(delay_ms) << MAX_BACKOFF_EXPONENT);
         backoff.attempt_count += 1;
     }
 
-    /// Returns whether the backoff of the moves from `route` has ended.
-    pub fn permits_move(&self, route: Route) -> bool {
-        self.move_backoffs
-            .get(&(route.database, route.shard))
-            .is_none_or(|backoff| backoff.end_ms <= self.now_ms)
+    /// Returns whether the backoff of `attempt` has ended.
+    pub fn permits_move(&self, attempt: impl Into<Attempt>) -> bool {
+        self.move_backoffs.get(&attempt.into()).is_none_or(|backoff| backoff.end_ms <= self.now_ms)
+    }
+
+    /// Records that `receiver` is copying `shard`, and remembers it for `retention_ms`.
+    pub fn record_transfer(&mut self, receiver: NodeId, shard: ShardId, retention_ms: u64) {
+        self.transfer_expiries_ms.insert((receiver, shard), self.now_ms + retention_ms);
+    }
+
+    /// Iterates over the shards that `receiver` was recently copying.
+    pub fn iter_recent_transfers(&self, receiver: NodeId) -> impl Iterator<Item = ShardId> {
+        let transfers =
+            self.transfer_expiries_ms.range((receiver, ShardId(0))..=(receiver, ShardId(u32::MAX)));
+        transfers.map(|(&(_, shard), _)| shard)
     }
 
     /// Makes `condition` last for its whole delay again.

@@ -3,7 +3,8 @@
 //! A replica or a leadership moves only if its new node then has clearly less load per core than the old one
 //! had. Each move therefore lowers the larger of the two loads, and a steady load reaches a fixed point.
 
-use kuroshio_proto::{NodeId, ShardId, ShardOperation};
+use kuroshio_catalog::{Record, ShardRecord};
+use kuroshio_proto::{NodeId, ShardId, ShardOperation, ShardStatus};
 
 use super::replicas::list_other_members;
 use super::{NodeLoad, Planner};
@@ -12,7 +13,7 @@ use crate::hysteresis::Condition;
 /// The highest ratio of the new node's load after a move to the old node's load before it.
 const MAX_LOAD_RATIO: f64 = 0.85;
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
     /// Returns whether moving `weights` from `source` to `target` improves the load that `select` picks.
     fn improves_balance(
         &self,
@@ -34,6 +35,22 @@ impl Planner<'_> {
         }
     }
 
+    /// Returns the other regions' shards that have reached their records, and have no change in this round.
+    fn list_changeable_foreign_shards(&self) -> Vec<(&'a ShardRecord, &'a ShardStatus)> {
+        let is_written = |id| {
+            self.plan.records.iter().any(|record| matches!(record, Record::Shard(shard) if shard.id == id))
+        };
+        let statuses = self.observation.statuses.iter().filter(|(id, _)| id.get_region() != self.region);
+        let shards = statuses.map(|(id, status)| (&self.topology.shards[id], status));
+        shards.filter(|(shard, status)| shard.revision == status.revision && !is_written(shard.id)).collect()
+    }
+
+    /// Returns whether `node` can keep a replica of `shard` even if its reserve grows by the whole size.
+    fn accepts_optional_replica(&self, node: NodeId, shard: ShardId) -> bool {
+        self.observation.reports[&node].spare_bytes > 2 * self.sum_incoming_bytes(node, shard)
+            && !self.is_receiver_in_backoff(node)
+    }
+
     /// Moves replicas off the nodes with the most load, or with no spare disk space.
     pub(super) fn balance_replicas(&mut self) {
         // No move leaves its new node with less than this. The bound spares a balanced region every search.
@@ -42,16 +59,21 @@ impl Planner<'_> {
             .filter(|&node| self.is_available(node))
             .map(|node| self.divide_by_cores(node, self.loads[&node].replica_weight + 1.0));
         let min_target_load = target_loads.fold(f64::INFINITY, f64::min);
-        for (shard, status) in self.list_changeable_shards() {
+        let mut shards = [self.list_changeable_shards(), self.list_changeable_foreign_shards()].concat();
+        // The size of a shard without a report is unknown.
+        shards.retain(|(shard, _)| self.observation.get_shard_report(shard.id).is_some());
+        for (shard, status) in shards {
             let weights = self.get_weights(shard.id);
             let mut sources: Vec<_> =
                 shard.members.iter().copied().filter(|node| node.get_region() == self.region).collect();
             let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight);
-            let is_full =
-                |node| self.observation.reports.get(&node).is_some_and(|report| report.spare_bytes == 0);
+            let (observation, is_local) = (self.observation, shard.id.get_region() == self.region);
+            let is_full = |node| observation.is_node_full(node);
             // A full node gives one replica at a time, because that may free enough space.
             sources.retain(|&node| !is_full(node) || !self.departing_nodes.contains(&node));
-            sources.retain(|&node| is_full(node) || min_target_load < MAX_LOAD_RATIO * get_load(node));
+            sources.retain(|&node| {
+                is_full(node) || (is_local && min_target_load < MAX_LOAD_RATIO * get_load(node))
+            });
             sources.sort_by(|&a, &b| {
                 get_load(b).total_cmp(&get_load(a)).then((a == status.leader).cmp(&(b == status.leader)))
             });
@@ -60,7 +82,8 @@ impl Planner<'_> {
                 let Some(mut candidates) = self.find_candidates(shard, &other_members) else { continue };
                 candidates.nodes.retain(|&target| {
                     is_full(source)
-                        || self.improves_balance(source, target, weights, |load| load.replica_weight)
+                        || (self.accepts_optional_replica(target, shard.id)
+                            && self.improves_balance(source, target, weights, |load| load.replica_weight))
                 });
                 let condition = if is_full(source) {
                     Condition::FullNode(source)
@@ -74,6 +97,7 @@ impl Planner<'_> {
                 {
                     if is_full(source) {
                         self.departing_nodes.insert(source);
+                        self.begin_receiver_backoff(source);
                         self.hysteresis.restart_condition(condition);
                     }
                     break;

@@ -7,7 +7,8 @@
 //! repairs start together, on as many nodes as possible. Optional transfers use only nodes that have no other.
 //!
 //! A shard belongs to the controller of its home region. While that whole region is silent, the controller of the
-//! region that has the shard's leader adopts it, for repair and spread only.
+//! region that has the shard's leader adopts it, for repair and spread only. A replica on a full node is moved by the
+//! controller of that node, which alone reads its reports.
 
 mod balance;
 mod databases;
@@ -36,6 +37,8 @@ use super::report::{NodeReport, ShardReport};
 const MAX_RECORD_COUNT: usize = 256;
 /// The least time after which a shard that never had a leader is abandoned.
 const MIN_FOUNDING_TIMEOUT_MS: u32 = 30_000;
+/// The intervals after which a live node's report includes the disk space of a transfer that has ended.
+const TRANSFER_RETENTION_INTERVAL_COUNT: u64 = 4;
 /// The share of its cores above which a node receives nothing for balance.
 const SATURATED_CPU_FRACTION: f64 = 0.7;
 
@@ -46,7 +49,7 @@ pub(super) struct Observation {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// Whether `reports` covers the other regions too.
     pub has_remote_reports: bool,
-    /// The region's shards that have a leader, and the other regions' shards that its nodes report to lead.
+    /// The region's shards that have a leader, and those of [`list_foreign_shards`].
     pub statuses: BTreeMap<ShardId, ShardStatus>,
     pub databases: Inventory,
 }
@@ -56,6 +59,24 @@ impl Observation {
     fn get_shard_report(&self, shard: ShardId) -> Option<&ShardReport> {
         self.reports.get(&self.statuses.get(&shard)?.leader)?.shards.get(&shard)
     }
+
+    fn is_node_full(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|report| report.spare_bytes == 0)
+    }
+}
+
+/// Returns the other regions' shards whose status the planner needs: those that a node with one of the local `reports`
+/// leads, or holds without spare disk space.
+pub(super) fn list_foreign_shards(
+    topology: &Topology,
+    region: RegionId,
+    reports: &BTreeMap<NodeId, NodeReport>,
+) -> BTreeSet<ShardId> {
+    let led_shards = reports.values().flat_map(|report| report.shards.keys().copied());
+    let full_nodes = reports.iter().filter(|(_, report)| report.spare_bytes == 0);
+    let held_shards = full_nodes.flat_map(|(&node, _)| topology.iter_node_shards(node)).map(|shard| shard.id);
+    let shards = led_shards.chain(held_shards);
+    shards.filter(|shard| shard.get_region() != region && topology.shards.contains_key(shard)).collect()
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -155,6 +176,10 @@ pub(super) fn plan_round(
     planner.balance_replicas();
     planner.balance_leaders();
     planner.return_leaderships();
+    let retention_ms = TRANSFER_RETENTION_INTERVAL_COUNT * u64::from(config.interval_ms);
+    for transfer in &planner.transfers {
+        planner.hysteresis.record_transfer(transfer.receiver, transfer.shard, retention_ms);
+    }
     planner.plan.records.truncate(MAX_RECORD_COUNT);
     planner.plan
 }
@@ -177,6 +202,8 @@ struct Planner<'a> {
     /// The nodes that have been silent for the repair delay.
     dead_nodes: BTreeSet<NodeId>,
     transfers: Vec<Transfer>,
+    /// The members that are no voters, and whose catch-up is not worth waiting for.
+    stalled_members: BTreeSet<(ShardId, NodeId)>,
     /// The nodes that are leaving a shard.
     departing_nodes: BTreeSet<NodeId>,
     /// The shards that have a leader, no pending work and no change in this round.
@@ -203,6 +230,7 @@ impl<'a> Planner<'a> {
             loads: topology.nodes.keys().map(|&node| (node, NodeLoad::default())).collect(),
             dead_nodes: BTreeSet::new(),
             transfers: Vec::new(),
+            stalled_members: BTreeSet::new(),
             departing_nodes: topology
                 .shards
                 .values()
@@ -323,6 +351,22 @@ impl<'a> Planner<'a> {
         shard.spans_regions() && node.get_region() == self.region && self.dead_nodes.contains(&node)
     }
 
+    /// Finds the members that are no voters and are draining, or have been full or without a learner for the repair delay.
+    fn mark_stalled_members(&mut self, shard: &ShardRecord, status: &ShardStatus) {
+        for &node in shard.members.iter().filter(|node| !status.voters.contains(node)) {
+            let is_unreachable = status.revision == shard.revision
+                && self.observation.reports.contains_key(&node)
+                && !status.learners.contains(&node);
+            let condition = Condition::StalledMember(shard.id, node);
+            if self.topology.nodes[&node].is_draining
+                || ((is_unreachable || self.observation.is_node_full(node))
+                    && self.hysteresis.confirm_condition(condition, self.config.repair_delay_ms))
+            {
+                self.stalled_members.insert((shard.id, node));
+            }
+        }
+    }
+
     /// Takes the next step of the founding or the membership change that `shard` records.
     fn advance_shard(&mut self, shard: &ShardRecord) {
         let Some(status) = self.observation.statuses.get(&shard.id) else {
@@ -351,14 +395,18 @@ impl<'a> Planner<'a> {
         {
             self.plan.operations.push((shard.id, ShardOperation::TransferLeadership(successor)));
         }
+        self.mark_stalled_members(shard, status);
+        let needs_replacement = |node: &NodeId| {
+            self.has_failed(status, *node) || self.stalled_members.contains(&(shard.id, *node))
+        };
         // The promotion of a learner that has caught up may wait for the replacement of a failed member.
-        let has_failed_member = shard.members.iter().any(|&node| self.has_failed(status, node));
+        let has_failed_member = shard.members.iter().any(needs_replacement);
         // A member that the leader of a stable shard has removed as dead receives nothing until it is a learner.
         let is_awaited = |node: &NodeId| {
             let has_replica =
                 status.voters.contains(node) || (has_failed_member && status.healthy_nodes.contains(node));
             !has_replica
-                && !self.has_failed(status, *node)
+                && !needs_replacement(node)
                 && (shard.state != ShardState::Stable || status.learners.contains(node))
         };
         let awaited_nodes: Vec<_> = shard.members.iter().copied().filter(is_awaited).collect();

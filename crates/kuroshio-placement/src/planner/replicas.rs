@@ -2,6 +2,8 @@
 //!
 //! The failure domain always decides first, and the load only among nodes of an equally good domain.
 
+use std::collections::BTreeSet;
+
 use kuroshio_catalog::{
     REPLICA_COUNT, ShardPurpose, ShardRecord, ShardState, Survive, count_control_replicas, get_control_shard,
 };
@@ -10,11 +12,16 @@ use kuroshio_proto::{NodeId, ShardId, ShardStatus};
 use super::{
     Planner, has_avoidable_deficit, has_region_shard_shortage, iter_shared_shards, lacks_region_shard,
 };
-use crate::hysteresis::Condition;
+use crate::hysteresis::{Attempt, Condition};
 
 /// The transfers for repairs and drains that a node leads, and that it receives, at the same time. More would share the same
 /// rate, and only delay the first to end.
 pub(super) const MAX_REPAIR_TRANSFER_COUNT: usize = 3;
+
+/// A node's disk reserve grows with its data, by up to about this much.
+const MAX_RESERVE_GROWTH_BYTES: u64 = 4 << 30;
+/// The first backoff of the transfers to a node that could not hold a replica, in balance delays.
+const RECEIVER_BACKOFF_DELAY_COUNT: u32 = 10;
 
 /// How poorly a node complements the other members of a shard. Lower is better.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +48,28 @@ pub(super) struct Transfer {
 impl Planner<'_> {
     fn iter_incoming_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         self.transfers.iter().filter(move |transfer| transfer.receiver == node).map(|transfer| transfer.shard)
+    }
+
+    /// Returns the size of `shard`, and of the other replicas whose space the report of `node` may omit.
+    pub(super) fn sum_incoming_bytes(&self, node: NodeId, shard: ShardId) -> u64 {
+        let shards = self.iter_incoming_shards(node).chain(self.hysteresis.iter_recent_transfers(node));
+        let shards = BTreeSet::from_iter(shards.filter(|&other| other != shard)).into_iter().chain([shard]);
+        shards
+            .filter_map(|shard| self.observation.get_shard_report(shard))
+            .map(|report| report.size_bytes)
+            .sum()
+    }
+
+    /// Makes `node` the last choice for replicas, and no choice for balance, during a backoff.
+    pub(super) fn begin_receiver_backoff(&mut self, node: NodeId) {
+        if !self.is_receiver_in_backoff(node) {
+            let delay_ms = self.config.balance_delay_ms.saturating_mul(RECEIVER_BACKOFF_DELAY_COUNT);
+            self.hysteresis.record_move(Attempt::ReplicaTransfer(node), delay_ms);
+        }
+    }
+
+    pub(super) fn is_receiver_in_backoff(&self, node: NodeId) -> bool {
+        !self.hysteresis.permits_move(Attempt::ReplicaTransfer(node))
     }
 
     fn count_led_transfers(&self, leader: NodeId) -> usize {
@@ -76,12 +105,10 @@ impl Planner<'_> {
         let home = shard.id.get_region();
         let allows_other_region = shard.spans_regions()
             && (home != self.region || other_members.iter().any(|node| node.get_region() == home));
-        let get_size_bytes =
-            |shard| self.observation.get_shard_report(shard).map_or(0, |report| report.size_bytes);
-        let sum_incoming_bytes = |node| self.iter_incoming_shards(node).map(get_size_bytes).sum::<u64>();
         let eligible_nodes = self.observation.reports.iter().filter(|&(&node, report)| {
+            let incoming_bytes = self.sum_incoming_bytes(node, shard.id);
             (allows_other_region || node.get_region() == home)
-                && report.spare_bytes > get_size_bytes(shard.id) + sum_incoming_bytes(node)
+                && report.spare_bytes > incoming_bytes + incoming_bytes.min(MAX_RESERVE_GROWTH_BYTES)
                 && !shard.members.contains(&node)
                 && !other_members.contains(&node)
                 && self.is_available(node)
@@ -94,6 +121,9 @@ impl Planner<'_> {
         let get_load = |node| self.divide_by_cores(node, self.loads[&node].replica_weight + weight);
         let mut nodes: Vec<_> =
             costs.iter().filter(|(other, _)| *other == cost).map(|&(_, node)| node).collect();
+        if !nodes.iter().all(|&node| self.is_receiver_in_backoff(node)) {
+            nodes.retain(|&node| !self.is_receiver_in_backoff(node));
+        }
         nodes.sort_by(|&a, &b| get_load(a).total_cmp(&get_load(b)));
         Some(Candidates { cost, nodes })
     }
@@ -139,7 +169,7 @@ impl Planner<'_> {
         self.set_members(shard, members);
     }
 
-    /// Replaces failed and draining members, and adds missing ones. The control shard and the catalog go first,
+    /// Replaces failed, stalled and draining members, and adds missing ones. The control shard and the catalog go first,
     /// because every other repair needs them, and then the shards with the fewest healthy replicas.
     pub(super) fn repair_shards(&mut self) {
         let mut shards = self.list_changeable_shards();
@@ -156,12 +186,18 @@ impl Planner<'_> {
         let control_replica_count =
             count_control_replicas(iter_nodes().count(), live_nodes.map(|node| &node.spec));
         for (shard, status) in shards {
+            let is_stalled = |node: &NodeId| self.stalled_members.contains(&(shard.id, *node));
+            let stalled_members: Vec<_> = shard.members.iter().copied().filter(is_stalled).collect();
+            if self.cancel_optional_transfer(shard, status, &stalled_members) {
+                continue;
+            }
             let failed_members = shard.members.iter().filter(|&&node| self.has_failed(status, node));
             let draining_members = shard
                 .members
                 .iter()
                 .filter(|&node| self.topology.nodes[node].is_draining || self.is_partitioned(shard, *node));
-            let old_members: Vec<_> = failed_members.chain(draining_members).copied().map(Some).collect();
+            let old_members: Vec<_> =
+                failed_members.chain(&stalled_members).chain(draining_members).copied().map(Some).collect();
             let is_control_shard = shard.id == get_control_shard(self.region);
             let replica_count = if is_control_shard { control_replica_count } else { REPLICA_COUNT };
             if shard.members.len() > replica_count && self.shrink_shard(shard, status, replica_count) {
@@ -179,6 +215,11 @@ impl Planner<'_> {
             });
             if let Some((old_member, candidates)) = replacement {
                 self.start_transfer(shard, status, old_member, &candidates.nodes, MAX_REPAIR_TRANSFER_COUNT);
+                if let Some(node) =
+                    old_member.filter(|&node| stalled_members.contains(&node) && self.is_available(node))
+                {
+                    self.begin_receiver_backoff(node);
+                }
                 self.changeable_shards.remove(&shard.id);
             } else if !self.retain_departing_voter(shard, status)
                 && (REPLICA_COUNT..replica_count).contains(&shard.members.len())
@@ -188,12 +229,30 @@ impl Planner<'_> {
         }
     }
 
+    /// Makes a departing voter that need not leave a member again instead of a stalled one, and returns whether it did.
+    fn cancel_optional_transfer(
+        &mut self,
+        shard: &ShardRecord,
+        status: &ShardStatus,
+        stalled_members: &[NodeId],
+    ) -> bool {
+        let may_stay = |node: &NodeId| self.is_available(*node) && !self.observation.is_node_full(*node);
+        let voter = iter_departing_voters(shard, status).find(may_stay);
+        let Some((&stalled_member, voter)) = stalled_members.first().zip(voter) else { return false };
+        let members = [list_other_members(shard, Some(stalled_member)), vec![voter]].concat();
+        let is_safe = !self.adds_domain_deficit(shard, &members);
+        if is_safe {
+            self.replace_members(shard, status, members, Some(voter));
+            self.begin_receiver_backoff(stalled_member);
+        }
+        is_safe
+    }
+
     /// Makes a departing voter a member again instead of a failed one, and returns whether it did. The leader would
     /// otherwise defer the promotion of that voter's replacement until the failed member returns.
     fn retain_departing_voter(&mut self, shard: &ShardRecord, status: &ShardStatus) -> bool {
         let failed_member = shard.members.iter().copied().find(|&node| self.has_failed(status, node));
-        let departing_voter = (shard.departing_nodes.iter().copied())
-            .find(|node| status.voters.contains(node) && status.healthy_nodes.contains(node));
+        let departing_voter = iter_departing_voters(shard, status).next();
         let Some(voter) = failed_member.and(departing_voter) else { return false };
         let members = [list_other_members(shard, failed_member), vec![voter]].concat();
         self.replace_members(shard, status, members, Some(voter));
@@ -327,6 +386,12 @@ impl Planner<'_> {
             self.write_shard(shard);
         }
     }
+}
+
+/// Iterates over the departing nodes that are still healthy voters.
+fn iter_departing_voters(shard: &ShardRecord, status: &ShardStatus) -> impl Iterator<Item = NodeId> {
+    let nodes = shard.departing_nodes.iter().copied();
+    nodes.filter(|node| status.voters.contains(node) && status.healthy_nodes.contains(node))
 }
 
 pub(super) fn list_other_members(shard: &ShardRecord, member: Option<NodeId>) -> Vec<NodeId> {

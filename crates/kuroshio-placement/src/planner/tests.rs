@@ -1,5 +1,7 @@
 //! Runs the planner against a model of a cluster, in which every operation takes one round.
 
+mod disk_space;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +28,8 @@ struct Model {
     statuses: BTreeMap<ShardId, ShardStatus>,
     stopped_nodes: BTreeSet<NodeId>,
     full_nodes: BTreeSet<NodeId>,
+    /// The spare bytes of small nodes without replicas. A replica takes twice its size.
+    capacities_bytes: BTreeMap<NodeId, u64>,
     saturated_nodes: BTreeSet<NodeId>,
     shard_reports: BTreeMap<ShardId, ShardReport>,
     /// Each database with its request rate and its size.
@@ -50,6 +54,7 @@ impl Model {
             statuses: BTreeMap::new(),
             stopped_nodes: BTreeSet::new(),
             full_nodes: BTreeSet::new(),
+            capacities_bytes: BTreeMap::new(),
             saturated_nodes: BTreeSet::new(),
             shard_reports: BTreeMap::new(),
             databases: Vec::new(),
@@ -181,7 +186,15 @@ impl Model {
                 .map(|(id, _)| (*id, self.shard_reports.get(id).cloned().unwrap_or_default()))
                 .collect();
             let used_cores = if self.saturated_nodes.contains(&node) { 0.9 } else { 0.3 };
-            let spare_bytes = if self.full_nodes.contains(&node) { 0 } else { 1 << 40 };
+            let spare_bytes = match self.capacities_bytes.get(&node) {
+                _ if self.full_nodes.contains(&node) => 0,
+                Some(capacity_bytes) => {
+                    let reports =
+                        self.shard_reports.iter().filter(|(id, _)| self.statuses[id].voters.contains(&node));
+                    capacity_bytes.saturating_sub(reports.map(|(_, report)| 2 * report.size_bytes).sum())
+                }
+                None => 1 << 40,
+            };
             observation.reports.insert(
                 node,
                 NodeReport { disk: DiskId(u64::from(node.0) + 1000), spare_bytes, used_cores, shards },

@@ -620,15 +620,10 @@ impl Process {
             }));
         }
         let (disk, log_stall_us) = (self.disk, self.budget.get_log_stall_us());
+        let spare_bytes = if self.budget.is_disk_full() { 0 } else { u64::MAX };
         let task = join_all(samples).map(move |shards| {
             let shards = shards.into_iter().flatten().collect();
-            drop(sender.send(NodeSample {
-                disk,
-                spare_bytes: u64::MAX,
-                used_cores: 0.0,
-                log_stall_us,
-                shards,
-            }));
+            drop(sender.send(NodeSample { disk, spare_bytes, used_cores: 0.0, log_stall_us, shards }));
         });
         environment.executor.spawn_task(Some(self.id.node), task.boxed_local());
     }

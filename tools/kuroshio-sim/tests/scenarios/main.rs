@@ -24,4 +24,5 @@ mod retries;
 mod retry_storms;
 mod scenario;
 mod snapshots;
+mod stalled_transfers;
 mod ticks;
