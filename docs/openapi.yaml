@@ -161,7 +161,8 @@ paths:
           content:
             application/json:
               schema:
-                $ref: "#/components/schemas/Definition"
+                allOf: [$ref: "#/components/schemas/Definition"]
+                type: object
                 unevaluatedProperties: false
                 required: [moving_to, move_count, revision, leader, replicas, sequence, size_bytes, request_bytes, max_request_bytes, feed_bytes, effective_feed_retention_ms]
                 properties:
@@ -528,7 +529,8 @@ components:
       content:
         application/json:
           schema:
-            $ref: "#/components/schemas/TokenRecord"
+            allOf: [$ref: "#/components/schemas/TokenRecord"]
+            type: object
             unevaluatedProperties: false
             required: [token]
             properties: {token: {type: string}, unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}}
@@ -789,7 +791,8 @@ components:
           type: array
           maxItems: 100
           items:
-            $ref: "#/components/schemas/Range"
+            allOf: [$ref: "#/components/schemas/Range"]
+            type: object
             unevaluatedProperties: false
             properties:
               limit: {type: integer, minimum: 1, maximum: 10000}
@@ -893,7 +896,8 @@ components:
         initial_sequence: {$ref: "#/components/schemas/Int64", minimum: 0, writeOnly: true}
 
     Definition:
-      $ref: "#/components/schemas/Settings"
+      allOf: [$ref: "#/components/schemas/Settings"]
+      type: object
       required: [name]
       properties:
         name: {$ref: "#/components/schemas/DatabaseName"}
@@ -930,7 +934,8 @@ components:
         description: {type: string, maxLength: 256}
 
     TokenRecord:
-      $ref: "#/components/schemas/TokenDefinition"
+      allOf: [$ref: "#/components/schemas/TokenDefinition"]
+      type: object
       required: [id, description, issued_at_ms]
       properties:
         id: {type: string}

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use kuroshio_proto::limits::MAX_READ_ENTRY_COUNT;
+use kuroshio_proto::limits::{MAX_BULK_DATABASE_COUNT, MAX_READ_ENTRY_COUNT};
 use kuroshio_proto::{
     DatabaseId, InvalidRequest, NodeId, Operation, RegionId, RequestError, Response, ShardOperation, Unknown,
     UnknownReason,
@@ -40,8 +40,6 @@ use crate::{
     Grant, Incarnation, MAX_DATABASE_NAME_BYTES, TokenHash, Topology, validate_database_name,
 };
 
-/// The definitions in one call of [`Catalog::create_databases`].
-pub const MAX_BULK_DATABASE_COUNT: usize = 100_000;
 /// The databases in one page of [`Catalog::list_databases`].
 const MAX_LIST_DATABASE_COUNT: usize = MAX_READ_ENTRY_COUNT as usize;
 /// The time after which a description reports that the shard has no leader.

@@ -24,7 +24,7 @@ mod watermarks;
 
 pub use config::CoreConfig;
 pub use node_core::NodeCore;
-pub use output::{NodeOutput, Outputs};
+pub use output::{CommitSample, CommitStatus, NodeOutput, Outputs};
 pub use routers::LinkState;
 pub use shard_handle::{ReplicaCall, ShardHandle, ShardInput, ShardReport};
 pub use shard_loop::{ShardLoop, sample_databases};

@@ -17,11 +17,12 @@ use kuroshio_replica::{MessagePriority, Replica, ReplicaOutput};
 use kuroshio_routing::{
     Delivery, Message, ResultSink, Router, RouterMetrics, RouterOutput, Subject, Submission, decode_message,
     encode_control_message, encode_replica_message, encode_reply, is_bulk_request, is_catalog_request,
-    is_ok_result, is_result_message,
+    is_result_message,
 };
 use kuroshio_storage::{LogReader, StateStore};
 use parking_lot::Mutex;
 
+use crate::CommitStatus;
 use crate::output::Groups;
 use crate::replica_memory::ReplicaMemory;
 use crate::routers::{Caller, Routers};
@@ -281,11 +282,12 @@ impl NodeCore {
                     );
                 }
                 RouterOutput::Result(Caller { sink, tag, commit_start }, result, credit_count) => {
-                    // Refusals and timeouts have their own counters.
-                    if let Some((home_region, start_us)) = commit_start.filter(|_| is_ok_result(&result)) {
-                        outputs
-                            .commit_latencies
-                            .push((home_region, now.monotonic_us.saturating_sub(start_us)));
+                    if let Some((home_region, start_us)) = commit_start {
+                        outputs.commit_samples.push((
+                            home_region,
+                            CommitStatus::from_result(&result),
+                            now.monotonic_us.saturating_sub(start_us),
+                        ));
                     }
                     outputs.results.push_item(sink, Delivery { tag, result, credit_count }, Arc::ptr_eq);
                 }

@@ -22,7 +22,7 @@ pub enum NodeOutput {
     /// Give the tagged results to their caller.
     DeliverResults(Arc<dyn ResultSink>, Vec<Delivery>),
     /// Record the home region and the latency, in microseconds, of local callers' commits that have an outcome.
-    RecordCommits(Vec<(RegionId, u64)>),
+    RecordCommits(Vec<CommitSample>),
     /// Give the peer's message to the catalog.
     DeliverControlMessage(NodeId, Bytes),
     /// Give the peer's message to the status survey.
@@ -45,6 +45,31 @@ pub enum NodeOutput {
     /// Start a task that drives the move.
     DriveMove(MoveAssignment),
 }
+
+/// How a tenant's commit ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CommitStatus {
+    /// It took effect.
+    Committed,
+    /// Its outcome is `not_committed`.
+    Rejected,
+    /// It was refused, or timed out.
+    Unknown,
+}
+
+impl CommitStatus {
+    /// Reads only the variant indexes of an encoded `OperationResult`, `Response` and `Outcome`.
+    pub(crate) fn from_result(encoded_result: &[u8]) -> Self {
+        match kuroshio_proto::codec::decode_prefix::<Result<(u32, u32), ()>>(encoded_result) {
+            Ok((Ok((0, 0)), _)) => Self::Committed,
+            Ok((Ok((0, _)), _)) => Self::Rejected,
+            _ => Self::Unknown,
+        }
+    }
+}
+
+/// The home region, the status and the latency in microseconds of a tenant's commit.
+pub type CommitSample = (RegionId, CommitStatus, u64);
 
 /// Items in order, grouped by a key.
 pub(crate) struct Groups<K, T>(pub Vec<(K, Vec<T>)>);
@@ -76,7 +101,7 @@ impl<K, T> Groups<K, T> {
 pub struct Outputs {
     pub(crate) actions: Vec<NodeOutput>,
     pub(crate) results: Groups<Arc<dyn ResultSink>, Delivery>,
-    pub(crate) commit_latencies: Vec<(RegionId, u64)>,
+    pub(crate) commit_samples: Vec<CommitSample>,
     messages: Groups<(NodeId, MessagePriority), Bytes>,
 }
 
@@ -87,11 +112,11 @@ impl Outputs {
 
     /// Returns the outputs in the order in which the host performs them.
     pub fn into_outputs(self) -> impl Iterator<Item = NodeOutput> {
-        let Self { actions, results, commit_latencies, messages } = self;
+        let Self { actions, results, commit_samples, messages } = self;
         let sends =
             messages.0.into_iter().map(|((peer, priority), items)| NodeOutput::Send(peer, priority, items));
-        let latencies = (!commit_latencies.is_empty()).then_some(NodeOutput::RecordCommits(commit_latencies));
+        let samples = (!commit_samples.is_empty()).then_some(NodeOutput::RecordCommits(commit_samples));
         let deliveries = results.0.into_iter().map(|(sink, items)| NodeOutput::DeliverResults(sink, items));
-        actions.into_iter().chain(sends).chain(latencies).chain(deliveries)
+        actions.into_iter().chain(sends).chain(samples).chain(deliveries)
     }
 }

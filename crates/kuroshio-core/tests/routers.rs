@@ -58,23 +58,36 @@ fn list_failures(outputs: Outputs) -> Vec<(u64, UnknownReason)> {
 }
 
 #[test]
-fn only_outcomes_of_tenant_commits_are_recorded() {
+fn only_tenant_commits_are_recorded_with_their_status() {
     let (core, mut outputs) = (create_core(), Outputs::default());
     let request_id: RequestId = "id".parse().unwrap();
     let (commit, cancel) =
         (Operation::new_commit(request_id.clone(), Bundle::default()), Operation::Cancel(request_id));
-    let success = ShardReply::Done(codec::encode(&Ok::<_, RequestError>(())));
+    let encode_outcome = |outcome| ShardReply::from_result(&Ok(Response::Outcome(outcome)));
+    let versionstamp = Versionstamp { sequence: 1, term: 1 };
+    let success =
+        encode_outcome(Outcome::Committed(Commit { versionstamp, time_ms: 1, results: Vec::new() }));
+    let rejection = encode_outcome(Outcome::NotCommitted(Rejection {
+        sequence: 1,
+        time_ms: 1,
+        reason: RejectionReason::QuotaExceeded,
+        failed_checks: Vec::new(),
+        mutation_index: None,
+    }));
     let refusal = ShardReply::from_result(&Err(Unknown::new(UnknownReason::Unavailable, "").into()));
     let tenant = DatabaseId::FIRST_TENANT;
     let cases = [
         (tenant, &commit, &success),
+        (tenant, &commit, &rejection),
         (tenant, &commit, &refusal),
         (tenant, &cancel, &success),
         (DatabaseId::CATALOG, &commit, &success),
     ];
-    // With the seed 0, the tokens of router 2 start here.
-    for (token, (database, operation, reply)) in (2 << 56..).zip(cases) {
+    for (database, operation, _) in cases {
         submit_request(&core, 2, database, operation, &mut outputs);
+    }
+    // With the seed 0, the tokens of router 2 start here.
+    for (token, (_, _, reply)) in (2 << 56..).zip(cases) {
         let now = Now { monotonic_us: 150_000, wall_ms: 0 };
         core.handle_messages(
             now,
@@ -88,7 +101,8 @@ fn only_outcomes_of_tenant_commits_are_recorded() {
         NodeOutput::RecordCommits(latencies) => Some(latencies),
         _ => None,
     });
-    assert_eq!(latencies, Some(vec![(RegionId(2), 150_000)]));
+    let statuses = [CommitStatus::Committed, CommitStatus::Rejected, CommitStatus::Unknown];
+    assert_eq!(latencies.unwrap(), statuses.map(|status| (RegionId(2), status, 150_000)));
 }
 
 #[test]

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use kuroshio_core::{CommitSample, CommitStatus};
 use kuroshio_placement::DatabaseSample;
 use kuroshio_proto::RegionId;
 use kuroshio_replica::{Job, JobKind, JobResult};
@@ -31,9 +32,19 @@ pub(crate) struct ActivityWindow {
     pub duration: Duration,
     pub cpu_time: Duration,
     pub latencies: RegionHistograms,
+    commit_counts: BTreeMap<(CommitStatus, RegionId), u64>,
 }
 
 impl ActivityWindow {
+    /// Returns the rate of the commits with `status`, to one home region or to all.
+    pub fn compute_commit_rate(&self, status: CommitStatus, home_region: Option<RegionId>) -> f64 {
+        let counts = self
+            .commit_counts
+            .iter()
+            .filter(|(key, _)| key.0 == status && home_region.is_none_or(|region| key.1 == region));
+        counts.map(|(_, count)| count).sum::<u64>() as f64 / self.duration.as_secs_f64().max(f64::EPSILON)
+    }
+
     pub fn compute_used_cores(&self) -> f64 {
         self.cpu_time.as_secs_f64() / self.duration.as_secs_f64().max(f64::EPSILON)
     }
@@ -56,9 +67,9 @@ pub(crate) struct DatabaseLoads {
 
 #[derive(Default)]
 pub(crate) struct Activity {
-    /// Locked before `current_latencies`.
+    /// Locked before `current_window`.
     history: Mutex<History>,
-    current_latencies: Mutex<RegionHistograms>,
+    current_window: Mutex<ActivityWindow>,
     /// The number and the total duration of the finished jobs.
     jobs: Mutex<BTreeMap<JobKind, (u64, Duration)>>,
     database_loads: Mutex<DatabaseLoads>,
@@ -87,11 +98,18 @@ pub(crate) fn read_memory_bytes() -> u64 {
 }
 
 impl Activity {
-    /// Records the home region and the latency of each commit.
-    pub fn record_commits(&self, commits: &[(RegionId, u64)]) {
-        let mut latencies = self.current_latencies.lock();
-        for &(home_region, latency_us) in commits {
-            latencies.entry(home_region).or_insert_with(create_histogram).saturating_record(latency_us);
+    /// Counts each commit, and records the latency of those with an outcome.
+    pub fn record_commits(&self, commits: &[CommitSample]) {
+        let mut window = self.current_window.lock();
+        for &(home_region, status, latency_us) in commits {
+            *window.commit_counts.entry((status, home_region)).or_default() += 1;
+            if status != CommitStatus::Unknown {
+                window
+                    .latencies
+                    .entry(home_region)
+                    .or_insert_with(create_histogram)
+                    .saturating_record(latency_us);
+            }
         }
     }
 
@@ -125,9 +143,9 @@ impl Activity {
 
     fn end_window(&self, duration: Duration, cpu_time: Duration) {
         let mut history = self.history.lock();
-        let latencies = std::mem::take(&mut *self.current_latencies.lock());
-        add_histograms(&mut history.latencies, &latencies);
-        history.recent_window = ActivityWindow { duration, cpu_time, latencies };
+        let window = std::mem::take(&mut *self.current_window.lock());
+        add_histograms(&mut history.latencies, &window.latencies);
+        history.recent_window = ActivityWindow { duration, cpu_time, ..window };
     }
 
     pub fn get_recent_window(&self) -> ActivityWindow {
@@ -137,7 +155,7 @@ impl Activity {
     /// Returns the latencies since the start of the process.
     pub fn sum_latencies(&self) -> RegionHistograms {
         let history = self.history.lock();
-        let mut sums = self.current_latencies.lock().clone();
+        let mut sums = self.current_window.lock().latencies.clone();
         add_histograms(&mut sums, &history.latencies);
         sums
     }
@@ -158,11 +176,20 @@ mod tests {
     #[test]
     fn totals_outlive_windows() {
         let activity = Activity::default();
-        activity.record_commits(&[(RegionId(2), 150_000)]);
+        activity.record_commits(&[(RegionId(2), CommitStatus::Committed, 150_000)]);
         activity.end_window(WINDOW_DURATION, Duration::ZERO);
-        activity.record_commits(&[(RegionId(2), 300_000)]);
+        activity.record_commits(&[
+            (RegionId(2), CommitStatus::Rejected, 300_000),
+            (RegionId(2), CommitStatus::Unknown, 1),
+        ]);
         let recent = &activity.get_recent_window().latencies[&RegionId(2)];
         assert!(recent.len() == 1 && recent.equivalent(recent.max(), 150_000));
         assert_eq!(activity.sum_latencies()[&RegionId(2)].len(), 2);
+        activity.end_window(Duration::from_secs(1), Duration::ZERO);
+        let statuses = [CommitStatus::Committed, CommitStatus::Rejected, CommitStatus::Unknown];
+        assert_eq!(
+            statuses.map(|status| activity.get_recent_window().compute_commit_rate(status, None)),
+            [0.0, 1.0, 1.0]
+        );
     }
 }

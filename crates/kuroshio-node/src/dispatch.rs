@@ -56,7 +56,7 @@ impl Node {
                 self.get_transport().withdraw_messages(peer, |message| id.matches_message(message))
             }
             NodeOutput::DeliverResults(sink, results) => self.ticker.deliver_results(sink, results),
-            NodeOutput::RecordCommits(latencies) => self.activity.record_commits(&latencies),
+            NodeOutput::RecordCommits(samples) => self.activity.record_commits(&samples),
             NodeOutput::DeliverControlMessage(sender, message) => {
                 self.get_catalog().handle_control_message(sender, message)
             }
@@ -160,7 +160,10 @@ impl ClusterClient for Node {
 
 impl MessageHandler for Node {
     fn handle_messages(&self, from: NodeId, messages: Vec<Bytes>) {
-        self.update_core(|core, now, outputs| core.handle_messages(now, from, messages, outputs));
+        self.update_core(|core, now, outputs| {
+            self.record_peer_contact(now);
+            core.handle_messages(now, from, messages, outputs)
+        });
     }
 
     fn defer_write(&self, waker: &Waker) -> bool {

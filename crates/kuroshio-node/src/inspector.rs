@@ -1,15 +1,20 @@
 //! The node's report on its own health, for `/readyz` and `/v1/node/status`.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use kuroshio_catalog::{DeficitReport, Topology};
+use kuroshio_catalog::{DeficitReport, ShardState, Topology, get_control_shard};
+use kuroshio_core::CommitStatus;
 use kuroshio_gateway::NodeInspector;
-use kuroshio_proto::{NodeId, ShardId};
+use kuroshio_proto::{NodeId, Now, ShardId};
 use kuroshio_replica::{ReplicaStatus, Role};
 
 use crate::activity::{ActivityWindow, read_memory_bytes};
 use crate::node::Node;
 use crate::status::{DatabaseReport, LatencyReport, LinkReport, NodeStatus, ReplicaReport};
+
+/// A node polls its source of the catalog several times within this time.
+const ISOLATION_TIMEOUT_S: u64 = 10;
 
 impl ReplicaReport {
     fn new(
@@ -56,7 +61,7 @@ fn list_latency_reports(topology: &Topology, window: &ActivityWindow) -> Vec<Lat
         let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| {
             histogram.median_equivalent(histogram.value_at_quantile(quantile)) as f64 / 1000.0
         });
-        let commits_per_s = histogram.len() as f64 / window.duration.as_secs_f64();
+        let commits_per_s = window.compute_commit_rate(CommitStatus::Committed, Some(region));
         LatencyReport { region: topology.get_region_name(region), commits_per_s, p50_ms, p99_ms }
     });
     reports.collect()
@@ -87,11 +92,49 @@ impl Node {
             memory_bytes: read_memory_bytes(),
             disk,
             credentials_digest: self.credentials.get_digest(),
+            cluster_shards: self.list_cluster_shards(&topology, &replicas),
+            rejections_per_s: window.compute_commit_rate(CommitStatus::Rejected, None),
+            refusals_per_s: window.compute_commit_rate(CommitStatus::Unknown, None),
             replicas,
             links: self.list_link_reports(&topology),
             latencies: list_latency_reports(&topology, &window),
             databases: self.list_database_reports(),
         }
+    }
+
+    fn list_cluster_shards(
+        &self,
+        topology: &Topology,
+        replicas: &[ReplicaReport],
+    ) -> BTreeMap<String, Vec<String>> {
+        let control_shard = get_control_shard(self.id.get_region()).to_string();
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        if replicas.iter().any(|replica| replica.shard == control_shard && replica.role == "leader") {
+            for shard in topology
+                .shards
+                .values()
+                .filter(|shard| !matches!(shard.state, ShardState::Founding | ShardState::Abandoned))
+            {
+                shards
+                    .entry(topology.get_region_name(shard.id.get_region()))
+                    .or_default()
+                    .push(shard.id.to_string());
+            }
+        }
+        shards
+    }
+
+    pub(crate) fn record_peer_contact(&self, now: Now) {
+        let time_s = now.monotonic_us / 1_000_000;
+        // Most calls only read, so that the event loops share the cache line.
+        if self.peer_contact_s.load(Ordering::Relaxed) < time_s {
+            self.peer_contact_s.store(time_s, Ordering::Relaxed);
+        }
+    }
+
+    fn is_isolated(&self) -> bool {
+        self.clock.read_now().monotonic_us / 1_000_000
+            > self.peer_contact_s.load(Ordering::Relaxed) + ISOLATION_TIMEOUT_S
     }
 
     fn list_replica_reports(&self, topology: &Topology) -> Vec<ReplicaReport> {
@@ -123,6 +166,11 @@ impl Node {
                 "the node has not verified its list of shards with the catalog or the control shard yet"
                     .into(),
             );
+        }
+        // Replicas report the loss of their quorum themselves, and a sole voter serves without any peer.
+        if replicas.is_empty() && self.is_isolated() {
+            problems
+                .push(format!("the node has received nothing from another node for {ISOLATION_TIMEOUT_S} s"));
         }
         problems.extend(self.get_catalog().require_membership().err().map(|error| error.message));
         if self.is_stopping.load(Ordering::Relaxed) {

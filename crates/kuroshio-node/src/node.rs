@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::{NonZeroU8, NonZeroUsize};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use anyhow::{Context, Result};
@@ -62,6 +62,8 @@ pub(crate) struct Node {
     /// The latest table, with the topology from which it was built.
     pub gateway_affinity: Mutex<Option<(Arc<Topology>, Arc<GatewayAffinity>)>>,
     pub is_stopping: AtomicBool,
+    /// The monotonic time of the latest message from another node.
+    pub peer_contact_s: AtomicU64,
     pub credentials: Arc<Credentials>,
     pub activity: Activity,
     /// The latest measurement.
@@ -150,6 +152,7 @@ impl Node {
             core,
             router_timer: Notify::new(),
             gateway_affinity: Mutex::default(),
+            peer_contact_s: AtomicU64::default(),
             is_stopping: AtomicBool::new(false),
             credentials,
             activity: Activity::default(),

@@ -38,6 +38,12 @@ pub struct NodeStatus {
     pub links: Vec<LinkReport>,
     /// The recent commits of its clients, by home region.
     pub latencies: Vec<LatencyReport>,
+    /// The rate of their `not_committed` outcomes.
+    pub rejections_per_s: f64,
+    /// The rate of their commits that were refused or timed out.
+    pub refusals_per_s: f64,
+    /// On the leader of a control shard, the founded shards of each region.
+    pub cluster_shards: BTreeMap<String, Vec<String>>,
     /// The busiest databases that it leads.
     pub databases: Vec<DatabaseReport>,
 }
@@ -116,7 +122,7 @@ pub struct LinkReport {
 pub struct LatencyReport {
     /// The name of the home region.
     pub region: String,
-    /// The rate of final outcomes.
+    /// The rate of `committed` outcomes.
     pub commits_per_s: f64,
     /// The median latency.
     pub p50_ms: f64,
@@ -193,6 +199,26 @@ fn list_control_problems(regions: &[RegionSpec], nodes: &[NodeAnswer]) -> Vec<St
     problems
 }
 
+/// Names the shards whose replicas are all on unreachable nodes.
+fn list_unreachable_shards(nodes: &[NodeAnswer]) -> Vec<String> {
+    // A cluster file may lack nodes that were added later.
+    if nodes.iter().all(|node| node.status.is_some()) {
+        return Vec::new();
+    }
+    let statuses = || nodes.iter().flat_map(|node| &node.status);
+    let reachable_shards: BTreeSet<_> =
+        statuses().flat_map(|status| &status.replicas).map(|replica| &replica.shard).collect();
+    let region_shards: BTreeMap<_, _> = statuses().flat_map(|status| &status.cluster_shards).collect();
+    let problems = region_shards.into_iter().filter_map(|(region, shards)| {
+        let shards: Vec<_> =
+            shards.iter().filter(|shard| !reachable_shards.contains(shard)).cloned().collect();
+        (!shards.is_empty()).then(|| {
+            format!("region {region}: no reachable node has a replica of shards {}", shards.join(", "))
+        })
+    });
+    problems.collect()
+}
+
 /// Describes the domain deficits that leaders report with the given `is_accepted`.
 fn list_deficit_messages(nodes: &[NodeAnswer], is_accepted: bool) -> Vec<String> {
     let replicas = nodes.iter().filter_map(|node| node.status.as_ref()).flat_map(|status| &status.replicas);
@@ -238,6 +264,7 @@ impl ClusterStatus {
                 shards.join(", ")
             )
         }));
+        problems.extend(list_unreachable_shards(&nodes));
         problems.extend(list_deficit_messages(&nodes, false));
         let mut notices = list_deficit_messages(&nodes, true);
         notices.extend(describe_region_limit(nodes.iter().map(|node| &node.region)));

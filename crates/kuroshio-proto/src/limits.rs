@@ -38,6 +38,8 @@ pub const READ_PAGE_BYTES: usize = 4 * 1024 * 1024;
 pub const SMALL_RESULT_BYTES: usize = 128 * 1024;
 /// The events in one page of the change feed.
 pub const MAX_FEED_EVENT_COUNT: u32 = 100_000;
+/// The definitions in one bulk creation.
+pub const MAX_BULK_DATABASE_COUNT: usize = 100_000;
 /// The events in one page of the change feed if the request has no `limit`.
 pub const DEFAULT_FEED_EVENT_COUNT: u32 = 1000;
 /// The size after which a page of the change feed ends early.

@@ -109,6 +109,18 @@ fn collect_field(elements: &Json, field: &str) -> Json {
     elements.as_array().unwrap().iter().map(|element| element[field].clone()).collect()
 }
 
+/// Client generators ignore such properties.
+#[test]
+fn openapi_file_has_no_properties_beside_a_reference() {
+    let specification: Json = serde_norway::from_str(OPENAPI_TEXT).unwrap();
+    let mut values = vec![&specification];
+    while let Some(value) = values.pop() {
+        assert!(value.get("$ref").and(value.get("properties")).is_none(), "{value}");
+        values.extend(value.as_object().into_iter().flat_map(|object| object.values()));
+        values.extend(value.as_array().into_iter().flatten());
+    }
+}
+
 #[tokio::test]
 async fn server_agrees_with_the_openapi_file() {
     let client = ValidatingClient {

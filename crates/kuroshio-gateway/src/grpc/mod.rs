@@ -14,10 +14,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use kuroshio_catalog::Access;
-use kuroshio_grpc::{
-    DatabaseOperation, Kuroshio, KuroshioServer, MAX_REQUEST_MESSAGE_BYTES, RequestBatch, convert_to_status,
-    v1,
-};
+use kuroshio_grpc::{DatabaseOperation, Kuroshio, KuroshioServer, RequestBatch, convert_to_status, v1};
 use kuroshio_proto::{InvalidRequest, RequestError};
 use tonic::server::NamedService;
 use tonic::{Request, Response, Status, Streaming};
@@ -27,7 +24,7 @@ use self::reply_body::{
     EmptyStream, encode_message, install_reply_body, reply_with_message, reply_with_stream,
 };
 use self::request_batches::RequestBody;
-use crate::service::{FeedPage, Service, Session, convert_result, get_required_access};
+use crate::service::{FeedPage, MAX_BODY_BYTES, Service, Session, convert_result, get_required_access};
 
 /// The only call with a stream of requests, which it admits in batches.
 const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
@@ -35,8 +32,8 @@ const EXCHANGE_PATH: &str = "/kuroshio.v1.Kuroshio/Exchange";
 type CallResult<T> = Result<Response<T>, Status>;
 
 pub fn build_router(service: Arc<Service>, cluster_id: String) -> Router {
-    let server = KuroshioServer::new(GrpcApi(service.clone(), cluster_id))
-        .max_decoding_message_size(MAX_REQUEST_MESSAGE_BYTES);
+    let server =
+        KuroshioServer::new(GrpcApi(service.clone(), cluster_id)).max_decoding_message_size(MAX_BODY_BYTES);
     let path = format!("/{}/{{method}}", KuroshioServer::<GrpcApi>::NAME);
     Router::new().route_service(&path, server).route_layer(from_fn_with_state(service, admit_call))
 }

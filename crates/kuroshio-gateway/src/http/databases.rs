@@ -6,8 +6,9 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use kuroshio_catalog::{DatabaseDefinition, MAX_BULK_DATABASE_COUNT, SettingsUpdate, Survive};
+use kuroshio_catalog::{DatabaseDefinition, SettingsUpdate, Survive};
 use kuroshio_json::{Element, FromJson, Object, ObjectWriter, write_array, write_object};
+use kuroshio_proto::limits::MAX_BULK_DATABASE_COUNT;
 use kuroshio_proto::{DatabaseSettings, InvalidRequest};
 use serde::Deserialize;
 

@@ -24,6 +24,8 @@ async function signIn(token) {
 
 try {
   await page.goto(`${NODE_URL}/status`);
+  await signIn(`${VIEWER_TOKEN}\u200b`);
+  await waitForText("#error", "U+200B");
   await signIn("wrong");
   await waitForText("#error", "not valid");
   await signIn(TENANT_TOKEN);
@@ -34,6 +36,7 @@ try {
   await waitForText("#health", "Healthy");
   await waitForText("#notices li", "the loss of that region would stop the catalog");
   await waitForText("#summary", "6 of 6");
+  await waitForText("#summary", /refused per second0 \/ 0/);
   await waitForText("#regions tr", /us-west3 of 3/);
   await waitForText("#links tr", /us-east–\d+ ms \d+\.\d%/);
   await waitForText("#databases tr", /gameus-east-\d/);
@@ -57,6 +60,12 @@ try {
   for (const id of ["problems", "notices", "latencies", "regions", "links", "databases", "nodes"]) await waitForText(`#${id}`, markup);
   assert.equal(await page.locator("img, b").count(), 0);
   await page.unrouteAll({ behavior: "wait" });
+
+  await page.route("**/v1/cluster/status", () => {});
+  await waitForText("#error", "has not answered within");
+  assert.equal(await page.locator("#health").textContent(), "");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText("#health", "problem");
 
   await page.context().setOffline(true);
   await waitForText("#error", "Cannot get the status");

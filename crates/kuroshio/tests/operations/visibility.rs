@@ -7,7 +7,7 @@ use kuroshio_client::{BundleBuilder, DatabaseDefinition, generate_request_id, ke
 use serde_json::{Value as Json, json};
 use tokio::process::Command;
 
-use crate::common::{TestCluster, install_test_tools, resolve_repository_path, wait_until};
+use crate::common::{TestCluster, install_test_tools, resolve_repository_path, run_program, wait_until};
 use crate::deployment::assert_success;
 use crate::load::{Load, assert_committed, increment_counter};
 
@@ -131,4 +131,35 @@ async fn status_page_shows_the_live_cluster_in_chromium() {
         ]);
     assert_success(&command.output().await.unwrap());
     load.verify_counter(&database).await;
+}
+
+#[tokio::test]
+async fn status_names_an_isolated_node_without_replicas_and_the_shards_of_a_dead_region() {
+    let cluster = TestCluster::start(&["--regions=2", "--nodes-per-region=4"]).await;
+    let (cluster_path, isolated) = (cluster.get_cluster_path(), cluster.get_node("us-east-4"));
+    let directory = cluster_path.parent().unwrap().to_str().unwrap();
+    assert_success(&run_program(&["cluster", "--directory", directory, "drain", &isolated.name]));
+    for node in &cluster.file.nodes {
+        let peers = cluster
+            .file
+            .nodes
+            .iter()
+            .filter(|peer| (peer.name == isolated.name) != (node.name == isolated.name));
+        let faults = json!({"blocked_peers": Vec::from_iter(peers.map(|peer| &peer.name))});
+        let request = cluster.http.put(format!("{}/v1/node/faults", node.url)).json(&faults);
+        assert_eq!(request.bearer_auth(&cluster.file.admin_token).send().await.unwrap().status(), 200);
+    }
+    for index in 1..=4 {
+        cluster.kill_node(&format!("us-west-{index}")).await;
+    }
+    for problem in
+        ["us-east-4: the node has received nothing", "no reachable node has a replica of shards 1.1, 1.2"]
+    {
+        wait_until(problem, async || {
+            let output = run_program(&["status", "--json", "--cluster", cluster_path.to_str().unwrap()]);
+            String::from_utf8_lossy(&output.stdout).contains(problem)
+        })
+        .await;
+    }
+    assert!(!cluster.is_node_ready(&isolated.name).await);
 }

@@ -2,6 +2,8 @@
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+/** The serving node waits 2 s for the others. */
+const OVERDUE_REPLY_MS = 3000;
 const MAX_DATABASE_COUNT = 10;
 const TOKEN_KEY = "kuroshio-token";
 
@@ -72,6 +74,9 @@ function renderSummary({ regions, nodes }, routes) {
   const excessMs = findMaximum(remoteRoutes, (route) => route.p99Ms - route.rttMs);
   const figures = {
     "Commits per second": formatCount(sumCommitRates(nodes)),
+    "Rejected / refused per second": ["rejections_per_s", "refusals_per_s"]
+      .map((field) => formatCount(sumValues(nodes, (node) => node.status?.[field] ?? 0)))
+      .join(" / "),
     "Worst remote p99 minus RTT": remoteRoutes.length > 0 ? formatMilliseconds(excessMs) : "–",
     "Nodes ready": formatReadyCount(nodes),
     "Shards with a leader": formatCount(sumValues(nodes, countLeaders)),
@@ -176,6 +181,8 @@ let polling = new AbortController();
 
 async function pollStatus(token, signal) {
   while (!signal.aborted) {
+    const markOverdue = () => signal.aborted || setError(`${location.host} has not answered within ${OVERDUE_REPLY_MS} ms.`);
+    const overdueTimer = setTimeout(markOverdue, OVERDUE_REPLY_MS);
     try {
       const response = await fetch("v1/cluster/status", {
         headers: { authorization: `Bearer ${token}` },
@@ -188,6 +195,7 @@ async function pollStatus(token, signal) {
     } catch (error) {
       if (!signal.aborted) setError(`Cannot get the status from ${location.host}: ${error.message}`);
     }
+    clearTimeout(overdueTimer);
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
@@ -208,7 +216,10 @@ function setToken(token) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  setToken(getElement("token").value.trim());
+  const token = getElement("token").value.trim();
+  const codePoint = token.match(/[^!-~]/u)?.[0].codePointAt(0).toString(16).toUpperCase().padStart(4, "0");
+  if (codePoint) setError(`The token contains U+${codePoint}, expected only visible ASCII characters.`);
+  else setToken(token);
 });
 getElement("sign-out").addEventListener("click", () => setToken(""));
 setToken(sessionStorage.getItem(TOKEN_KEY) ?? "");
