@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::read_errors::quarantine_unreadable_file;
 use self::read_errors::{READ_ERROR_FILE, is_read_error};
 use crate::file_sync::sync_entries;
 use crate::files::{read_json_file, write_json_file, write_private_file};
@@ -115,6 +116,9 @@ impl DataDirectory {
         sync_entries(path, &CONTENT_NAMES)?;
         let identity = Identity::new(FORMAT_VERSION, owner, DiskId(0));
         let mut directory = Self { path: path.to_owned(), identity, _lock_file: lock_file };
+        for file_path in directory.list_owner_paths().into_iter().chain([path.join(IDENTITY_FILE)]) {
+            quarantine_unreadable_file(&file_path)?;
+        }
         if let Some(format_version) = Identity::read_format_version(&path.join(IDENTITY_FILE)) {
             ensure!(
                 format_version == FORMAT_VERSION,

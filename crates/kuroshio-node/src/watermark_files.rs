@@ -16,6 +16,7 @@ use kuroshio_core::NodeWatermarks;
 use kuroshio_proto::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::data_directory::quarantine_unreadable_file;
 use crate::files::{create_directory, write_private_file};
 use crate::node::Node;
 
@@ -76,6 +77,7 @@ impl Node {
     /// Passes the stored watermarks to the core. A damaged file, or one of another cluster, is ignored.
     pub(crate) fn load_watermarks(&self) -> Result<()> {
         for path in FILES.iter().map(|file| self.get_watermark_path(file)) {
+            quarantine_unreadable_file(&path)?;
             let content = match fs::read(&path) {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                     continue;

@@ -43,7 +43,7 @@ impl OwnerFile {
 }
 
 impl DataDirectory {
-    fn list_owner_paths(&self) -> [PathBuf; 2] {
+    pub(super) fn list_owner_paths(&self) -> [PathBuf; 2] {
         [LOG_DIRECTORY, STORE_DIRECTORY].map(|name| self.path.join(name).join(OWNER_FILE))
     }
 

@@ -31,6 +31,25 @@ fn probe_file(path: &Path) -> io::Result<()> {
     io::copy(&mut BufReader::with_capacity(1 << 20, file), &mut io::sink()).map(drop)
 }
 
+fn is_unreadable(path: &Path) -> bool {
+    probe_file(path).is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
+}
+
+/// Renames a file whose absence a start can handle, if it stays unreadable although a new file beside it works.
+pub(crate) fn quarantine_unreadable_file(path: &Path) -> Result<()> {
+    if is_unreadable(path) {
+        let quarantine_path = path.with_added_extension("unreadable");
+        write_private_file(&quarantine_path, b"probe")?;
+        probe_file(&quarantine_path).with_context(|| format!("cannot read {}", quarantine_path.display()))?;
+        if is_unreadable(path) {
+            fs::rename(path, &quarantine_path)
+                .with_context(|| format!("cannot rename {}", path.display()))?;
+            tracing::error!(moved_to = %quarantine_path.display(), "a file is unreadable");
+        }
+    }
+    Ok(())
+}
+
 impl DataDirectory {
     /// Resets the directory if the file of a recorded read error still fails with `EIO`, although a new file works.
     pub(super) fn resolve_read_error(&mut self) -> Result<()> {
@@ -42,8 +61,6 @@ impl DataDirectory {
         let is_named = |path: &Path| {
             path.strip_prefix(&self.path).is_ok_and(|name| message.contains(&*name.to_string_lossy()))
         };
-        let is_unreadable =
-            |path: &Path| probe_file(path).is_err_and(|error| error.raw_os_error() == Some(libc::EIO));
         let entries =
             [LOG_DIRECTORY, STORE_DIRECTORY].into_iter().flat_map(|name| WalkDir::new(self.path.join(name)));
         if entries.flatten().any(|entry| is_named(entry.path()) && is_unreadable(entry.path())) {

@@ -134,3 +134,17 @@ fn reset_secret_outlasts_either_the_private_key_or_the_disk() {
     assert_eq!([load_secret(0, "second key"), load_secret(1, "first key")], [secret; 2]);
     assert_ne!(load_secret(2, "second key"), secret);
 }
+
+#[test]
+fn unreadable_owner_or_identity_file_counts_as_damaged() {
+    let directory = create_used_directory();
+    let make_unreadable = |name: &str| {
+        fs::remove_file(directory.path().join(name)).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", directory.path().join(name)).unwrap();
+    };
+    make_unreadable("store/owner.json");
+    open_directory(directory.path()).claim_content(NODE, &Default::default(), false).unwrap();
+    assert_eq!(open_directory(directory.path()).get_disk(), DISK);
+    make_unreadable(IDENTITY_FILE);
+    assert_quarantine(directory.path());
+}
