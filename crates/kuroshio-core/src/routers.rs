@@ -60,7 +60,6 @@ struct Partition {
 pub(crate) struct Routers {
     region: RegionId,
     partitions: Box<[Partition]>,
-    max_pending_bytes: usize,
     /// At or before the deadline of every router.
     deadline_us: AtomicU64,
     links: ArcSwap<Vec<LinkState>>,
@@ -81,7 +80,6 @@ impl Routers {
         Self {
             region: config.node.get_region(),
             partitions: (0..config.router_count.get()).map(create_partition).collect(),
-            max_pending_bytes: config.router.max_pending_bytes,
             deadline_us: AtomicU64::new(u64::MAX),
             links: ArcSwap::default(),
             next_link_poll_us: AtomicU64::new(0),
@@ -124,7 +122,7 @@ impl Routers {
                 router.set_link_allowance(link.peer, link.allowance_bytes);
             }
         }
-        router.set_max_pending_bytes(self.max_pending_bytes.saturating_sub(other_bytes));
+        router.set_other_router_bytes(other_bytes);
         update(router, Now { monotonic_us: *time_us, ..now });
         partition.pending_bytes.store(router.get_pending_bytes(), Relaxed);
         if let Some(deadline_us) = router.get_next_deadline_us()

@@ -322,6 +322,24 @@ impl ShardRequest {
         self.allows_follower = false;
         self.operation = codec::encode(&Operation::Forwarded { generation, operation });
     }
+
+    /// Shortens the wait of a feed poll to `remaining_ms`, or to 1 ms.
+    pub fn limit_wait(&mut self, remaining_ms: u32) {
+        if remaining_ms.max(1) < self.wait_ms {
+            self.wait_ms = remaining_ms.max(1);
+            self.operation = replace_wait(&self.operation, self.wait_ms);
+        }
+    }
+}
+
+fn replace_wait(encoded_operation: &Bytes, wait_ms: u32) -> Bytes {
+    let Ok(mut operation) = codec::decode(encoded_operation) else { return encoded_operation.clone() };
+    match &mut operation {
+        Operation::Changes(changes) | Operation::SmallChanges(changes) => changes.wait_ms = wait_ms,
+        Operation::Forwarded { operation, .. } => *operation = replace_wait(operation, wait_ms),
+        _ => {}
+    }
+    codec::encode(&operation)
 }
 
 /// A replica's answer to a [`ShardRequest`].

@@ -4,6 +4,7 @@ mod admission;
 mod feed_offload;
 mod leaders;
 mod member_relay;
+mod memory;
 mod replies;
 mod scheduling;
 mod timeouts;
@@ -14,7 +15,6 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use kuroshio_budget::SHARE_COUNT;
 use kuroshio_proto::{
     NodeId, Now, OperationResult, RegionId, ReplyAddress, ShardId, ShardRequest, Unknown, UnknownReason,
     codec,
@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::feed_offload::FeedOffload;
 pub(crate) use self::member_relay::MemberRelay;
+use self::memory::{MemoryCharge, PendingMemory};
 use self::scheduling::{Permits, Stages};
 use self::transit::{Announcement, OutgoingRequest, OutgoingResults};
 use crate::ingress_table::IngressTable;
@@ -143,9 +144,12 @@ enum Target {
 struct Pending<C> {
     origin: Origin<C>,
     request: ShardRequest,
+    charge: MemoryCharge,
     permits: Permits,
     hop_count: u8,
     deadline_us: u64,
+    /// The time at which a poll's `wait_ms` ends.
+    wait_end_us: u64,
     target: Target,
     /// The transmissions to the current shard.
     send_count: u32,
@@ -168,10 +172,7 @@ pub struct Router<C> {
     /// Tokens increase in arrival order.
     next_token: u64,
     pending: TokenMap<Pending<C>>,
-    /// The sum of `get_memory_bytes` over `pending`.
-    pending_bytes: usize,
-    /// The same sum for the databases that map to each index.
-    share_bytes: Box<[usize]>,
+    memory: PendingMemory,
     /// The gateways' addresses of the pending requests, which identify retransmissions.
     relayed_addresses: HashSet<ReplyAddress, FixedState>,
     outgoing_results: OutgoingResults,
@@ -205,12 +206,11 @@ impl<C> Router<C> {
     pub fn new(node: NodeId, config: RouterConfig, first_token: u64) -> Self {
         Self {
             node,
+            memory: PendingMemory::new(config.max_pending_bytes),
             config,
             knows_removed_nodes: true,
             next_token: first_token,
             pending: TokenMap::default(),
-            pending_bytes: 0,
-            share_bytes: vec![0; SHARE_COUNT].into(),
             relayed_addresses: HashSet::default(),
             outgoing_results: OutgoingResults::default(),
             is_caller_cancelled: |_| false,
@@ -324,14 +324,14 @@ impl<C> Router<C> {
         std::mem::take(&mut self.outputs)
     }
 
-    /// Changes [`RouterConfig::max_pending_bytes`], for routers that share that memory.
-    pub fn set_max_pending_bytes(&mut self, max_pending_bytes: usize) {
-        self.config.max_pending_bytes = max_pending_bytes;
+    /// Sets the pending bytes of the other routers that share [`RouterConfig::max_pending_bytes`].
+    pub fn set_other_router_bytes(&mut self, size_bytes: usize) {
+        self.memory.other_router_bytes = size_bytes;
     }
 
     /// Returns the memory of the pending requests.
     pub fn get_pending_bytes(&self) -> usize {
-        self.pending_bytes
+        self.memory.total_bytes
     }
 
     /// Returns the counters.

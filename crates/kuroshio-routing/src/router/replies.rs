@@ -5,7 +5,6 @@ use kuroshio_proto::{
     Forwarding, NodeId, Now, OperationResult, RequestClass, RequestError, ShardReply, codec,
 };
 
-use super::admission::get_share_index;
 use super::{MAX_HOP_COUNT, Origin, Pending, Router, RouterOutput, Target};
 use crate::message::Header;
 use crate::{decode_result, is_ok_result};
@@ -56,6 +55,9 @@ impl<C> Router<C> {
         if result.len() >= self.config.large_feed_page_bytes && request.class == RequestClass::Feed {
             state.feed_offload.record_large_page(now_us);
         }
+        if is_ok_result(&result) {
+            self.memory.record_answer(request);
+        }
         let known_leader = state.leader;
         if !self.requeue_refused_request(now_us, token, &result) {
             self.finish_request(now_us, token, known_leader, result);
@@ -102,11 +104,8 @@ impl<C> Router<C> {
         else {
             return;
         };
-        self.pending_bytes -= pending.request.get_memory_bytes();
-        self.share_bytes[get_share_index(&pending.request)] -= pending.request.get_memory_bytes();
+        self.memory.record_answer(&pending.request);
         pending.request.follow_forwarding(forwarding);
-        self.pending_bytes += pending.request.get_memory_bytes();
-        self.share_bytes[get_share_index(&pending.request)] += pending.request.get_memory_bytes();
         self.outputs.extend(pending.withdraw_request(token));
         pending.send_count = 0;
         pending.unsettled_count = pending.unsettled_count.saturating_sub(1);

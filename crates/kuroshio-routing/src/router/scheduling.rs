@@ -14,7 +14,6 @@ use kuroshio_scheduler::{
     FairQueue, GrowthTracker, Permit, RequestWindow, ResultKind, Terms, Verdict, WindowPolicy,
 };
 
-use super::admission::get_share_index;
 use super::{Origin, Pending, Router, Target, encode_unknown};
 use crate::{DeterministicMap, decode_result, is_ok_result};
 
@@ -183,7 +182,7 @@ impl<C> Router<C> {
         self.stages.remove_idle_stages(now_us, self.pending.len());
         let Pending { ref request, target, .. } = self.pending[&token];
         let (flow, region) = (request.get_flow(), request.route.shard.get_region());
-        if self.share_bytes[get_share_index(request)] > HEAVY_REQUEST_COUNT * request.get_memory_bytes()
+        if self.memory.get_database_bytes(request) > HEAVY_REQUEST_COUNT * request.get_memory_bytes()
             && self.has_large_share(request)
         {
             self.open_flow_stage(flow, region);
@@ -194,7 +193,7 @@ impl<C> Router<C> {
     }
 
     fn has_large_share(&self, request: &ShardRequest) -> bool {
-        self.share_bytes[get_share_index(request)] > self.pending_bytes / HEAVY_SHARE_DIVISOR
+        self.memory.get_database_bytes(request) > self.memory.total_bytes / HEAVY_SHARE_DIVISOR
     }
 
     /// The requests of `flow` that are in flight enter a new window, because their successors would otherwise look like growth.

@@ -60,6 +60,7 @@ impl<C> Router<C> {
         }
         let timeout_ms = pending.deadline_us.saturating_sub(now_us).div_ceil(1000);
         pending.request.timeout_ms = u32::try_from(timeout_ms).unwrap_or(u32::MAX);
+        pending.request.limit_wait(pending.wait_end_us.saturating_sub(now_us).div_ceil(1000) as u32);
         let follower_request =
             feed_follower.map(|_| ShardRequest { allows_follower: true, ..pending.request.clone() });
         let request = follower_request.as_ref().unwrap_or(&pending.request);
