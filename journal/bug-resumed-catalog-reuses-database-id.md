@@ -4,7 +4,7 @@ Found by model-run tests of the operator's tools, after `force-recovery --accept
 
 **Cause.** The id and the shard came from counters in the catalog, which went back. The shard took the creation for a repetition.
 
-**Fix.** The high half of an id is the time of its allocation.
+**Fix.** The high bits of an id are the time of its allocation.
 See [the design](lost-history.md) for the options and costs.
 
 **Tests.** `resumed_catalog_replaces_later_copies_and_follows_the_shards`.

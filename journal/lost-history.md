@@ -17,6 +17,7 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 | The digest alone | Failed in the test of moves: a gateway knew lost routes only from strong reads, because its feed was interrupted. Those records are now checked too |
 | Move the copies back | Not built. Event logs, stored copies, the choice of peers, suspended tokens and confirmations all assume that sequence numbers increase |
 | Move the catalog forward by 2^32 | Chosen. All those holders are then merely behind |
+| The time in seconds in a database id | Failed 1 of 8 runs, in which the whole resumption took less than a second. It is now in milliseconds |
 | Create or delete a missing database unaided | Not built. The first hides a loss, and the second would destroy the data if its disks return |
 | Delete the database of a pending creation whose shard is ahead | Withdrawn. The catalog may have lost only the confirmation |
 

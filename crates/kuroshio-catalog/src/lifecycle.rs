@@ -287,9 +287,12 @@ impl Lifecycle {
             get_counter_result(&commit, counter_index).map(|end| end - counts[counter_index].1 as u64)
         };
 
-        // The counter repeats after the catalog has resumed from old disks, but not within the same second.
-        let time_s = (get_counter_result(&commit, counts.len())? / 1000).min(u64::from(u32::MAX) - 1);
-        let mut ids = (time_s << 32) + DatabaseId::FIRST_TENANT.0 + get_first_reserved(0)?..;
+        // The counter repeats after the catalog has resumed from old disks, but the time does not.
+        let time_ms =
+            get_counter_result(&commit, counts.len())?.min(1 << (63 - DatabaseId::COUNTER_BIT_COUNT));
+        let mut ids = (time_ms << DatabaseId::COUNTER_BIT_COUNT)
+            + DatabaseId::FIRST_TENANT.0
+            + get_first_reserved(0)?..;
         let mut selections = Vec::new();
         for (group_index, (indexes, shards)) in groups.values().zip(&shard_lists).enumerate() {
             let position = get_first_reserved(group_index + 1)?;

@@ -83,6 +83,8 @@ impl DatabaseId {
     pub const CATALOG: Self = Self(0);
     /// The first id of a tenant database. Lower ids belong to system databases.
     pub const FIRST_TENANT: Self = Self(1 << 17);
+    /// The low bits of a tenant's id, which are consecutive. The others hold the time of its allocation in milliseconds.
+    pub const COUNTER_BIT_COUNT: u32 = 21;
 
     /// Returns whether this is a system database, which no client API may reach.
     pub const fn is_system(self) -> bool {
