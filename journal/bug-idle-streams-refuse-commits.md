@@ -11,7 +11,7 @@ batches carry commits, so they keep the whole limit.
 
 **Rejected.** The bulk limit of three quarters would, by calculation, admit only 8,400 streams of a token with 2,400 MiB.
 
-**Cost.** A token can open a tenth fewer streams. Streams can still fill the bulk limit, which refuses that token's outcomes and
-incomplete `Exchange` messages above 128 KiB.
+**Cost.** A token can open a tenth fewer streams. The shared budget still let streams exclude other requests, so they now have
+[their own](bug-second-token-streams-refuse-commits.md).
 
 **Test.** `idle_streams_leave_memory_for_the_commits_of_their_token`.

@@ -51,12 +51,14 @@ pub struct GatewayMemory {
     pub feed_tails: Arc<ByteBudget>,
     /// The heads, tasks, unread input and other unsent replies of open requests. Further requests are refused.
     pub open_requests: Arc<ByteBudget>,
+    /// The same for event streams, watches and feed polls, which can stay open indefinitely.
+    pub feed_requests: Arc<ByteBudget>,
     /// The same for all requests without a token that this node knows.
     pub anonymous_requests: Arc<ByteBudget>,
 }
 
 impl GatewayMemory {
-    /// Gives `stream_pages` and `open_requests` half of `max_in_flight_bytes` each, and `feed_tails` an eighth.
+    /// Gives `stream_pages`, `open_requests` and `feed_requests` half of `max_in_flight_bytes` each, and `feed_tails` an eighth.
     pub fn new(max_in_flight_bytes: usize) -> Self {
         let stream_page_bytes = (max_in_flight_bytes / 2).max(MIN_STREAM_PAGE_BUDGET_BYTES);
         let open_request_bytes = (max_in_flight_bytes / 2).max(MIN_OPEN_REQUEST_BUDGET_BYTES);
@@ -65,6 +67,7 @@ impl GatewayMemory {
             stream_pages: ByteBudget::new("the gateway's unsent stream pages", stream_page_bytes),
             feed_tails: ByteBudget::new("the gateway's feed tails", max_in_flight_bytes / 8),
             open_requests: ByteBudget::new("the gateway's open requests", open_request_bytes),
+            feed_requests: ByteBudget::new("the gateway's open feed requests", open_request_bytes),
             anonymous_requests: ByteBudget::new(
                 "the gateway's requests without a known token",
                 ANONYMOUS_BUDGET_BYTES,
@@ -79,6 +82,7 @@ impl GatewayMemory {
             &self.stream_pages,
             &self.feed_tails,
             &self.open_requests,
+            &self.feed_requests,
             &self.anonymous_requests,
         ];
         budgets.into_iter().map(|budget| budget.get_reserved_bytes()).sum()

@@ -30,7 +30,7 @@ const HEADER_OVERHEAD_BYTES: usize = 112;
 /// first request of a new token.
 const MAX_UNRESERVED_REQUEST_BYTES: usize = 2 * REQUEST_BYTES;
 pub const MAX_UNRESERVED_REPLY_BYTES: usize = 2048;
-/// Feed requests can stay open indefinitely, so they leave one part in this many of the budget to other requests.
+/// New feed requests leave one part in this many of their budget to the input and the replies of admitted ones.
 const HEADROOM_DIVISOR: usize = 10;
 
 /// The extension of a response whose body holds a reservation already.
@@ -103,11 +103,11 @@ impl RequestHandler {
         let uri_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len())
             + head.uri.authority().map_or(0, |authority| authority.as_str().len());
         let size_bytes = REQUEST_BYTES + head.method.as_str().len() + uri_bytes + header_bytes.sum::<usize>();
-        let mut reservation = self.service.identify_sender(&head.headers);
+        let is_feed_request = is_feed_route(head.uri.path());
+        let mut reservation = self.service.identify_sender(&head.headers, is_feed_request);
         if !is_connection_idle || size_bytes > MAX_UNRESERVED_REQUEST_BYTES {
             let max_bytes = reservation.get_budget().get_max_bytes();
-            let headroom_bytes =
-                if is_feed_route(head.uri.path()) { max_bytes / HEADROOM_DIVISOR } else { 0 };
+            let headroom_bytes = if is_feed_request { max_bytes / HEADROOM_DIVISOR } else { 0 };
             reservation.add_bytes_within(size_bytes, max_bytes - headroom_bytes)?;
         }
         Ok(reservation)

@@ -58,7 +58,7 @@ pub async fn serve_http2(
     let window = SendWindow::new();
     let writer = tracker.observe_writer(writer, window.clone());
     let counters = Mutex::default();
-    let mut table = StreamTable::new(handler.service.identify_sender(&HeaderMap::new()));
+    let mut table = StreamTable::new(handler.service.identify_sender(&HeaderMap::new(), false));
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)

@@ -1,8 +1,9 @@
 //! Converts an atomic write to a bundle.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
-use denokv_proto::datapath::{self, AtomicWrite, KvValue, MutationType, ValueEncoding};
+use denokv_proto::datapath::{self, KvValue, MutationType, ValueEncoding};
 use kuroshio_proto::{
     Bundle, Check, CounterOperation, Expiry, InvalidRequest, Key, KeyPart, Mutation, RequestId, Value,
     Versionstamp,
@@ -12,6 +13,17 @@ use super::v8_sum::{V8Sum, V8Sums};
 
 /// The first part of the key whose must-be-absent check carries a request id in its second part.
 const REQUEST_ID_KEY_PART: &str = "$request_id";
+
+/// A [`datapath::AtomicWrite`] that skips the fields of its enqueues, which can occupy 24 times their size once decoded.
+#[derive(prost::Message)]
+pub struct AtomicWrite {
+    #[prost(message, repeated, tag = "1")]
+    pub checks: Vec<datapath::Check>,
+    #[prost(message, repeated, tag = "2")]
+    pub mutations: Vec<datapath::Mutation>,
+    #[prost(message, repeated, tag = "3")]
+    pub enqueues: Vec<()>,
+}
 
 /// A valid atomic write.
 pub struct KvWrite {
@@ -70,10 +82,10 @@ fn remove_replaced_expiries(mutations: &mut [Mutation]) {
     }
 }
 
-fn find_request_id(checks: &[Check]) -> Result<Option<RequestId>, InvalidRequest> {
-    let prefix = kuroshio_proto::key![REQUEST_ID_KEY_PART];
+pub fn find_request_id(checks: &[Check]) -> Result<Option<RequestId>, InvalidRequest> {
+    static PREFIX: LazyLock<Key> = LazyLock::new(|| kuroshio_proto::key![REQUEST_ID_KEY_PART]);
     let mut id_checks = checks.iter().filter_map(|check| match check {
-        Check::Versionstamp { key, expected } if key.starts_with(&prefix) => Some((key, expected)),
+        Check::Versionstamp { key, expected } if key.starts_with(&PREFIX) => Some((key, expected)),
         _ => None,
     });
     let Some((key, expected)) = id_checks.next() else { return Ok(None) };
@@ -180,7 +192,7 @@ mod tests {
     fn invalid_writes_name_the_cause() {
         type Edit = fn(&mut AtomicWrite);
         let cases: [(Edit, &str); 8] = [
-            (|write| write.enqueues.push(Default::default()), "enqueue is not supported"),
+            (|write| write.enqueues.push(()), "enqueue is not supported"),
             (|write| write.checks[0].versionstamp = vec![0; 9], "checks[0].versionstamp has 9 bytes"),
             (|write| write.checks.push(write.checks[0].clone()), "expected one check"),
             (
@@ -198,6 +210,13 @@ mod tests {
             let message = KvWrite::try_from(write).err().expect(expected).message;
             assert!(message.contains(expected), "message {message:?} lacks {expected:?}");
         }
+    }
+
+    #[test]
+    fn fields_of_an_enqueue_are_not_retained() {
+        let enqueue = datapath::Enqueue { keys_if_undelivered: vec![vec![]; 1000], ..Default::default() };
+        let content = datapath::AtomicWrite { enqueues: vec![enqueue], ..Default::default() }.encode_to_vec();
+        assert_eq!(AtomicWrite::decode(&content[..]).unwrap().encoded_len(), 2);
     }
 
     proptest! {

@@ -1,14 +1,14 @@
 //! The metadata exchange, with which a client learns the endpoints and the token of the data path.
 //!
 //! The data path uses the client's own token, so any gateway accepts it and a revocation applies to it. The
-//! endpoint URLs are relative, so a client stays with the address that it was given.
+//! endpoint URLs are relative, so a client stays with the address and the path prefix that it was given.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::http::{Extensions, HeaderMap};
+use axum::http::{Extensions, HeaderMap, Uri};
 use chrono::DateTime;
 use denokv_proto::{DatabaseMetadata, EndpointInfo, MetadataExchangeRequest};
 use kuroshio_catalog::Access;
@@ -25,6 +25,7 @@ const METADATA_LIFETIME_S: u64 = 24 * 3600;
 pub(super) async fn exchange_metadata(
     State(service): State<Arc<Service>>,
     Path(name): Path<String>,
+    uri: Uri,
     headers: HeaderMap,
     extensions: Extensions,
     body: Body,
@@ -43,12 +44,13 @@ pub(super) async fn exchange_metadata(
             ))
         })?;
     let expires_at_s = service.catalog.estimate_time_ms() / 1000 + METADATA_LIFETIME_S;
+    let root = if uri.path().ends_with('/') { "../.." } else { ".." };
     Ok(Json(DatabaseMetadata {
         version,
         database_id: uuid::Builder::from_random_bytes(u128::from(route.database.0).to_be_bytes()).into_uuid(),
         endpoints: vec![
-            EndpointInfo { url: format!("/kv/{name}").into(), consistency: "strong".into() },
-            EndpointInfo { url: format!("/kv/{name}/eventual").into(), consistency: "eventual".into() },
+            EndpointInfo { url: format!("{root}/kv/{name}").into(), consistency: "strong".into() },
+            EndpointInfo { url: format!("{root}/kv/{name}/eventual").into(), consistency: "eventual".into() },
         ],
         token: session.get_token().to_owned().into(),
         expires_at: DateTime::from_timestamp(expires_at_s as i64, 0).unwrap_or_default(),

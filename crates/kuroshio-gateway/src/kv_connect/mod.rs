@@ -32,6 +32,7 @@ use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 pub use self::resend_guard::KvWritePolicy;
+pub(crate) use self::retry_hash::{has_request_id_check, switch_bundle_hash};
 use crate::UNBUFFERED_HEADER;
 use crate::service::{DatabaseCharge, Reservation, Service, Session};
 
@@ -157,8 +158,7 @@ fn encode_entry(entry: Entry) -> KvEntry {
 
 #[cfg(test)]
 mod tests {
-    use denokv_proto::datapath::AtomicWrite;
-
+    use super::bundle::AtomicWrite;
     use super::*;
 
     #[test]

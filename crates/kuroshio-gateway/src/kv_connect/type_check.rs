@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kuroshio_catalog::AuthorizedDatabase;
-use kuroshio_proto::{Check, Entry, InvalidRequest, Key, Mutation, ReadRequest, Value};
+use kuroshio_catalog::{AuthorizedDatabase, Survive};
+use kuroshio_proto::{Check, Consistency, Entry, InvalidRequest, Key, Mutation, ReadRequest, Value};
 
 use super::bundle::KvWrite;
 use crate::service::{Service, Session};
@@ -13,6 +13,7 @@ use crate::service::{Service, Session};
 pub async fn find_type_error(
     service: &Service,
     session: &Session,
+    name: &str,
     database: &AuthorizedDatabase,
     write: &KvWrite,
 ) -> Option<InvalidRequest> {
@@ -24,19 +25,26 @@ pub async fn find_type_error(
     if keys.is_empty() || database.route.route.shard.get_region() != service.catalog.get_own_region() {
         return None;
     }
-    let read_entries = |keys| async move {
-        let (read, mut reservation) =
-            (ReadRequest { keys, ..ReadRequest::default() }, service.create_reservation(session));
+    let read_entries = |keys, consistency| async move {
+        let (read, mut reservation) = (
+            ReadRequest { keys, consistency, ..ReadRequest::default() },
+            service.create_reservation(session),
+        );
         Some(service.read_entries(session, database, read, &mut reservation).await.ok()?.entries)
     };
+    // With replicas in several regions, a strong read also crosses the WAN, so it only confirms an error.
+    let consistency = match service.catalog.get_cached_database(name) {
+        Some(record) if record.survive == Survive::Region => Consistency::Eventual,
+        _ => Consistency::Strong,
+    };
     // The checked keys, whose values can be large, are read only after an error.
-    check_types(write, &read_entries(keys.clone()).await?).err()?;
+    check_types(write, &read_entries(keys.clone(), consistency).await?).err()?;
     let checks = write.bundle.checks.iter().map(|check| match check {
         Check::Versionstamp { key, expected } => Some((key.clone(), *expected)),
         _ => None,
     });
     let (checked_keys, expected_versionstamps): (Vec<_>, Vec<_>) = checks.collect::<Option<_>>()?;
-    let entries = read_entries([&keys[..], &checked_keys].concat()).await?;
+    let entries = read_entries([&keys[..], &checked_keys].concat(), Consistency::Strong).await?;
     let versionstamps = entries[keys.len()..].iter().map(|entry| Some(entry.as_ref()?.versionstamp));
     check_types(write, &entries).err().filter(|_| versionstamps.eq(expected_versionstamps))
 }

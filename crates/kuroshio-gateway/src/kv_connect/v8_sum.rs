@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use denokv_proto::datapath::ValueEncoding;
-use kuroshio_proto::limits::MAX_CHECK_COUNT;
+use kuroshio_proto::limits::{MAX_BUNDLE_BYTES, MAX_CHECK_COUNT};
 use kuroshio_proto::{Bundle, Check, CounterOperation, Entry, Expiry, InvalidRequest, Key, Mutation, Value};
 
 use super::encode_value;
@@ -141,6 +141,7 @@ impl V8Sums {
     ) -> Result<Vec<Mutation>, InvalidRequest> {
         let mut values: Vec<_> = entries.iter().map(|entry| Some(entry.as_ref()?.value.clone())).collect();
         let mut mutations = bundle.mutations.clone();
+        let mut value_bytes = 0;
         for (index, mutation) in mutations.iter_mut().enumerate() {
             let (Mutation::Set { key, .. } | Mutation::Delete { key } | Mutation::Counter { key, .. }) =
                 &*mutation
@@ -159,6 +160,14 @@ impl V8Sums {
                 Mutation::Counter { .. } => Some(Value::Int(0)),
                 _ => None,
             };
+            // An operand of a few bytes can have a result of 64 KiB, so the limit must also bound the evaluation.
+            value_bytes += stored.as_ref().map_or(0, Value::get_size_bytes);
+            if value_bytes > MAX_BUNDLE_BYTES {
+                return Err(InvalidRequest::new_too_large(format!(
+                    "the summed values up to mutations[{index}] have {value_bytes} bytes, expected at most \
+                     {MAX_BUNDLE_BYTES}"
+                )));
+            }
         }
         Ok(mutations)
     }
@@ -196,6 +205,20 @@ mod tests {
         assert_eq!(sums.build_mutations(&bundle, &entries), Ok(expected));
         let guard = Check::Versionstamp { key: key!["a"], expected: Some(versionstamp) };
         assert_eq!(sums.build_checks(&bundle, &entries), [guard]);
+    }
+
+    #[test]
+    fn evaluation_stops_at_the_size_limit_of_a_bundle() {
+        let encode_power =
+            |exponent: usize| Numeric::BigInt(num_bigint::BigInt::from(1) << exponent).encode_value();
+        let build_sum = |index| {
+            let operand = encode_power(if index == 0 { 512_000 } else { 0 });
+            (index, V8Sum::new(key!["a"], &operand, &[], &[], false).unwrap())
+        };
+        let bundle = Bundle { checks: vec![], mutations: vec![build_set(0.0, None); 1000] };
+        let sums = V8Sums::new(&bundle, (0..1000).map(build_sum).collect()).unwrap();
+        let error = sums.build_mutations(&bundle, &[None]).map(drop).unwrap_err();
+        assert!(error.is_too_large && error.message.contains("mutations[16]"), "{error}");
     }
 
     #[test]

@@ -20,17 +20,16 @@ use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use denokv_proto::datapath::{AtomicWrite, AtomicWriteOutput, AtomicWriteStatus};
+use denokv_proto::datapath::{AtomicWriteOutput, AtomicWriteStatus};
 use futures::stream;
 use kuroshio_catalog::{Access, AuthorizedDatabase};
 use kuroshio_proto::{
     Bundle, InvalidRequest, Operation, Outcome, ReadRequest, RejectionReason, RequestError, RequestId,
-    UnknownReason,
 };
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::bundle::KvWrite;
+use super::bundle::{AtomicWrite, KvWrite};
 use super::retry_hash::compute_retry_hash;
 use super::type_check::find_type_error;
 use super::{AdmittedRequest, KvError, KvWritePolicy, admit_request, reply_with_protobuf};
@@ -68,7 +67,7 @@ pub(super) async fn write_atomically(
 
     if let Some(receipt) = receipt.filter(|_| !is_idempotent) {
         // Boxed, so that the future of every other write stays small.
-        if let Some(error) = Box::pin(find_type_error(&service, &session, &database, &write)).await {
+        if let Some(error) = Box::pin(find_type_error(&service, &session, &name, &database, &write)).await {
             return Err(describe_rejection(&error.message));
         }
         let confirmation = receipt.request_confirmation();
@@ -193,15 +192,7 @@ impl Writer<'_> {
         bundle: Bundle,
     ) -> Result<Outcome, RequestError> {
         let bundle_hash = Some(compute_retry_hash(bundle.clone()));
-        let commit =
-            Operation::Commit { request_id: request_id.clone(), bundle_hash, bundle: bundle.clone() };
-        match self.fetch_outcome(commit).await {
-            // A record of the native API or of an earlier release has the hash of the unchanged bundle.
-            Err(RequestError::Unknown(error)) if error.reason == UnknownReason::RequestIdConflict => {
-                self.fetch_outcome(Operation::new_commit(request_id, bundle)).await
-            }
-            result => result,
-        }
+        self.fetch_outcome(Operation::Commit { request_id, bundle_hash, bundle }).await
     }
 
     async fn commit_under_new_id(&self, bundle: Bundle) -> Result<Outcome, RequestError> {

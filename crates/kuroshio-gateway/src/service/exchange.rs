@@ -3,8 +3,8 @@
 //!
 //! Each batch of requests is validated, authorized and routed from the node's copy of the catalog, and then
 //! submitted in one call. Each poll sends whatever results have arrived. So a request costs no task, future,
-//! timer or lock, and batches grow with load without a batching delay. Only a feed request, a large read and a
-//! database name that is not cached get a task, so that they do not delay the stream.
+//! timer or lock, and batches grow with load without a batching delay. Only a feed request, a large read, a commit
+//! in the form of KV Connect and a database name that is not cached get a task, so that they do not delay the stream.
 //!
 //! Backpressure: requests are read only while replies can be sent and the [`ReplyQueue`] has capacity.
 
@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use kuroshio_catalog::{Access, AuthorizedDatabase, DatabaseRecord};
@@ -23,7 +24,7 @@ use kuroshio_proto::{
     ChangesRequest, FencedRoute, InvalidRequest, NodeId, Operation, OperationResult, ReadRequest,
     RequestError, Response, ShardRequest, Unknown, UnknownReason, codec,
 };
-use kuroshio_routing::Submission;
+use kuroshio_routing::{Delivery, ResultSink, Submission};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, Sleep, interval, sleep};
 use tokio_util::sync::WaitForCancellationFutureOwned;
@@ -32,6 +33,7 @@ use super::authorization::deliver_error;
 use super::query::{QueryAttempts, bind_read, build_read_operation, can_be_large, is_probably_large};
 use super::reply_queue::{Deliveries, PendingRequest, ReplyQueue};
 use super::{FeedPage, Reservation, Service, Session, get_required_access};
+use crate::kv_connect::has_request_id_check;
 
 /// The size that is reserved for every reply from the admission of its request. A refusal for a lack of memory fits in it.
 pub const MIN_REPLY_BYTES: usize = 256;
@@ -130,6 +132,8 @@ enum Dispatch {
     /// Routed as a `SmallRead`.
     SmallRead(ShardRequest),
     Read(Box<(String, ReadRequest)>),
+    /// A commit that may retry a write of KV Connect, and then needs a second submission.
+    KvCommit(Box<(FencedRoute, Operation)>),
     Unresolved(Box<DatabaseOperation>),
     Feed(Box<(String, ChangesRequest)>),
 }
@@ -139,6 +143,7 @@ impl Dispatch {
         match self {
             Self::Routed(request) | Self::SmallRead(request) => request.route.database.0,
             Self::Read(request) => hasher.hash_one(&request.0),
+            Self::KvCommit(request) => request.0.route.database.0,
             Self::Unresolved(request) => hasher.hash_one(&request.database),
             Self::Feed(request) => hasher.hash_one(&request.0),
         }
@@ -242,7 +247,9 @@ impl<C: EncodedCall> Exchange<C> {
                             ROUTED_OVERHEAD_BYTES,
                             affinity.as_ref().and_then(|affinity| affinity.choose_gateway(request.route)),
                         ),
-                        Dispatch::Unresolved(_) | Dispatch::Read(_) => (TASK_OVERHEAD_BYTES, None),
+                        Dispatch::Unresolved(_) | Dispatch::Read(_) | Dispatch::KvCommit(_) => {
+                            (TASK_OVERHEAD_BYTES, None)
+                        }
                         // `spawn_feed_request` reserves the rest.
                         Dispatch::Feed(_) => (MIN_REPLY_BYTES, None),
                     };
@@ -321,6 +328,9 @@ impl<C: EncodedCall> Exchange<C> {
                 Dispatch::SmallRead(ShardRequest::new(record.route, &operation))
             }
             (Operation::Read(read), _) => Dispatch::Read(Box::new((database, read))),
+            (operation, Some(record)) if has_request_id_check(&operation) => {
+                Dispatch::KvCommit(Box::new((record.route, operation)))
+            }
             (operation, Some(record)) => Dispatch::Routed(ShardRequest::new(record.route, &operation)),
             (operation, None) => Dispatch::Unresolved(Box::new(DatabaseOperation { database, operation })),
         })
@@ -335,6 +345,13 @@ impl<C: EncodedCall> Exchange<C> {
                 Dispatch::Read(request) => self.spawn_read(tag, request.0, request.1, timeout),
                 Dispatch::Routed(request) | Dispatch::SmallRead(request) => {
                     submissions.push(Submission { tag, request })
+                }
+                Dispatch::KvCommit(request) => {
+                    let (service, session, queue) =
+                        (self.service.clone(), self.session.clone(), self.queue.clone());
+                    self.tasks.spawn(async move {
+                        run_kv_commit(&service, &session, &queue, request.0, (tag, request.1), timeout).await;
+                    });
                 }
                 Dispatch::Unresolved(request) => {
                     let DatabaseOperation { database, operation } = *request;
@@ -416,8 +433,13 @@ impl<C: EncodedCall> Exchange<C> {
                         tag,
                         request: ShardRequest::new(record.route, &operation),
                     };
+                    let (kv_commits, operations): (Vec<_>, Vec<_>) =
+                        operations.into_iter().partition(|(_, operation)| has_request_id_check(operation));
                     let submissions = operations.into_iter().map(build_submission).collect();
-                    service.submit_requests(&session, submissions, timeout, queue);
+                    service.submit_requests(&session, submissions, timeout, queue.clone());
+                    let run_commit =
+                        |commit| run_kv_commit(&service, &session, &queue, record.route, commit, timeout);
+                    join_all(kv_commits.into_iter().map(run_commit)).await;
                 }
                 Err(error) => deliver_error(&*queue, operations.iter().map(|(tag, _)| *tag), error),
             }
@@ -441,6 +463,18 @@ impl<C: EncodedCall> Exchange<C> {
     fn restart_heartbeat_timer(&mut self) {
         self.heartbeat_timer.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL);
     }
+}
+
+async fn run_kv_commit(
+    service: &Service,
+    session: &Session,
+    queue: &ReplyQueue,
+    route: FencedRoute,
+    (tag, operation): (u64, Operation),
+    timeout: Duration,
+) {
+    let delivery = service.fetch_delivery(session, route, &operation, timeout).await;
+    queue.deliver_results(vec![Delivery { tag, ..delivery }]);
 }
 
 impl<C: EncodedCall> Stream for Exchange<C> {

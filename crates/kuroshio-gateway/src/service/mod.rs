@@ -19,6 +19,7 @@ pub mod query;
 mod reply_queue;
 mod session;
 mod stream_pages;
+mod submission;
 mod subscription;
 
 use std::hash::{BuildHasher, RandomState};
@@ -29,10 +30,8 @@ use kuroshio_budget::ByteBudget;
 pub use kuroshio_budget::Reservation;
 use kuroshio_catalog::{Access, AuthorizedDatabase, Catalog, DatabaseRecord, Grant};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{
-    FencedRoute, Operation, Outcome, RequestError, Response, ShardRequest, Unknown, UnknownReason,
-};
-use kuroshio_routing::{ClusterClient, Submission, create_oneshot_sink, decode_result};
+use kuroshio_proto::{FencedRoute, Operation, Outcome, RequestError, Response, Unknown, UnknownReason};
+use kuroshio_routing::{ClusterClient, decode_result};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::body::{DatabaseCharge, MAX_BODY_BYTES, get_body_bytes, read_chunk};
@@ -60,6 +59,7 @@ pub struct Service {
     pub shutdown: CancellationToken,
     budget: Arc<ByteBudget>,
     open_requests: Arc<ByteBudget>,
+    feed_requests: Arc<ByteBudget>,
     anonymous_requests: Arc<ByteBudget>,
     token_hasher: RandomState,
     wait_queues: WaitQueues,
@@ -77,6 +77,7 @@ impl Service {
             shutdown: CancellationToken::new(),
             budget: limits.memory.in_flight.clone(),
             open_requests: limits.memory.open_requests.clone(),
+            feed_requests: limits.memory.feed_requests.clone(),
             anonymous_requests: limits.memory.anonymous_requests.clone(),
             token_hasher: RandomState::new(),
             wait_queues: WaitQueues::new(),
@@ -161,10 +162,7 @@ impl Service {
         operation: &Operation,
         convert: fn(Outcome) -> T,
     ) -> Result<T, RequestError> {
-        let (sink, delivery) = create_oneshot_sink();
-        let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
-        self.submit_requests(session, vec![submission], self.request_timeout, sink);
-        let result = delivery.await.result;
+        let result = self.fetch_delivery(session, route, operation, self.request_timeout).await.result;
         let mut reservation = self.create_request_reservation(session);
         if result.len() > SMALL_RESULT_BYTES {
             let is_write = get_required_access(operation) > Access::Read;

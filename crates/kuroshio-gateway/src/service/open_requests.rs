@@ -13,9 +13,10 @@ impl Service {
 
     /// Returns an empty reservation in the share of the token in `headers`. All requests without a token that this node
     /// knows have one budget of their own.
-    pub(crate) fn identify_sender(&self, headers: &HeaderMap) -> Reservation {
+    pub(crate) fn identify_sender(&self, headers: &HeaderMap, is_feed_request: bool) -> Reservation {
+        let budget = if is_feed_request { &self.feed_requests } else { &self.open_requests };
         match parse_bearer_token(headers).and_then(|token| self.catalog.authenticate_token(token).ok()) {
-            Some(grant) => self.open_requests.create_reservation(self.identify_holder(&grant)),
+            Some(grant) => budget.create_reservation(self.identify_holder(&grant)),
             None => self.anonymous_requests.create_reservation(None),
         }
     }

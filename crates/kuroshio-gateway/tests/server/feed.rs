@@ -254,6 +254,11 @@ async fn long_poll_on_a_stopping_gateway_gets_an_empty_page_only_from_the_leader
         let ((status, reply), ()) =
             tokio::join!(fetch_json(request_changes(&gateway, "after=0&wait_ms=60000")), stop_gateway);
         assert_eq!(status, expected_status, "reply {reply}");
+        if is_paused {
+            assert_eq!(reply["reason"], "unavailable");
+        } else {
+            assert_eq!(reply, json!({"events": [], "next_after": 0}));
+        }
     }
 }
 

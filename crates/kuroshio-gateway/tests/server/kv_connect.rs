@@ -203,3 +203,16 @@ async fn body_that_follows_its_headers_does_not_wait_for_a_delayed_acknowledgmen
     // The kernel acknowledges the first segments of a connection at once.
     assert!(durations[50..].iter().any(|duration| duration.as_millis() < 35), "durations are {durations:?}");
 }
+
+#[tokio::test]
+async fn endpoints_keep_the_path_prefix_of_a_proxy() {
+    let gateway = TestGateway::start().await;
+    for (prefix, path) in [("", "/kv/game"), ("/store", "/kv/game"), ("/a/b", "/kv/game/")] {
+        let (_, metadata) = gateway.post_json(path, json!({"supportedVersions": [2]})).await;
+        let base_url = reqwest::Url::parse(&format!("http://proxy{prefix}{path}")).unwrap();
+        for (index, suffix) in ["", "/eventual"].into_iter().enumerate() {
+            let url = base_url.join(metadata["endpoints"][index]["url"].as_str().unwrap()).unwrap();
+            assert_eq!(url.path(), format!("{prefix}/kv/game{suffix}"));
+        }
+    }
+}

@@ -111,3 +111,25 @@ async fn versionstamped_set_does_not_overwrite_an_existing_key() {
     assert_eq!(reply["entries"][0]["value"]["string"], "copied");
     assert!(reply["entries"][1]["value"]["v8"].is_string(), "{reply}");
 }
+
+#[tokio::test]
+async fn native_retry_matches_the_record_of_a_write() {
+    let gateway = TestGateway::start().await;
+    let output = send_write(&gateway, &[key!["$request_id", "order"]], vec![build_set(DOUBLE_100, 0)]).await;
+    let versionstamp = Versionstamp::from_bytes(&output.unwrap().versionstamp).unwrap().to_string();
+    let (_, read) = gateway.post_json("/v1/databases/game/read", json!({"keys": [["a"]]})).await;
+    for (value, field, expected) in [
+        (&read["entries"][0]["value"], "versionstamp", &versionstamp[..]),
+        (&json!({"int": 100}), "reason", "request_id_conflict"),
+    ] {
+        let bundle = json!({
+            "request_id": "order",
+            "checks": [{"key": ["$request_id", "order"], "versionstamp": null}],
+            "mutations": [{"op": "set", "key": ["a"], "value": value}],
+        });
+        let (_, reply) = gateway.post_json("/v1/batch", json!({"database": "game", "commit": bundle})).await;
+        assert_eq!(reply["body"][field], expected, "reply {reply}");
+        let (_, reply) = gateway.post_json("/v1/databases/game/commit", bundle).await;
+        assert_eq!(reply[field], expected, "reply {reply}");
+    }
+}

@@ -104,7 +104,8 @@ async fn cancelled_replies_are_released_while_their_connection_stays_open() {
             // This cancels the previous reply.
             previous_body.insert(response.into_body()).data().await.unwrap().unwrap();
         }
-        let reserved_bytes = memory.open_requests.get_reserved_bytes();
+        let reserved_bytes =
+            memory.open_requests.get_reserved_bytes() + memory.feed_requests.get_reserved_bytes();
         assert!(reserved_bytes < 32 << 10, "reserved_bytes {reserved_bytes}, stream_bytes {stream_bytes}");
         gateway.set_key(json!(["a"]), "value").await;
         assert_eq!(poll.await.unwrap().status(), 200);
@@ -114,8 +115,8 @@ async fn cancelled_replies_are_released_while_their_connection_stays_open() {
 #[tokio::test]
 async fn idle_streams_leave_memory_for_the_commits_of_their_token() {
     let (gateway, memory) = start_gateway().await;
-    let mut reservation = memory.open_requests.create_reservation(None);
-    reservation.force_bytes(memory.open_requests.get_max_bytes() - (5 << 20));
+    let mut reservation = memory.feed_requests.create_reservation(None);
+    reservation.force_bytes(memory.feed_requests.get_max_bytes() - (5 << 20));
     let token = gateway.create_token("game", "write").await;
     let client = Http2Client::connect(&gateway, 65_535).await;
     let mut streams = Vec::new();
@@ -145,7 +146,7 @@ async fn header_lists_count_toward_the_share_of_their_token() {
         polls.push(client.send_get(POLL_PATH, &token, 1800).await);
     }
     assert_eq!(polls.pop().unwrap().await.unwrap().status(), 429);
-    assert!((18 << 20..20 << 20).contains(&memory.open_requests.get_reserved_bytes()), "{memory:?}");
+    assert!((18 << 20..20 << 20).contains(&memory.feed_requests.get_reserved_bytes()), "{memory:?}");
     let other_poll = client.send_get(POLL_PATH, &other_token, 1800).await;
     gateway.set_key(json!(["a"]), "value").await;
     assert_eq!(other_poll.await.unwrap().status(), 200);

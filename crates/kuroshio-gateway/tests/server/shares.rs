@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use denokv_proto::datapath::{Watch, WatchKey};
 use kuroshio_grpc::{RequestBatch, v1};
-use kuroshio_proto::key;
+use kuroshio_proto::{Bundle, Mutation, Value, key};
 use prost::Message;
 use reqwest::Method;
 use serde_json::json;
@@ -171,4 +171,33 @@ async fn list_reserves_its_page_before_it_reads() {
         let request = gateway.build_request(Method::GET, &format!("/v1/databases?limit={limit}"));
         assert_eq!(fetch_json(request).await.0, expected_status);
     }
+}
+
+#[tokio::test]
+async fn idle_streams_of_several_tokens_exclude_no_commit() {
+    let (gateway, _) = start_gateway().await;
+    let tokens = [gateway.create_token("game", "write").await, gateway.create_token("game", "read").await];
+    let (client, mut streams) = (Http2Client::connect(&gateway, 65_535).await, Vec::new());
+    for (token, header_count) in tokens.iter().flat_map(|token| [(token, 1800), (token, 0)]) {
+        while let response =
+            client.send_get("/v1/databases/game/changes?after=now", token, header_count).await.await.unwrap()
+            && response.status() == 200
+        {
+            streams.push(response);
+        }
+    }
+    let bundle = json!({"request_id": "small"}).to_string().into();
+    let (response, _) = client.send_post("/v1/databases/game/commit", &tokens[0], bundle, true).await;
+    let status = response.await.unwrap().status().as_u16();
+
+    let set = Mutation::Set { key: key!["a"], value: Value::Bytes(vec![0; 60_000].into()), expiry: None };
+    let bundle = Bundle { checks: vec![], mutations: vec![set; 15] };
+    let commit = v1::CommitRequest::new("game".into(), &"large".parse().unwrap(), bundle);
+    let request =
+        v1::StreamRequest { tag: 1, operation: Some(v1::stream_request::Operation::Commit(commit)) };
+    let batch = RequestBatch { requests: vec![request.encode_to_vec().into()], timeout_ms: None };
+    let (response, _) =
+        client.send_post(EXCHANGE_PATH, &tokens[0], add_grpc_prefix(&batch.encode_to_vec()), true).await;
+    response.await.unwrap().into_body().data().await;
+    assert_eq!((status, gateway.count_commits()), (200, 2));
 }

@@ -1,0 +1,41 @@
+//! Submits a single operation, and recognizes the retry of a commit that another API has recorded.
+
+use std::time::Duration;
+
+use kuroshio_proto::{FencedRoute, Operation, RequestError, ShardRequest, UnknownReason};
+use kuroshio_routing::{Delivery, Submission, create_oneshot_sink, decode_result};
+
+use super::{Service, Session};
+use crate::kv_connect::{has_request_id_check, switch_bundle_hash};
+
+/// A larger result is not a `RequestIdConflict`, whose message contains only the request id.
+const MAX_CONFLICT_BYTES: usize = 1024;
+
+impl Service {
+    /// Returns the encoded result of a validated `Commit`, a `Cancel` or a `Lookup`. Each submission may take `timeout`.
+    pub(super) async fn fetch_delivery(
+        &self,
+        session: &Session,
+        route: FencedRoute,
+        operation: &Operation,
+        timeout: Duration,
+    ) -> Delivery {
+        let submit_operation = |operation: &Operation| {
+            let (sink, delivery) = create_oneshot_sink();
+            let submission = Submission { tag: 0, request: ShardRequest::new(route, operation) };
+            self.submit_requests(session, vec![submission], timeout, sink);
+            delivery
+        };
+        let delivery = submit_operation(operation).await;
+        if has_request_id_check(operation) && is_conflict(&delivery) {
+            let delivery = submit_operation(&switch_bundle_hash(operation.clone()));
+            return delivery.await;
+        }
+        delivery
+    }
+}
+
+fn is_conflict(Delivery { result, .. }: &Delivery) -> bool {
+    result.len() <= MAX_CONFLICT_BYTES
+        && matches!(decode_result(result), Err(RequestError::Unknown(error)) if error.reason == UnknownReason::RequestIdConflict)
+}
