@@ -18,6 +18,7 @@ mod writer;
 
 pub use bundle::CommitRequest;
 pub use error::ErrorReply;
+pub use feed::write_event_part;
 pub use masked_json::MaskedJson;
 pub use read::{DEFAULT_RANGE_LIMIT, ReadReply};
 pub use reader::{Element, FromJson, Object, parse_json};

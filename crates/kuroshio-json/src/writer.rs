@@ -45,8 +45,7 @@ pub struct ObjectWriter<'a> {
 
 /// Appends an object with the fields that `write_fields` adds.
 pub fn write_object(output: &mut Vec<u8>, write_fields: impl FnOnce(&mut ObjectWriter)) {
-    output.push(b'{');
-    write_fields(&mut ObjectWriter { output, is_empty: true });
+    write_fields(&mut ObjectWriter::begin_object(output));
     output.push(b'}');
 }
 
@@ -66,7 +65,13 @@ pub fn write_array<T>(
     output.push(b']');
 }
 
-impl ObjectWriter<'_> {
+impl<'a> ObjectWriter<'a> {
+    /// The caller appends the closing brace.
+    pub(crate) fn begin_object(output: &'a mut Vec<u8>) -> Self {
+        output.push(b'{');
+        Self { output, is_empty: true }
+    }
+
     /// Appends `name`, which needs no escaping, and returns the buffer to which the caller appends the value.
     pub fn begin_field(&mut self, name: &'static str) -> &mut Vec<u8> {
         self.output.extend_from_slice(if self.is_empty { b"\"" } else { b",\"" });

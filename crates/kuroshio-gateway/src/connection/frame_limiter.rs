@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 use super::SendWindow;
 use super::client_settings::PREFACE_TEXT_BYTES;
 use super::frame_scanner::FrameScanner;
+use super::incomplete_head::IncompleteHead;
 
 /// The state that a [`FrameLimiter`] shares with the loop of its connection.
 #[derive(Default)]
@@ -25,6 +26,7 @@ pub struct FrameCounters {
     pub backlog_frame_count: usize,
     /// Whether the latest write or flush was pending.
     pub is_output_blocked: bool,
+    pub head: IncompleteHead,
 }
 
 pub struct FrameLimiter<'a, T> {
@@ -69,7 +71,15 @@ impl<T: AsyncRead + Unpin> AsyncRead for FrameLimiter<'_, T> {
             *missing_preface_bytes -= input.len();
             return Poll::Ready(Ok(()));
         }
+        if scanner.is_in_header_fragment() {
+            counters.head.received_bytes += input.len();
+        }
         scanner.scan_bytes(input, |frame| {
+            if frame.ends_header_block {
+                counters.head = IncompleteHead::default();
+            } else if frame.is_header_fragment {
+                counters.head.has_decoded_fields = true;
+            }
             counters.permitted_frame_count =
                 if frame.ends_header_block { 0 } else { counters.permitted_frame_count - 1 };
             match frame.window_increment {

@@ -11,6 +11,7 @@ const END_HEADERS_FLAG: u8 = 0x4;
 
 pub struct ScannedFrame {
     pub stream_id: u32,
+    pub is_header_fragment: bool,
     pub ends_header_block: bool,
     /// The payload of a WINDOW_UPDATE frame.
     pub window_increment: Option<usize>,
@@ -37,6 +38,12 @@ impl FrameScanner {
         FRAME_HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize - self.scanned_bytes
     }
 
+    /// Returns whether the next byte belongs to the payload of a HEADERS or CONTINUATION frame.
+    pub fn is_in_header_fragment(&self) -> bool {
+        self.scanned_bytes >= FRAME_HEADER_BYTES
+            && matches!(self.header, [_, _, _, HEADERS_FRAME_TYPE | CONTINUATION_FRAME_TYPE, ..])
+    }
+
     /// Calls `on_frame_end` for each frame whose last byte is in `bytes`.
     pub fn scan_bytes(&mut self, mut bytes: &[u8], mut on_frame_end: impl FnMut(ScannedFrame)) {
         loop {
@@ -54,12 +61,13 @@ impl FrameScanner {
                 self.scanned_bytes += bytes.len();
                 return;
             };
+            let is_header_fragment = self.is_in_header_fragment();
             (bytes, self.scanned_bytes) = (following_bytes, 0);
             let [_, _, _, frame_type, flags, stream_id @ ..] = self.header;
             on_frame_end(ScannedFrame {
                 stream_id: u32::from_be_bytes(stream_id),
-                ends_header_block: matches!(frame_type, HEADERS_FRAME_TYPE | CONTINUATION_FRAME_TYPE)
-                    && flags & END_HEADERS_FLAG != 0,
+                is_header_fragment,
+                ends_header_block: is_header_fragment && flags & END_HEADERS_FLAG != 0,
                 window_increment: (frame_type == WINDOW_UPDATE_FRAME_TYPE)
                     .then(|| (u32::from_be_bytes(self.payload_start) & (u32::MAX >> 1)) as usize),
                 data_bytes: (frame_type == DATA_FRAME_TYPE).then_some(payload_bytes),

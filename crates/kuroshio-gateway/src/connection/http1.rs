@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::http::header::CONNECTION;
-use axum::http::{HeaderValue, Request};
+use axum::http::{HeaderMap, HeaderValue, Request};
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
@@ -18,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 
 use super::admission::Protocol;
+use super::incomplete_head::{HeadReader, HeadState, IncompleteHead};
 use super::{ConnectionSlot, IDLE_TIMEOUT, RequestHandler, wait_for_grace_period};
 
 /// The size of a request head, and of the read buffer, which a connection keeps.
@@ -26,28 +27,35 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn serve_http1(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    reader: impl AsyncRead + Unpin + Send + 'static,
+    writer: impl AsyncWrite + Unpin + Send + 'static,
     handler: Arc<RequestHandler>,
     slot: Arc<ConnectionSlot>,
     shutdown: CancellationToken,
 ) -> hyper::Result<()> {
-    // The read buffer keeps the size of a head, so its reservation lasts until the next one.
-    let head_reservation = Mutex::new(None);
+    let state = Arc::new(Mutex::new(HeadState {
+        head: IncompleteHead::default(),
+        latest_request: handler.service.identify_sender(&HeaderMap::new(), false),
+        body_guard: Arc::default(),
+    }));
+    let stream = tokio::io::join(HeadReader { reader, state: state.clone() }, writer);
     let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
         slot.attach_to_request(request.extensions_mut());
-        let (head, body) = request.map(|body| DiscardOnDrop(Some(body))).into_parts();
+        state.lock().head = IncompleteHead::default();
+        let body_guard = state.lock().body_guard.clone();
+        let (head, body) = request.map(|body| DiscardOnDrop(Some((body, body_guard)))).into_parts();
         let admission = match handler.admit_request(&head, true) {
             Ok(reservation) => {
                 Ok((handler.handle_request(head, body, reservation.create_sibling()), reservation))
             }
             Err(refusal) => Err(Protocol::from_head(&head).build_refusal(refusal)),
         };
-        let (shutdown, head_reservation) = (&shutdown, &head_reservation);
+        let (shutdown, state) = (&shutdown, &state);
         async move {
             let is_admitted = admission.is_ok();
             let mut response = match admission {
                 Ok((response, reservation)) => {
-                    *head_reservation.lock() = Some(reservation);
+                    state.lock().latest_request = reservation;
                     response.await
                 }
                 Err(refusal) => refusal,
@@ -71,7 +79,7 @@ pub async fn serve_http1(
 
 /// A request body that is read to its end even if the request is refused early. Closing a socket with unread
 /// input resets the connection, and a client that is still sending would lose the refusal.
-struct DiscardOnDrop(Option<Incoming>);
+struct DiscardOnDrop(Option<(Incoming, Arc<()>)>);
 
 impl Body for DiscardOnDrop {
     type Data = Bytes;
@@ -81,7 +89,7 @@ impl Body for DiscardOnDrop {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Some(body) = &mut self.0 else { return Poll::Ready(None) };
+        let Some((body, _)) = &mut self.0 else { return Poll::Ready(None) };
         let frame = ready!(Pin::new(body).poll_frame(context));
         if !matches!(frame, Some(Ok(_))) {
             self.0 = None;
@@ -90,14 +98,17 @@ impl Body for DiscardOnDrop {
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.0.as_ref().map_or(SizeHint::with_exact(0), Incoming::size_hint)
+        self.0.as_ref().map_or(SizeHint::with_exact(0), |(body, _)| body.size_hint())
     }
 }
 
 impl Drop for DiscardOnDrop {
     fn drop(&mut self) {
-        if let Some(mut body) = self.0.take().filter(|body| !body.is_end_stream()) {
-            let discard_frames = async move { while let Some(Ok(_)) = body.frame().await {} };
+        if let Some((mut body, body_guard)) = self.0.take().filter(|(body, _)| !body.is_end_stream()) {
+            let discard_frames = async move {
+                while let Some(Ok(_)) = body.frame().await {}
+                drop(body_guard);
+            };
             tokio::spawn(async { tokio::time::timeout(DISCARD_TIMEOUT, discard_frames).await });
         }
     }

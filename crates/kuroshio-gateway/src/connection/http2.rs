@@ -78,7 +78,7 @@ pub async fn serve_http2(
         tokio::select! {
             biased;
             accepted = poll_fn(|context| poll_stream(&mut connection, &counters, &mut table, context)) => {
-                let Some((mut request, responder)) = accepted.transpose().map_err(io::Error::other)? else { return Ok(()) };
+                let Some((mut request, responder)) = accepted.transpose()? else { return Ok(()) };
                 request.extensions_mut().insert(tracker.create_receipt(responder.stream_id().into()));
                 request.extensions_mut().insert(settings.clone());
                 request.extensions_mut().insert(window.clone());
@@ -100,7 +100,7 @@ fn poll_stream(
     counters: &Mutex<FrameCounters>,
     table: &mut StreamTable,
     context: &mut Context<'_>,
-) -> Poll<Option<Result<AcceptedStream, h2::Error>>> {
+) -> Poll<Option<io::Result<AcceptedStream>>> {
     loop {
         let mut state = counters.lock();
         if state.read_bytes >= YIELD_BYTES {
@@ -116,8 +116,11 @@ fn poll_stream(
         drop(state);
         let result = connection.poll_accept(context);
         let FrameCounters { permitted_frame_count, is_output_blocked, .. } = *counters.lock();
+        if result.is_pending() {
+            counters.lock().head.reserve_memory(&table.latest_share)?;
+        }
         if result.is_ready() || (!can_read && is_output_blocked) {
-            return result;
+            return result.map_err(io::Error::other);
         }
         if permitted_frame_count > 0 {
             if connection.has_streams() || !table.begin_release() {

@@ -10,6 +10,7 @@ mod frame_scanner;
 mod header_receipt;
 mod http1;
 mod http2;
+mod incomplete_head;
 mod quick_ack;
 mod refusal_pacer;
 mod request_body;
@@ -177,8 +178,6 @@ async fn serve_http(
     if first_bytes == HTTP2_PREFACE_START {
         Box::pin(http2::serve_http2(reader, writer, handler, slot, needs_quick_ack, shutdown)).await
     } else {
-        http1::serve_http1(tokio::io::join(reader, writer), handler, slot, shutdown)
-            .await
-            .map_err(io::Error::other)
+        http1::serve_http1(reader, writer, handler, slot, shutdown).await.map_err(io::Error::other)
     }
 }

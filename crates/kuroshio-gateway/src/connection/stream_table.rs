@@ -47,7 +47,7 @@ pub struct StreamTable {
     abandoned: Arc<Mutex<AbandonedStreams>>,
     blocks: Vec<Reservation>,
     /// An empty reservation of the sender of the latest request, to whom further blocks count.
-    latest_share: Reservation,
+    pub latest_share: Reservation,
     is_released: bool,
 }
 

@@ -6,7 +6,7 @@
 //! A final error is the last message, with the type `error`.
 
 use std::convert::Infallible;
-use std::io::Write;
+use std::future::{Ready, ready};
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -15,18 +15,24 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use futures::future::Either;
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
-use kuroshio_json::{ErrorReply, ToJson, parse_json, write_array, write_object};
+use kuroshio_json::{ErrorReply, ToJson, parse_json};
 use kuroshio_proto::limits::DEFAULT_FEED_EVENT_COUNT;
 use kuroshio_proto::{ChangesRequest, InvalidRequest, Key, RequestError};
 use serde::Deserialize;
 
 use super::extract::{PathParameters, QueryParameters};
+use super::page_text::{PageFormat, PageText, format_page};
 use super::reply::{HttpResult, reply_within_budget};
 use crate::UNBUFFERED_HEADER;
-use crate::service::{FeedPage, PageStream, Service, Session, convert_result};
+use crate::service::{FeedPage, PageStream, Service, Session};
 
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
+
+/// The text of one page of an event stream.
+type Chunks = Either<stream::Once<Ready<Bytes>>, BoxStream<'static, Bytes>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -56,13 +62,13 @@ pub async fn get_changes(
         let (first_page, subscription) = service.open_subscription(session, &name, after, prefix).await?;
         let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
         let is_position_in_url = after.is_some() && last_event_id.is_none();
-        let first_chunk = if is_position_in_url || !first_page.events.is_empty() {
-            format_page(first_page).await
+        let first_chunks = if is_position_in_url || !first_page.events.is_empty() {
+            format_events(first_page).await
         } else {
             // Some clients ignore the `id` of a message without data.
-            format!("event: position\nid: {0}\ndata: {0}\n\n", first_page.next_after).into()
+            wrap_chunk(format!("event: position\nid: {0}\ndata: {0}\n\n", first_page.next_after).into())
         };
-        return Ok((headers, stream_events(first_chunk, subscription)).into_response());
+        return Ok((headers, stream_events(first_chunks, subscription)).into_response());
     }
     let limit = parameters.limit.unwrap_or(DEFAULT_FEED_EVENT_COUNT);
     let mut request =
@@ -71,18 +77,13 @@ pub async fn get_changes(
         request.after = Some(service.poll_changes(session.clone(), &name, request.clone()).await?.next_after);
     }
     let page = service.poll_changes(session, &name, request).await?;
-    convert_result(page.reservation.get_size_bytes(), || reply_with_page(page)).await
-}
-
-fn reply_with_page(page: FeedPage) -> HttpResult {
-    let mut json_text = Vec::new();
-    write_object(&mut json_text, |object| {
-        write_array(object.begin_field("events"), &page.events, |event, output| {
-            output.extend_from_slice(event.get_json_text());
-        });
-        object.add_field("next_after", &page.next_after);
-    });
-    reply_within_budget(json_text, page.reservation)
+    match format_page(page, PageFormat::Document).await {
+        PageText::Complete(text, reservation) => reply_within_budget(text, reservation),
+        PageText::Incremental(writer) => {
+            let body = Body::from_stream(writer.into_parts().map(Ok::<_, Infallible>));
+            Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+        }
+    }
 }
 
 /// Returns `None` for `now`.
@@ -100,34 +101,29 @@ fn parse_prefix(text: &str) -> Result<Key, InvalidRequest> {
     })
 }
 
-fn stream_events(first_chunk: Bytes, subscription: PageStream) -> Body {
+fn stream_events(first_chunks: Chunks, subscription: PageStream) -> Body {
     let later_chunks = stream::unfold(Some(subscription), |subscription| async {
         let mut subscription = subscription?;
         Some(match subscription.receive_page().await? {
-            Ok(page) => (format_page(page).await, Some(subscription)),
-            Err(error) => (format_error(error), None),
+            Ok(page) => (format_events(page).await, Some(subscription)),
+            Err(error) => (wrap_chunk(format_error(error)), None),
         })
     });
-    Body::from_stream(stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>))
+    Body::from_stream(first_chunks.chain(later_chunks.flatten()).map(Ok::<_, Infallible>))
 }
 
-async fn format_page(page: FeedPage) -> Bytes {
-    convert_result(page.reservation.get_size_bytes(), || format_events(page)).await
+fn wrap_chunk(chunk: Bytes) -> Chunks {
+    Either::Left(stream::once(ready(chunk)))
 }
 
-fn format_events(page: FeedPage) -> Bytes {
+async fn format_events(page: FeedPage) -> Chunks {
     if page.events.is_empty() {
-        return format!(": after {}\n\n", page.next_after).into();
+        return wrap_chunk(format!(": after {}\n\n", page.next_after).into());
     }
-    let size_bytes = page.events.iter().map(|event| event.get_json_text().len() + 40).sum();
-    let mut chunk = Vec::with_capacity(size_bytes);
-    for event in &page.events {
-        write!(chunk, "id: {}\ndata: ", event.event.versionstamp.sequence)
-            .expect("writing to a Vec cannot fail");
-        chunk.extend_from_slice(event.get_json_text());
-        chunk.extend_from_slice(b"\n\n");
+    match format_page(page, PageFormat::EventStream).await {
+        PageText::Complete(text, reservation) => wrap_chunk(reservation.hold_buffer(text)),
+        PageText::Incremental(writer) => Either::Right(writer.into_parts().boxed()),
     }
-    page.reservation.hold_buffer(chunk)
 }
 
 fn format_error(error: RequestError) -> Bytes {

@@ -5,6 +5,7 @@ mod changes;
 mod data;
 mod databases;
 mod extract;
+mod page_text;
 mod reply;
 mod status_page;
 mod tokens;

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_catalog::{Access, AuthorizedDatabase, Grant, Incarnation};
-use kuroshio_proto::limits::SMALL_RESULT_BYTES;
+use kuroshio_json::write_event_part;
+use kuroshio_proto::limits::{FEED_PAGE_BYTES, SMALL_RESULT_BYTES};
 use kuroshio_proto::{ChangesRequest, FeedEvent, FencedRoute, Value};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -42,7 +43,7 @@ pub struct SharedEvent {
     /// The event.
     pub event: FeedEvent,
     size_bytes: usize,
-    json_text: OnceLock<Vec<u8>>,
+    json_text: OnceLock<Option<Vec<u8>>>,
 }
 
 impl SharedEvent {
@@ -59,9 +60,19 @@ impl SharedEvent {
         Arc::new(Self { event, size_bytes, json_text: OnceLock::new() })
     }
 
-    /// Returns the JSON form of the event, which is rendered once for all subscribers.
-    pub fn get_json_text(&self) -> &[u8] {
-        self.json_text.get_or_init(|| kuroshio_json::format_json(&self.event))
+    /// Returns the JSON form of the event, which is rendered once for all subscribers. It is `None` if the event is larger
+    /// than a page, or if the form is far larger than its reservation, as for keys with many small parts.
+    pub fn get_json_text(&self) -> Option<&[u8]> {
+        let format_event = || {
+            let (mut text, max_bytes) = (Vec::with_capacity(self.size_bytes), 2 * self.size_bytes);
+            write_event_part(&self.event, 0, max_bytes, &mut text);
+            (text.len() < max_bytes).then_some(text)
+        };
+        if self.size_bytes > FEED_PAGE_BYTES {
+            None
+        } else {
+            self.json_text.get_or_init(format_event).as_deref()
+        }
     }
 
     /// Returns about the larger of the sizes of the event and of its JSON form.

@@ -7,7 +7,7 @@ use kuroshio_catalog::{
     Catalog, ClusterSpec, DatabaseDefinition, MemoryControlStorage, NodeSpec, RegionSpec, TokenHash,
 };
 use kuroshio_gateway::{GatewayContext, GatewayLimits, KvWritePolicy, NodeInspector, serve_clients};
-use kuroshio_proto::{DiskId, Operation};
+use kuroshio_proto::{DiskId, NodeId, Operation, RegionId};
 pub use kuroshio_testing::{WAIT_TIMEOUT, wait_until};
 use reqwest::{Client, Method, RequestBuilder};
 use serde_json::{Value as Json, json};
@@ -49,19 +49,33 @@ impl TestGateway {
     }
 
     pub async fn start_with(limits: GatewayLimits, tls: Option<Arc<rustls::ServerConfig>>) -> Self {
+        Self::start_in_regions(&["home"], limits, tls).await
+    }
+
+    /// Each of `region_names` has one node, of which only the first runs.
+    pub async fn start_in_regions(
+        region_names: &[&str],
+        limits: GatewayLimits,
+        tls: Option<Arc<rustls::ServerConfig>>,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let node = NodeSpec {
-            id: NODE,
-            name: "home-1".into(),
-            zone: "a".into(),
-            peer_address: address.to_string(),
-            client_url: format!("http://{address}"),
-            disk: DiskId(1),
-            core_count: 1,
+        let build_region = |(index, name): (usize, &&str)| {
+            let address = SocketAddr::from(([127, 0, 0, 1 + index as u8], address.port()));
+            let node = NodeSpec {
+                id: NodeId::new(RegionId(index as _), 0),
+                name: format!("{name}-1"),
+                zone: "a".into(),
+                peer_address: address.to_string(),
+                client_url: format!("http://{address}"),
+                disk: DiskId((index + 1) as _),
+                core_count: 1,
+            };
+            let rtt_ms = (0..region_names.len()).map(|other| (other != index).into()).collect();
+            (RegionSpec { name: name.to_string(), rtt_ms }, node)
         };
-        let region = RegionSpec { name: "home".into(), rtt_ms: vec![0.0] };
-        let spec = Arc::new(ClusterSpec::plan_cluster(vec![region], vec![node], 1, ADMIN_TOKEN).unwrap());
+        let (regions, nodes) = region_names.iter().enumerate().map(build_region).unzip();
+        let spec = Arc::new(ClusterSpec::plan_cluster(regions, nodes, 1, ADMIN_TOKEN).unwrap());
         let cluster = LocalCluster::start();
         let catalog =
             Catalog::new(NODE, spec.clone(), cluster.clone(), Arc::new(MemoryControlStorage::default()));

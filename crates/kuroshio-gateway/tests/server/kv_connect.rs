@@ -45,7 +45,7 @@ async fn read_gold(gateway: &TestGateway) -> Option<u64> {
     reply["entries"][0]["value"]["int"].as_u64()
 }
 
-fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+pub fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
     [&length[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat()
 }

@@ -11,6 +11,7 @@ use serde_json::json;
 use crate::grpc::{Fixture, authorize_request};
 use crate::harness::*;
 use crate::incarnations::fetch_status;
+use crate::kv_connect::encode_sum;
 
 const INTEGER_100: &[u8] = b"\xff\x0fI\xc8\x01";
 const DOUBLE_100: &[u8] = b"\xff\x10N\0\0\0\0\0\0\x59\x40";
@@ -132,4 +133,35 @@ async fn native_retry_matches_the_record_of_a_write() {
         let (_, reply) = gateway.post_json("/v1/databases/game/commit", bundle).await;
         assert_eq!(reply[field], expected, "reply {reply}");
     }
+}
+
+#[tokio::test]
+async fn type_check_of_a_region_survivable_database_reads_strongly_only_after_an_error() {
+    let client = Client::builder().http2_prior_knowledge().no_proxy().build().unwrap();
+    let gateway =
+        TestGateway::start_in_regions(&["home", "east", "west"], GatewayLimits::default(), None).await;
+    let gateway = TestGateway { client, ..gateway };
+    let definition = json!({"home_region": "home", "survive": "region"});
+    assert_eq!(
+        fetch_json(gateway.build_request(Method::PUT, "/v1/databases/bank").json(&definition)).await.0,
+        201
+    );
+    let send_mutation = async |mutation| {
+        gateway.cluster.state.lock().operations.clear();
+        let body = AtomicWrite { mutations: vec![mutation], ..AtomicWrite::default() }.encode_to_vec();
+        let response =
+            gateway.build_request(Method::POST, "/kv/bank/atomic_write").body(body).send().await.unwrap();
+        let status = response.status().as_u16();
+        response.bytes().await.unwrap();
+        let strong_read_count = gateway.cluster.count_operations(|operation| {
+            matches!(operation, proto::Operation::Read(read) if read.consistency == proto::Consistency::Strong)
+        });
+        (status, strong_read_count)
+    };
+    let sum = AtomicWrite::decode(&encode_sum(None)[..]).unwrap().mutations.remove(0);
+    // An eventual read is strong until the gateway has its read lease.
+    wait_until("a sum takes no strong read", async || send_mutation(sum.clone()).await == (200, 0)).await;
+    assert_eq!(send_mutation(Mutation { key: sum.key.clone(), ..build_set(INTEGER_100, 0) }).await, (200, 0));
+    let (status, strong_read_count) = send_mutation(sum).await;
+    assert!(status == 400 && strong_read_count > 0, "status {status}, strong_read_count {strong_read_count}");
 }

@@ -195,7 +195,10 @@ impl ClusterClient for LocalCluster {
     }
 
     fn send_control_message(&self, peer: NodeId, _: bytes::Bytes) {
-        panic!("peer is {peer}, expected no message in a cluster of one node");
+        assert!(
+            peer.get_region() != NODE.get_region(),
+            "peer is {peer}, expected a stopped node of another region"
+        );
     }
 
     fn read_clock(&self) -> Now {

@@ -3,9 +3,11 @@
 mod batch;
 mod connection;
 mod feed;
+mod feed_text;
 mod grpc;
 mod harness;
 mod incarnations;
+mod incomplete_heads;
 mod kv_connect;
 mod kv_retries;
 mod local_cluster;
