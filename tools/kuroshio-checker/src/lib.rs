@@ -34,6 +34,7 @@ mod report;
 mod requests;
 mod restore;
 mod serial_database;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod timeline;

@@ -20,6 +20,7 @@ use crate::observations::Observations;
 use crate::reads::compare_read;
 use crate::report::{build_violation, require};
 use crate::requests::{Request, RequestIndex};
+use crate::terms::TermIndex;
 use crate::timeline::{Timeline, describe_call};
 use crate::{Call, ClockBounds, History, Summary, Violation, WriteResult};
 
@@ -61,6 +62,11 @@ pub fn check_history(history: &History) -> Result<Summary, Violation> {
         ),
         has_used_expiry: false,
         term: None,
+        terms: TermIndex::new(
+            &requests,
+            events.values().map(|event| event.versionstamp),
+            history.options.max_move_count > 0,
+        ),
         summary,
     };
     let trimmed_sequence = history.find_trimmed_sequence();
@@ -163,6 +169,7 @@ struct Replay<'a> {
     /// Until a key has had a deadline, the server has no cause for a system bundle.
     has_used_expiry: bool,
     term: Option<u16>,
+    terms: TermIndex<'a>,
     summary: Summary,
 }
 
@@ -229,20 +236,16 @@ impl Replay<'_> {
     fn replay_request(&mut self, request: &Request, event: Option<&FeedEvent>) -> Result<(), Violation> {
         let outcome = request.outcome.expect("the request is resolved");
         let sequence = outcome.get_sequence();
-        let versionstamp = match (event, outcome) {
-            (Some(event), _) => event.versionstamp,
-            (None, Outcome::Committed(commit)) => commit.versionstamp,
-            // A rejection shows the term nowhere.
-            (None, Outcome::NotCommitted(_)) => Versionstamp { sequence, term: self.term.unwrap_or(0) },
+        let terms = match (event, outcome) {
+            (Some(event), _) => vec![event.versionstamp.term],
+            (None, Outcome::Committed(commit)) => vec![commit.versionstamp.term],
+            (None, Outcome::NotCommitted(_)) => self.terms.list_possible_terms(sequence),
         };
-        let mut explanations = self.list_explanations(request, versionstamp);
-        if event.is_none() && matches!(outcome, Outcome::NotCommitted(_)) {
-            // A new leader may have stamped it, and a push then generates another key.
-            let term = versionstamp.term.wrapping_add(1);
-            explanations.extend(self.list_explanations(request, Versionstamp { sequence, term }));
-        }
+        let versionstamp = Versionstamp { sequence, term: terms[0] };
+        let explanations =
+            terms.iter().flat_map(|&term| self.list_explanations(request, Versionstamp { sequence, term }));
         // The request is correct if any one explanation is.
-        let results = explanations.into_iter().map(|(call, expected)| {
+        let results = explanations.map(|(call, expected)| {
             self.check_explanation(call, outcome, &expected.outcome, &expected.writes, event)
                 .map(|()| (call, expected))
         });

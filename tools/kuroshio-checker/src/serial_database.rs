@@ -14,7 +14,7 @@ pub struct SerialDatabase {
     pub model: Model,
     /// One event for each sequence number, from 1.
     pub feed: Vec<FeedEvent>,
-    term: u16,
+    pub(crate) term: u16,
 }
 
 impl SerialDatabase {

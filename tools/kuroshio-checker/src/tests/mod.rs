@@ -4,4 +4,5 @@ mod application;
 mod lifetimes;
 mod semantics;
 mod server;
+mod terms;
 mod violations;

@@ -9,7 +9,7 @@ use crate::{Call, ClockBounds, History, HistoryOptions, SerialDatabase};
 pub(super) const ORIGIN_UNIX_MS: u64 = 1_800_000_000_000;
 
 pub(super) struct SerialServer {
-    database: SerialDatabase,
+    pub(super) database: SerialDatabase,
     /// The bundle is `None` for a cancellation.
     pub(super) records: BTreeMap<RequestId, (Option<Bundle>, Outcome)>,
     pub(super) now_us: u64,
