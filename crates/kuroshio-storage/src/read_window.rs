@@ -156,7 +156,7 @@ mod tests {
 
     #[test]
     fn limit_stays_where_reads_begin_to_delay_syncs() {
-        for (parallel_read_count, expected) in [(100, 50..=150), (1, 4..=16)] {
+        for (parallel_read_count, expected) in [(100, 50..=150), (40, 20..=64), (1, 4..=16)] {
             let (min_count, max_count) = measure_limits(&mut ReadWindow::default(), |read_count| {
                 (1000 + 100 * read_count.saturating_sub(parallel_read_count), 0)
             });

@@ -7,7 +7,7 @@ import { BundleBuilder, requireCommitted } from "@kuroshio/client";
 
 import { createRange, useCluster, waitUntil } from "./harness.js";
 
-const cluster = await useCluster(["--regions=1", "--nodes-per-region=6"]);
+const cluster = await useCluster(["--regions=1", "--nodes-per-region=9"]);
 
 for (const callCount of [1, 3]) {
   test(`requests with ${callCount} calls settle on a replica of the database`, async () => {

@@ -24,7 +24,7 @@ async function runVerify(...flags: string[]) {
 test("the SDK and the stock clients see no violation under faults", async () => {
   const { status, output } = await runVerify(
     ...["--duration-s=25", "--round-s=20", "--rate=2000", "--databases=8"],
-    "--faults=kill,kill-all,pause,partition",
+    "--faults=kill,terminate,kill-all,pause,partition,stage-failure",
     "--deno=deno",
     "--deno-kv-package=../../.test-tools/node_modules/@deno/kv",
     "--typescript-sdk=.",
