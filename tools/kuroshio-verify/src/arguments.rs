@@ -6,6 +6,9 @@ use clap::{ValueEnum, value_parser};
 
 use crate::fault_kind::FaultKind;
 
+/// In a shorter run, the lasting faults would leave no time for the other kinds.
+const MIN_LASTING_FAULT_RUN_DURATION_S: u32 = 300;
+
 /// The flags of `kuroshio verify`.
 #[derive(Debug, clap::Args)]
 pub struct VerifyArguments {
@@ -25,7 +28,8 @@ pub struct VerifyArguments {
     /// The time after which the load moves to fresh databases. Memory grows with this times the rate.
     #[arg(long, value_name = "S", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     pub(crate) round_s: u32,
-    /// The kinds of fault to inject, separated by commas [default: all that the cluster's size permits]
+    /// The kinds of fault to inject, separated by commas [default: all that the cluster's size permits, but
+    /// hung-disk and lasting-partition only from a duration of 300 s]
     #[arg(long, value_name = "KIND", value_delimiter = ',', conflicts_with = "no_faults")]
     pub(crate) faults: Vec<FaultKind>,
     /// Inject nothing, for a cluster whose faults come from outside.
@@ -61,11 +65,13 @@ impl VerifyArguments {
         self.max_clock_error_ms.unwrap_or(if self.cluster.is_some() { 1000 } else { 50 }).into()
     }
 
-    pub(crate) fn list_fault_kinds(&self) -> &[FaultKind] {
+    pub(crate) fn list_fault_kinds(&self) -> Vec<FaultKind> {
+        let fits_duration =
+            |kind: &FaultKind| !kind.is_lasting() || self.duration_s >= MIN_LASTING_FAULT_RUN_DURATION_S;
         match (self.no_faults, self.faults.is_empty()) {
-            (true, _) => &[],
-            (false, true) => FaultKind::value_variants(),
-            (false, false) => &self.faults,
+            (true, _) => Vec::new(),
+            (false, true) => FaultKind::value_variants().iter().copied().filter(fits_duration).collect(),
+            (false, false) => self.faults.clone(),
         }
     }
 }

@@ -32,11 +32,11 @@ async fn repeat_command<'a, T, Attempt: Future<Output = Result<T>>>(
     run: &'a Run,
     attempt: impl Fn(&'a Client, usize) -> Attempt,
 ) -> Result<T> {
-    let (deadline, mut attempt_index) = (Instant::now() + run.get_recovery_timeout(), 0);
+    let (start_time, mut attempt_index) = (Instant::now(), 0);
     loop {
         let client = run.clients.choose(&mut rand::rng()).expect("a cluster has a region");
         match attempt(client, attempt_index).await {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_DELAY).await,
+            Err(_) if !run.has_recovery_timed_out(start_time) => tokio::time::sleep(RETRY_DELAY).await,
             result => {
                 return result.with_context(|| format!("no success within {:?}", run.get_recovery_timeout()));
             }

@@ -1,4 +1,4 @@
-//! Damage to the data directory of a stopped node.
+//! The size of a data directory, and damage to that of a stopped node.
 
 use std::fs::{self, File};
 use std::io;
@@ -42,6 +42,11 @@ pub fn list_files(directory: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
         }
     }
     Ok(files)
+}
+
+/// Returns the size of the files under `directory`, without those that a running node removes meanwhile.
+pub(crate) fn measure_directory_bytes(directory: &Path) -> u64 {
+    WalkDir::new(directory).into_iter().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum()
 }
 
 /// Inverts one bit of the file at `path`.

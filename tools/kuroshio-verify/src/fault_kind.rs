@@ -37,6 +37,10 @@ pub(crate) enum FaultKind {
     Move,
     /// A node joins while another drains; the next time they swap roles, and then the new node is removed.
     ReplaceNode,
+    /// The fsyncs of one node hang until the others have truncated their logs, and one of those restarts.
+    HungDisk,
+    /// A region or a node is cut off until the logs have been truncated.
+    LastingPartition,
 }
 
 impl FaultKind {
@@ -48,6 +52,8 @@ impl FaultKind {
             | Self::BitFlip
             | Self::ClockJump
             | Self::ReplaceNode
+            | Self::HungDisk
+            | Self::LastingPartition
             | Self::SecondFailure => (1, REPLICA_COUNT),
             Self::Move => (2, 1),
             _ => (1, 1),
@@ -57,10 +63,16 @@ impl FaultKind {
     /// Returns whether the fault may be the second of an episode.
     pub(crate) fn can_overlap(self) -> bool {
         !self.is_destructive()
+            && !self.is_lasting()
             && !matches!(
                 self,
                 Self::ClockJump | Self::KillAll | Self::Outage | Self::ReplaceNode | Self::SecondFailure
             )
+    }
+
+    /// Returns whether the fault outlasts a truncation of the log.
+    pub(crate) fn is_lasting(self) -> bool {
+        matches!(self, Self::HungDisk | Self::LastingPartition)
     }
 
     pub(crate) fn is_destructive(self) -> bool {
@@ -70,7 +82,11 @@ impl FaultKind {
     /// Faults that need running nodes come first, and a pause last, because stopping a node resumes it.
     pub(crate) fn get_injection_order(self) -> u8 {
         match self {
-            Self::Move | Self::ReplaceNode | Self::SecondFailure => 0,
+            Self::Move
+            | Self::ReplaceNode
+            | Self::SecondFailure
+            | Self::HungDisk
+            | Self::LastingPartition => 0,
             Self::Partition
             | Self::OneWayPartition
             | Self::DiskStall

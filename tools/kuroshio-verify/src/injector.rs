@@ -1,5 +1,6 @@
 //! Injects faults in episodes. An episode overlaps one or two faults, holds them for up to 5 s, and ends them.
-//! Every node must then become ready and every region must commit within the recovery timeout.
+//! Every node must then become ready and every region must commit within the recovery timeout. A lasting fault is
+//! alone in its episode, and its `isolation` check decides when it ends.
 //!
 //! Episodes stay inside the fault model: any number of nodes may be killed, paused or cut off, but only one
 //! has a wrong clock or a damaged disk. A flipped bit can stay unnoticed, so that node remains the only target
@@ -22,6 +23,7 @@ use tokio::time::sleep;
 
 use crate::disk::{copy_directory, flip_bit, list_files, reset_directory};
 use crate::fault_kind::FaultKind;
+use crate::isolation::IsolationCheck;
 use crate::moves::Move;
 use crate::nodes::NodeControl;
 use crate::placement::wait_until_no_node_is_dead;
@@ -50,6 +52,7 @@ pub(crate) struct Injector {
     /// The node with flipped bits, and the number of times that it has exited since.
     corrupt_node: Option<(usize, u32)>,
     replacement: Option<Replacement>,
+    has_unconfirmed_removal: bool,
     pub(crate) fault_counts: BTreeMap<FaultKind, u64>,
 }
 
@@ -58,7 +61,7 @@ impl Injector {
         let region_sizes = run.regions.iter().map(|region| nodes.file.get_gateway_urls(region).len());
         let (region_count, node_count) = (run.regions.len(), region_sizes.min().unwrap_or(0));
         let mut kinds = Vec::new();
-        for &kind in run.arguments.list_fault_kinds() {
+        for kind in run.arguments.list_fault_kinds() {
             let (min_region_count, min_node_count) = kind.get_min_cluster_size();
             let is_possible = region_count >= min_region_count && node_count >= min_node_count;
             ensure!(
@@ -79,6 +82,7 @@ impl Injector {
             moves: Vec::new(),
             corrupt_node: None,
             replacement: None,
+            has_unconfirmed_removal: false,
             fault_counts: BTreeMap::new(),
         })
     }
@@ -92,7 +96,7 @@ impl Injector {
             let mut result = Ok(());
             for kind in self.choose_kinds() {
                 *self.fault_counts.entry(kind).or_default() += 1;
-                result = self.inject_fault(kind).await.with_context(|| format!("cannot inject {kind:?}"));
+                result = self.inject_fault(kind).await.with_context(|| format!("during {kind:?}"));
                 if result.is_err() {
                     break;
                 }
@@ -110,8 +114,10 @@ impl Injector {
                 .print_event(format_args!("recovered in {duration:.1?} (ready in {ready_duration:.1?})"));
             self.wait_for_moves().await?;
             wait_until_no_node_is_dead(&self.run).await?;
+            self.confirm_removal().await?;
         }
-        self.finish_replacement().await
+        self.finish_replacement().await?;
+        self.confirm_removal().await
     }
 
     /// Kills every node, including those that were restarted and so are unknown to `kuroshio dev`.
@@ -133,7 +139,7 @@ impl Injector {
             self.pending_kinds.shuffle(&mut self.random);
         }
         let mut kinds = Vec::from_iter(self.pending_kinds.pop());
-        if self.random.random() {
+        if self.random.random() && !kinds.iter().any(|kind| kind.is_lasting()) {
             kinds.extend(self.kinds.choose(&mut self.random).filter(|kind| kind.can_overlap()));
         }
         kinds.sort_by_key(|kind| kind.get_injection_order());
@@ -175,6 +181,7 @@ impl Injector {
             FaultKind::OldDisk => self.roll_back_disk(index).await?,
             FaultKind::BitFlip => self.flip_bits(index).await?,
             FaultKind::ReplaceNode => self.advance_replacement(index).await?,
+            FaultKind::HungDisk | FaultKind::LastingPartition => self.hold_lasting_fault(kind).await?,
             FaultKind::Move => self.start_moves().await?,
         };
         self.run.clock.print_event(format_args!("{kind:?}: {description}"));
@@ -194,11 +201,55 @@ impl Injector {
         Ok(format!("{names} for the last {OUTAGE_DURATION:?}"))
     }
 
+    /// Holds a fault until the healthy nodes have truncated their logs, and ends it.
+    async fn hold_lasting_fault(&mut self, kind: FaultKind) -> Result<String> {
+        // A drain or a flipped bit would be a second fault.
+        self.finish_replacement().await?;
+        self.erase_corrupt_disk().await?;
+        let (run, nodes) = (self.run.clone(), self.nodes.file.nodes.clone());
+        let region = run.regions.choose(&mut self.random).expect("a cluster has a region");
+        let is_regional = kind == FaultKind::LastingPartition && run.regions.len() > 1;
+        let check = IsolationCheck::create(&run, region, is_regional).await?;
+        let replicas = check.list_bulk_replicas().await?;
+        let name = replicas.choose(&mut self.random).context("the bulk database has 0 replicas")?;
+        let index = (nodes.iter().position(|node| node.name == *name))
+            .with_context(|| format!("node {name} is not in the cluster file"))?;
+        let (inside, outside): (Vec<_>, Vec<_>) = (self.list_nodes().into_iter())
+            .partition(|&other| other == index || (is_regional && nodes[other].region == *region));
+        let healthy_indexes = if is_regional { self.list_nodes() } else { outside.clone() };
+        // A gateway that is cut off from the catalog must already know the new databases.
+        try_join_all(self.list_nodes().into_iter().map(|other| self.nodes.refresh_topology(other))).await?;
+
+        let description = if kind == FaultKind::HungDisk {
+            check.inject_during_commits(self.set_fault(index, "fsync_stall_ms", json!(u32::MAX))).await?
+        } else {
+            *run.partition_end_time.lock() = None;
+            check.inject_during_commits(self.block_links([inside, outside], true)).await?
+        };
+        run.clock.print_event(format_args!("{kind:?} begins: {description}"));
+        check.check_until_truncation(&self.nodes, &healthy_indexes).await?;
+        if kind == FaultKind::HungDisk {
+            let peer_index = self.choose_region_peer(index)?;
+            self.check_process(peer_index)?;
+            self.nodes.stop_nodes(&[peer_index], Signal::TERM, run.get_recovery_timeout()).await?;
+            self.nodes.start_node(peer_index)?;
+            let result = check.probe_unaffected_databases().await;
+            result.with_context(|| format!("after a graceful restart of {}", nodes[peer_index].name))?;
+        }
+        self.end_faults().await?;
+        check.delete_databases().await.map(|()| "ended".into())
+    }
+
+    /// Returns another node of the region of the node at `index`.
+    fn choose_region_peer(&mut self, index: usize) -> Result<usize> {
+        let (nodes, mut indexes) = (&self.nodes.file.nodes, self.list_nodes());
+        indexes.retain(|&other| other != index && nodes[other].region == nodes[index].region);
+        indexes.choose(&mut self.random).copied().context("the region has no second node")
+    }
+
     /// Kills the node at `dead_index`, restarts another of its region, and requires commits without the first.
     async fn restart_beside_dead_node(&mut self, dead_index: usize) -> Result<String> {
-        let (nodes, mut indexes) = (&self.nodes.file.nodes, self.list_nodes());
-        indexes.retain(|&index| index != dead_index && nodes[index].region == nodes[dead_index].region);
-        let index = *indexes.choose(&mut self.random).context("the region has no second node")?;
+        let index = self.choose_region_peer(dead_index)?;
         self.stop_nodes(&[dead_index], Signal::KILL).await?;
         let action = if self.random.random_ratio(1, 3) {
             self.stop_nodes(&[index], Signal::TERM).await.map(|()| "terminated")?
@@ -266,6 +317,12 @@ impl Injector {
             _ => [vec![index], [region_peers, other_regions].concat()],
         };
         sides.shuffle(&mut self.random);
+        self.block_links(sides, is_symmetric).await
+    }
+
+    /// Drops the messages from the first of `sides` to the second, and the reverse if `is_symmetric`.
+    async fn block_links(&mut self, sides: [Vec<usize>; 2], is_symmetric: bool) -> Result<String> {
+        let nodes = self.nodes.file.nodes.clone();
         let names =
             sides.each_ref().map(|side| Vec::from_iter(side.iter().map(|&node| nodes[node].name.as_str())));
         for side_index in 0..=usize::from(is_symmetric) {
@@ -347,12 +404,27 @@ impl Injector {
     async fn finish_replacement(&mut self) -> Result<()> {
         let Some(replacement) = self.replacement.take() else { return Ok(()) };
         // A node that exits on a flipped bit would never take its replicas back.
+        self.erase_corrupt_disk().await?;
+        self.has_unconfirmed_removal = true;
+        replacement.finish(&mut self.nodes, self.run.get_recovery_timeout()).await
+    }
+
+    /// Requires every node to know of the removal of the spare. Call it without faults.
+    async fn confirm_removal(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.has_unconfirmed_removal) {
+            self.nodes.run_cluster_command(&["confirm"]).await?;
+            self.run.count_event("confirmed removals");
+        }
+        Ok(())
+    }
+
+    async fn erase_corrupt_disk(&mut self) -> Result<()> {
         if let Some((index, _)) = self.corrupt_node {
             self.erase_disk(index).await?;
             self.end_faults().await?;
             self.wait_until_ready().await?;
         }
-        replacement.finish(&mut self.nodes, self.run.get_recovery_timeout()).await
+        Ok(())
     }
 
     /// A partition names the spare, so every node must know it.
@@ -365,6 +437,7 @@ impl Injector {
     }
 
     async fn end_faults(&mut self) -> Result<()> {
+        self.run.partition_end_time.lock().get_or_insert_with(Instant::now);
         for index in self.list_nodes() {
             self.nodes.signal_node(index, Signal::CONT)?;
         }

@@ -15,6 +15,7 @@ mod disk;
 mod fault_kind;
 mod http_client;
 mod injector;
+mod isolation;
 mod json_forms;
 mod moves;
 mod nodes;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
 use kuroshio_client::Survive;
 use kuroshio_proto::{RequestError, Unknown, UnknownReason};
 use rand::Rng;
@@ -61,12 +63,19 @@ impl Move {
     /// Also succeeds if the move was aborted, or the database was deleted first.
     pub(crate) async fn wait_for_completion(&self, run: &Run) -> Result<()> {
         let Self { database, home_region, survive } = self;
-        let timeout = run.get_recovery_timeout();
-        let wait =
-            run.retry_until_recovered(|client| async { allow_deleted(client.wait_for_move(database).await) });
-        let description = tokio::time::timeout(timeout, wait).await.with_context(|| {
-            format!("the move of {database} to {home_region} did not end within {timeout:?}")
-        })??;
+        let (start_time, timeout) = (Instant::now(), run.get_recovery_timeout());
+        let description = loop {
+            let wait = run.retry_until_recovered(|client| async {
+                allow_deleted(client.wait_for_move(database).await)
+            });
+            if let Ok(result) = tokio::time::timeout(timeout, wait).await {
+                break result?;
+            }
+            ensure!(
+                !run.has_recovery_timed_out(start_time),
+                "the move of {database} to {home_region} did not end within {timeout:?}"
+            );
+        };
         if description
             .is_some_and(|moved| (&moved.record.home_region, &moved.record.survive) == (home_region, survive))
         {

@@ -131,7 +131,8 @@ impl NodeControl {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["cluster", "--directory"]).arg(self.path.with_file_name(".")).args(arguments);
         let output = command.kill_on_drop(true).output().await?;
-        // A removal is recorded even if another fault keeps a node from confirming it.
+        // A removal is recorded even if another fault keeps a node from confirming it. The injector runs
+        // `cluster confirm` after that fault.
         let is_removed = String::from_utf8_lossy(&output.stdout).contains("Removed node ");
         ensure!(
             output.status.success() || is_removed,

@@ -51,6 +51,8 @@ pub(crate) struct Run {
     pub(crate) clock: RunClock,
     pub(crate) clock_bounds: ClockBounds,
     pub(crate) clock_jumps: Mutex<ClockJumps>,
+    /// The end of the last lasting partition, or the start of the run. It is `None` during such a partition.
+    pub(crate) partition_end_time: Mutex<Option<Instant>>,
     /// Holds disk images, histories with a violation, and the temporary cluster.
     pub(crate) directory: PathBuf,
     pub(crate) database_prefix: String,
@@ -169,6 +171,7 @@ impl Run {
             clock,
             clock_bounds,
             clock_jumps: Mutex::default(),
+            partition_end_time: Mutex::new(Some(Instant::now())),
             directory: directory.to_owned(),
             database_prefix: format!("verify-{:08x}", rand::random::<u32>()),
             regions: file.regions.clone(),
@@ -188,6 +191,12 @@ impl Run {
 
     pub(crate) fn get_recovery_timeout(&self) -> Duration {
         Duration::from_secs(self.arguments.recovery_timeout_s.into())
+    }
+
+    /// Returns whether the recovery timeout has passed since `start_time`, and since the end of any lasting partition.
+    pub(crate) fn has_recovery_timed_out(&self, start_time: Instant) -> bool {
+        let end_time = *self.partition_end_time.lock();
+        end_time.is_some_and(|end_time| end_time.max(start_time).elapsed() >= self.get_recovery_timeout())
     }
 
     pub(crate) fn can_survive_region(&self) -> bool {
@@ -252,12 +261,12 @@ impl Run {
         &'a self,
         attempt: impl Fn(&'a Client) -> Attempt,
     ) -> Result<T> {
-        let deadline = Instant::now() + self.get_recovery_timeout();
+        let start_time = Instant::now();
         let mut client_index = 0;
         loop {
             match attempt(&self.clients[client_index]).await {
                 Err(RequestError::Unknown(cause)) if cause.reason.is_retryable() => {
-                    if Instant::now() > deadline {
+                    if self.has_recovery_timed_out(start_time) {
                         bail!("no success within {:?}: {cause}", self.get_recovery_timeout());
                     }
                 }
@@ -288,7 +297,7 @@ impl Run {
         deletion.await.with_context(|| format!("cannot delete database {name}"))
     }
 
-    fn list_probe_databases(&self) -> Vec<DatabaseDefinition> {
+    pub(crate) fn list_probe_databases(&self) -> Vec<DatabaseDefinition> {
         let regions = self.regions.iter().cycle().take(self.regions.len() * PROBE_DATABASES_PER_REGION);
         let build_definition = |(index, region)| {
             DatabaseDefinition::new(format!("{}-probe-{index}", self.database_prefix), region)

@@ -310,7 +310,13 @@ impl DatabaseLoad {
 
     async fn check_database(&self) -> Result<()> {
         let (run, name) = (&self.run, self.database.get_name());
-        let closing_result = self.database.close_history(&run.clients[0], run.get_recovery_timeout()).await;
+        let start_time = std::time::Instant::now();
+        let closing_result = loop {
+            let result = self.database.close_history(&run.clients[0], run.get_recovery_timeout()).await;
+            if result.is_ok() || run.has_recovery_timed_out(start_time) {
+                break result;
+            }
+        };
         if closing_result.is_ok() {
             for _ in self.earlier_move_count..fetch_move_count(run, name).await? {
                 self.database.lock_history().record_move();

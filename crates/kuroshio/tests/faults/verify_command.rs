@@ -46,6 +46,21 @@ async fn hot_database_gets_a_dedicated_shard_under_faults() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lasting_faults_leave_other_databases_available_and_logs_bounded() {
+    // Each run writes over 1 GB, so they do not overlap.
+    for (fault_flag, region_flag) in
+        [("--faults=hung-disk", "--regions=1"), ("--faults=lasting-partition", "--regions=3")]
+    {
+        let (base_port, _reservation) = reserve_base_port();
+        let port_flag = format!("--base-port={base_port}");
+        let (exit_code, output) =
+            run_verify(&["--duration-s=5", fault_flag, "--", region_flag, &port_flag]).await;
+        assert_eq!(exit_code, Some(0), "{output}");
+        assert!(output.contains("log truncations"), "{output}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn unrecorded_write_is_reported_as_a_violation() {
     let cluster = TestCluster::start(&["--regions=1"]).await;
     let client = cluster.connect_client(&cluster.file.regions[0]).await;
