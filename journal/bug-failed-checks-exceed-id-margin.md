@@ -1,12 +1,13 @@
 # One rejected bundle under a string id exceeds the margin of permanent ids almost six times
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/failed-checks-exceed-id-margin.py` shows it.
+Found by model-run tests of open leads. One bundle with 100 failed checks of a 60 kB value took a database with a quota of 100 kB to 6 MB
+for its whole life, and used up the margin of cancellations.
 
-- **Class:** other promise (a bounded excess of about 6 MB per database).
-- **Trigger:** `max_size_bytes = 100000`. One bundle with a string id has 100 failing checks of a value of 60 kB. No fault.
-- **Expected:** `size_bytes` stays near 1,148,576, and a cancellation under a string id still works.
-- **Actual:** 6,061,775, for the life of the database. The margin for cancellations is used up too: one gets 403 `request_id_quota_exceeded`.
-- **Cause:** `check_size_margin` (crates/kuroshio-pipeline/src/record_limit.rs) admits the record that crosses the margin, whatever its size.
-- **Repeats:** 2 of 2. `--control` (the same checks in 100 bundles) ends at 1,201,343 and accepts the cancellation, exit 0.
-- **Elsewhere (by reading):** a `pop` of 1 MiB under a string id.
-- **Fix:** refuse a bundle whose actual record would end beyond the margin, or state the largest excess in the manual.
+**Cause.** The sequencer admitted the record that crosses the margin, whatever its size.
+
+**Fix.** If the keys and values of an outcome exceed one entry (66 KiB) and would cross the margin, the bundle is rejected as `quota_exceeded`, whose record is small.
+A refusal is impossible by then, because the bundle has a sequence number. Refusing by the upper bound instead would exclude every
+bundle with 16 checks from a full database. Without the allowance of one entry, hundreds of ordinary bundles got a final `quota_exceeded`
+before the first refusal, which leaves their ids usable.
+
+**Test.** `outcome_that_exceeds_the_margin_of_string_ids_is_not_recorded`.

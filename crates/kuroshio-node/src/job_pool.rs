@@ -23,6 +23,8 @@ use crate::scheduling::{ThreadClass, set_thread_class};
 /// Scans wait for the disk, so there are more threads than cores.
 const NORMAL_THREAD_COUNT: usize = 40;
 const DEMOTED_THREAD_COUNT: usize = 16;
+/// The threads of one priority that the eventual reads of one database may occupy on a follower.
+const MAX_FLOW_THREAD_COUNT: usize = 8;
 /// Each priority has a thread for rounds per event loop, within these bounds.
 const ROUND_THREAD_COUNTS: (usize, usize) = (4, 8);
 /// A flow of reads is demoted once it has used `MAX_PERIOD_CPU_TIME` in this or in the previous period.
@@ -52,6 +54,8 @@ struct Tier {
     free_thread_count: usize,
     /// The threads that will add queued jobs to a round before they wait for the disk.
     collecting_thread_count: usize,
+    /// The threads that each flow of eventual reads has to itself. The pipelines limit those of other flows.
+    thread_counts: HashMap<Flow, usize>,
 }
 
 struct PoolState {
@@ -95,7 +99,26 @@ impl PoolState {
 
 impl Tier {
     fn pop_job(&mut self) -> Option<PoolJob> {
-        self.queue.pop_item(0, |_| true).map(|(job, _)| job)
+        let is_ready = |flow| self.thread_counts.get(&flow) < Some(&MAX_FLOW_THREAD_COUNT);
+        self.queue.pop_item(0, is_ready).map(|(job, _)| job)
+    }
+
+    /// Returns the next job that may have a thread to itself, and reserves that thread.
+    fn reserve_job_thread(&mut self) -> Option<PoolJob> {
+        let free_thread_count = self.free_thread_count.checked_sub(1)?;
+        let job = self.pop_job()?;
+        self.free_thread_count = free_thread_count;
+        if job.flow.class == RequestClass::EventualRead {
+            *self.thread_counts.entry(job.flow).or_default() += 1;
+        }
+        Some(job)
+    }
+
+    fn release_job_thread(&mut self, flow: Flow) {
+        self.free_thread_count += 1;
+        if let Some(thread_count @ 2..) = self.thread_counts.remove(&flow) {
+            self.thread_counts.insert(flow, thread_count - 1);
+        }
     }
 
     /// Returns whether the caller must start a thread that performs rounds.
@@ -124,6 +147,7 @@ impl JobPool {
                     queue: FairQueue::default(),
                     free_thread_count,
                     collecting_thread_count: 0,
+                    thread_counts: HashMap::new(),
                 },
             )
         });
@@ -153,16 +177,11 @@ impl JobPool {
         state.advance_period(now);
         let id = TierId { is_demoted: state.is_demoted(flow), has_rounds: job.prefetch.is_some() };
         let tier = state.get_tier(id);
-        let first_job = if id.has_rounds || tier.free_thread_count == 0 {
-            tier.queue.push_item(0, flow, job, TERMS);
-            if !tier.reserve_round_thread() {
-                return;
-            }
-            None
-        } else {
-            tier.free_thread_count -= 1;
-            Some(job)
-        };
+        tier.queue.push_item(0, flow, job, TERMS);
+        let first_job = if id.has_rounds { None } else { tier.reserve_job_thread() };
+        if first_job.is_none() && !(id.has_rounds && tier.reserve_round_thread()) {
+            return;
+        }
         drop(state);
         let runtime = if id.is_demoted { self.demoted_runtime.handle() } else { &Handle::current() };
         let state = self.state.clone();
@@ -189,10 +208,9 @@ fn run_jobs(state: &SharedState, id: TierId, mut job: PoolJob) {
         state.record_cpu_time(job.flow, cpu_time);
         let tier = state.get_tier(id);
         tier.queue.charge_cost(job.flow, duration.as_micros().try_into().unwrap_or(u32::MAX));
-        match tier.pop_job() {
-            Some(next_job) => job = next_job,
-            None => return tier.free_thread_count += 1,
-        }
+        tier.release_job_thread(job.flow);
+        let Some(next_job) = tier.reserve_job_thread() else { return };
+        job = next_job;
     }
 }
 

@@ -4,6 +4,7 @@
 //! after its predecessor. The writes of a run of entries are borrowed from the entry bytes, sorted, and
 //! folded to the last write of each key.
 
+use bumpalo::Bump;
 use bytes::Bytes;
 use foldhash::HashMap;
 use kuroshio_proto::{DatabaseId, ShardId, prefetch_memory};
@@ -15,7 +16,7 @@ use crate::format::entry::{
     BatchKind, BatchRecord, DatabasePosition, RecordWrite, decode_entry, iter_writes,
 };
 use crate::format::feed_record::FeedRecordReader;
-use crate::format::layout::{KEY_PREFIX_BYTES, KeySpace, Section, StoreView};
+use crate::format::layout::{KEY_PREFIX_BYTES, KeySpace, Section, StoreView, join_suffix, split_suffix};
 use crate::history_writes::HistoryWrites;
 use crate::job::convert_blocking_error;
 use crate::write_set::WriteSet;
@@ -52,6 +53,7 @@ impl Applier {
         if self.positions.len() > MAX_CACHED_POSITION_COUNT {
             self.positions.clear();
         }
+        let arena = Bump::new();
         let (mut writes, mut history) = (WriteSet::default(), HistoryWrites::default());
         for (raft_term, entry) in entries {
             let (evaluation_term, batches) = decode_entry(entry)?;
@@ -81,7 +83,7 @@ impl Applier {
                 }
                 writes.push_write(batch.database, (Section::Descriptor, &[], Some(batch.descriptor)));
                 let implies_rows = batch.kind != BatchKind::SnapshotPage;
-                visit_writes(batch.writes, implies_rows, |write| match write.0.get_table() {
+                visit_writes(batch.writes, implies_rows, &arena, |write| match write.0.get_table() {
                     Table::History => history.push_write(key_space, write, batch.predecessor.sequence),
                     _ => writes.push_write(batch.database, write),
                 })?;
@@ -131,24 +133,52 @@ impl Applier {
     }
 }
 
-/// Visits the encoded `writes`, and with `implies_rows` also the row writes of their feed records.
+/// Visits the encoded `writes`, and with `implies_rows` also the row writes of their feed records. Each
+/// `DeadlineRemoval` is visited as a write of `Deadlines`, whose suffix is in `arena`.
 pub(crate) fn visit_writes<'a>(
     writes: &'a [u8],
     implies_rows: bool,
+    arena: &'a Bump,
     mut push_write: impl FnMut(RecordWrite<'a>),
 ) -> Result<(), StorageError> {
+    let (mut feed_record, mut row_keys) = (&[][..], Vec::new());
     for write in iter_writes(writes) {
         let write = write?;
+        if let (Section::DeadlineRemoval, suffix, _) = write {
+            if row_keys.is_empty() {
+                visit_row_writes(feed_record, |key, _| row_keys.push(key))?;
+            }
+            let (deadline_ms, index_bytes) = split_suffix(suffix)?;
+            let index = split_suffix(index_bytes)?.0 as usize;
+            let key = row_keys.get(index).ok_or_else(|| {
+                StorageError::Corruption(format!(
+                    "a deadline removal has index {index}, expected less than {}",
+                    row_keys.len()
+                ))
+            })?;
+            push_write((Section::Deadlines, arena.alloc_slice_copy(&join_suffix(deadline_ms, key)), None));
+            continue;
+        }
         push_write(write);
         if implies_rows && let (Section::Feed, _, Some(record)) = write {
-            let mut reader = FeedRecordReader::new(record)?;
-            while reader.peek_versionstamp().is_some() {
-                reader.read_event(|key, row| {
-                    push_write((Section::Rows, key, row));
-                    Ok(())
-                })?;
-            }
+            feed_record = record;
+            row_keys.clear();
+            visit_row_writes(record, |key, row| push_write((Section::Rows, key, row)))?;
         }
+    }
+    Ok(())
+}
+
+fn visit_row_writes<'a>(
+    feed_record: &'a [u8],
+    mut visitor: impl FnMut(&'a [u8], Option<&'a [u8]>),
+) -> Result<(), StorageError> {
+    let mut reader = FeedRecordReader::new(feed_record)?;
+    while reader.peek_versionstamp().is_some() {
+        reader.read_event(|key, row| {
+            visitor(key, row);
+            Ok(())
+        })?;
     }
     Ok(())
 }

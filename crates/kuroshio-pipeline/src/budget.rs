@@ -5,9 +5,9 @@
 //! equal shares, and `1 / (2n + 1)` of the limit stays free for the others. Every request has a minimum
 //! cost, so the byte limit also bounds the number of bundles.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use kuroshio_budget::{ByteBudget, compute_free_bytes};
 use kuroshio_proto::{Check, KeyRange, MoveStep, Mutation, NodeId, Operation};
@@ -50,6 +50,8 @@ pub struct NodeBudget {
     disk_state: AtomicU8,
     available_disk_bytes: AtomicU64,
     results: Arc<ByteBudget>,
+    expansions: Arc<ByteBudget>,
+    large_apply_lock: Mutex<Option<u64>>,
     bulk_rate: Arc<BulkRate>,
     log_stall_us: AtomicU64,
 }
@@ -72,6 +74,8 @@ impl NodeBudget {
             available_disk_bytes: AtomicU64::new(u64::MAX),
             bulk_rate: Arc::default(),
             results: ByteBudget::new("the read results of the replica's node", max_in_flight_bytes / 2),
+            expansions: ByteBudget::new("the expanded bundles of the leader's node", max_in_flight_bytes / 2),
+            large_apply_lock: Mutex::default(),
             log_stall_us: AtomicU64::new(0),
         })
     }
@@ -79,6 +83,17 @@ impl NodeBudget {
     /// Returns the budget of the read results that the node is collecting or has not sent yet.
     pub fn get_result_budget(&self) -> &Arc<ByteBudget> {
         &self.results
+    }
+
+    /// Returns the budget of the bundles that need far more memory than their size. They count as in flight too.
+    pub(crate) fn get_expansion_budget(&self) -> &Arc<ByteBudget> {
+        &self.expansions
+    }
+
+    /// Blocks until no other replica of the node applies an unusually large entry. An apply holds several copies of it.
+    /// The value is the monotonic time of the previous such apply.
+    pub fn lock_large_apply(&self) -> MutexGuard<'_, Option<u64>> {
+        self.large_apply_lock.lock().expect("a panic ends the process")
     }
 
     /// Returns the rate of the node's snapshots and moves.

@@ -3,18 +3,19 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use indexmap::IndexSet;
 use kuroshio_proto::{DatabaseId, MoveAssignment, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
 use crate::feed_retention::EarlyTrims;
 use crate::format::layout::KeySpace;
-use crate::gate::Gate;
+use crate::gate::{Gate, Waiter};
 use crate::job::{PipelineJob, Task};
 use crate::maintenance::Schedule;
 use crate::overlay::Overlay;
 use crate::writer::Writer;
-use crate::{PipelineConfig, PipelineMetrics, QuorumTime};
+use crate::{PipelineConfig, PipelineMetrics, QuorumTime, ResultLimit};
 
 /// The deadline of a long poll, and its arrival number.
 pub(crate) type PollKey = (u64, u64);
@@ -48,6 +49,8 @@ pub(crate) struct Context {
     pub move_assignments: Vec<MoveAssignment>,
     /// The databases in which a move, a read, evaluation or expiry continues only after their batches are applied.
     pub databases_awaiting_apply: BTreeSet<DatabaseId>,
+    /// The databases whose next bundle waits for the node's expansion budget, in the order of their arrival.
+    pub databases_awaiting_memory: IndexSet<DatabaseId, foldhash::fast::RandomState>,
     pub metrics: PipelineMetrics,
 }
 
@@ -58,6 +61,10 @@ impl Context {
 
     pub fn get_snapshot(&mut self) -> &Arc<dyn StoreSnapshot> {
         self.snapshot.get_or_insert_with(|| self.store.take_snapshot())
+    }
+
+    pub fn build_result_limit(&self, waiter: &Waiter, is_small_only: bool) -> ResultLimit {
+        self.budget.node.build_result_limit(self.gate.get_requester(waiter), is_small_only)
     }
 
     pub fn build_job(&mut self, database: DatabaseId, task: Task) -> PipelineJob {

@@ -97,6 +97,22 @@ pub(crate) struct Evaluation {
 }
 
 impl Evaluation {
+    /// Returns the size of the keys and values in the outcome.
+    pub fn measure_returned_bytes(&self) -> usize {
+        let measure_entry = |entry: &Entry| entry.key.len() + entry.value.get_size_bytes();
+        let measure_result = |result: &MutationResult| match result {
+            MutationResult::Entries(entries) => entries.iter().map(measure_entry).sum(),
+            MutationResult::Key(key) => key.len(),
+            _ => 0,
+        };
+        match &self.outcome {
+            Outcome::Committed(commit) => commit.results.iter().map(measure_result).sum(),
+            Outcome::NotCommitted(rejection) => {
+                rejection.failed_checks.iter().flat_map(|check| &check.entry).map(measure_entry).sum()
+            }
+        }
+    }
+
     /// Replaces the outcome with a rejection, and discards the effects.
     pub fn reject_bundle(&mut self, reason: RejectionReason, batch_writes: &mut Vec<RowWrite>) {
         let (sequence, time_ms) = (self.outcome.get_sequence(), self.outcome.get_time_ms());

@@ -146,15 +146,18 @@ impl ChunkRead {
 /// Fails unless every replica can apply `chunk`. A malformed entry would stop all of them.
 pub(crate) fn validate_chunk(chunk: &MoveChunk) -> Result<(), StorageError> {
     let (mut foreign_section, mut history_suffix_bytes) = (None, 0);
-    visit_writes(&chunk.writes, matches!(chunk.start, MoveCursor::Log(_)), |(section, suffix, _)| {
-        match section {
+    visit_writes(
+        &chunk.writes,
+        matches!(chunk.start, MoveCursor::Log(_)),
+        &bumpalo::Bump::new(),
+        |(section, suffix, _)| match section {
             Section::Feed | Section::TimedRequests => {
                 history_suffix_bytes = suffix.len().max(history_suffix_bytes)
             }
             Section::Descriptor | Section::MoveLog => foreign_section = Some(section),
             _ => {}
-        }
-    })?;
+        },
+    )?;
     let max_suffix_bytes = MAX_HISTORY_KEY_BYTES - KEY_PREFIX_BYTES;
     if history_suffix_bytes > max_suffix_bytes {
         return Err(StorageError::Corruption(format!(

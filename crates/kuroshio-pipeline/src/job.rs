@@ -7,12 +7,13 @@ use bytes::Bytes;
 use kuroshio_proto::{DatabaseId, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response};
 use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
+use crate::ResultLimit;
 use crate::export::ChunkRead;
 use crate::feed::FeedRead;
 use crate::fetch::{Fetch, build_prefetch};
 use crate::format::descriptor::Descriptor;
 use crate::format::layout::{KeySpace, StoreView};
-use crate::format::request_record::{RequestRecord, find_records};
+use crate::format::request_record::{RecordLookup, find_records};
 use crate::gate::{Query, encode_result};
 use crate::maintenance::{MaintenanceScan, ScheduleScan};
 use crate::read::{CapturedRead, ReadOutput};
@@ -27,7 +28,8 @@ pub(crate) enum Task {
     FindRequests {
         ids: Vec<RequestId>,
         indexes: Vec<RequestIndex>,
-        records: Vec<Option<RequestRecord>>,
+        limits: Vec<ResultLimit>,
+        records: Vec<RecordLookup>,
     },
     Fetch {
         batch_number: u64,
@@ -57,6 +59,7 @@ pub(crate) enum Task {
         query: Query,
         id: RequestId,
         initial_sequence: u64,
+        limit: ResultLimit,
         reply: Bytes,
     },
     ReadChunk {
@@ -85,7 +88,7 @@ impl Task {
         match self {
             Self::LoadDescriptor(descriptor) => *descriptor = Descriptor::load_record(view)?,
             Self::LoadSlice(load) => load.read_fingerprints(view)?,
-            Self::FindRequests { ids, records, .. } => *records = find_records(view, ids)?,
+            Self::FindRequests { ids, limits, records, .. } => *records = find_records(view, ids, limits)?,
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
             Self::EncodeEntry { draft, entry, .. } => *entry = std::mem::take(draft).encode_entry(),
             Self::FreeValues(values) => *values = Box::new(()),
@@ -94,10 +97,14 @@ impl Task {
             }
             Self::ReadGroup(tasks) => tasks.iter_mut().try_for_each(|task| task.execute_task(view))?,
             Self::ReadFeed { read, reply, .. } => *reply = read.read_page(view)?,
-            Self::Lookup { id, initial_sequence, reply, .. } => {
-                let record = find_records(view, std::slice::from_ref(id))?.pop().flatten();
-                if let Some(record) = hide_deleted_record(id, record, *initial_sequence)? {
-                    *reply = record.reply;
+            Self::Lookup { id, initial_sequence, limit, reply, .. } => {
+                match find_records(view, std::slice::from_ref(id), std::slice::from_ref(limit))?.remove(0) {
+                    Ok(record) => {
+                        if let Some(record) = hide_deleted_record(id, record, *initial_sequence)? {
+                            *reply = record.reply;
+                        }
+                    }
+                    Err(refusal) => *reply = encode_result(&Err(refusal.into())),
                 }
             }
             Self::ReadChunk { read, term, reply, .. } => {
@@ -147,12 +154,32 @@ impl PipelineJob {
         (!database.is_system()).then_some(Flow { database, class })
     }
 
+    /// Returns whether a tenant's data and requests determine the duration of the job, so that it can take seconds on a
+    /// healthy node. A range may hold millions of tombstones, and a time bucket hundreds of large outcomes.
+    pub fn is_scan(&self) -> bool {
+        match &*self.task {
+            Task::Fetch { fetch, .. } => fetch.has_ranges(),
+            Task::Read { request, .. } => !request.ranges.is_empty(),
+            Task::FindRequests { .. }
+            | Task::Lookup { .. }
+            | Task::LoadSlice(_)
+            | Task::ScanForMaintenance(_)
+            | Task::ReadChunk { .. } => true,
+            _ => false,
+        }
+    }
+
     /// Performs the work. It may block on the disk.
     pub fn perform_work(mut self) -> PipelineJobResult {
         let view =
             StoreView { snapshot: &*self.snapshot, key_space: self.key_space, mode: ReadMode::Blocking };
         let task = self.task.execute_task(view).map(|()| self.task).map_err(convert_blocking_error);
-        PipelineJobResult { database: self.key_space.database, task }
+        let is_suspended = matches!(task.as_deref(), Ok(Task::Read { read, .. }) if read.is_suspended());
+        PipelineJobResult {
+            database: self.key_space.database,
+            task,
+            snapshot: is_suspended.then_some(self.snapshot),
+        }
     }
 }
 
@@ -160,6 +187,8 @@ impl PipelineJob {
 pub struct PipelineJobResult {
     pub(crate) database: DatabaseId,
     pub(crate) task: Result<Box<Task>, StorageError>,
+    /// The snapshot of a read that has further slices.
+    pub(crate) snapshot: Option<Arc<dyn StoreSnapshot>>,
 }
 
 impl std::fmt::Debug for PipelineJob {

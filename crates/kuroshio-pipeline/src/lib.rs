@@ -65,5 +65,5 @@ pub use job::{PipelineJob, PipelineJobResult};
 pub use metrics::{DatabaseLoad, PipelineMetrics};
 pub use pipeline::Pipeline;
 pub use quorum_time::QuorumTime;
-pub use read::{exceeds_revision, serve_eventual_read};
+pub use read::{EventualRead, exceeds_revision};
 pub use result_meter::{ResultLimit, UNRESERVED_RESULT_BYTES};

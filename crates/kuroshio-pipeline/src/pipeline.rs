@@ -28,6 +28,8 @@ use crate::{
 const MAINTENANCE_JOB_COUNT: usize = 64;
 /// The shortest wait for a maintenance run. Quorum time advances in steps, so a shorter one would spin.
 const MIN_MAINTENANCE_WAIT_MS: u64 = 10;
+/// The interval at which databases test the expansion budget, which other shards release without notice.
+const MEMORY_POLL_INTERVAL_US: u64 = 10_000;
 /// The CLOCK steps of one call of `advance_stages`, besides those that make up for the cache's growth.
 const MIN_CLOCK_STEP_COUNT: usize = 64;
 const GROWTH_BYTES_PER_CLOCK_STEP: usize = 32;
@@ -86,6 +88,7 @@ impl Pipeline {
             unfinished_job_count: 0,
             move_assignments: Vec::new(),
             databases_awaiting_apply: BTreeSet::new(),
+            databases_awaiting_memory: Default::default(),
             metrics: PipelineMetrics::default(),
             config,
         };
@@ -194,7 +197,10 @@ impl Pipeline {
             let wait_ms = time_ms.saturating_sub(quorum_time.estimate_ms).max(MIN_MAINTENANCE_WAIT_MS);
             now.monotonic_us.saturating_add(wait_ms.saturating_mul(1000))
         });
-        poll_timers.first().map(|((deadline_us, _), _)| *deadline_us).into_iter().chain(maintenance_us).min()
+        let memory_us = (!self.context.databases_awaiting_memory.is_empty())
+            .then_some(now.monotonic_us + MEMORY_POLL_INTERVAL_US);
+        let poll_us = poll_timers.first().map(|((deadline_us, _), _)| *deadline_us);
+        [poll_us, maintenance_us, memory_us].into_iter().flatten().min()
     }
 
     /// Returns the next job to run.
@@ -223,7 +229,7 @@ impl Pipeline {
             Task::FreeValues(_) => {}
             task => {
                 let (database, context) = self.wake_database(result.database);
-                database.handle_job_result(task, context)?;
+                database.handle_job_result(task, result.snapshot, context)?;
             }
         }
         Ok(())
@@ -369,6 +375,14 @@ impl Pipeline {
     }
 
     fn run_timers(&mut self) {
+        let budget = self.context.budget.node.get_expansion_budget();
+        if !self.context.databases_awaiting_memory.is_empty()
+            && budget.get_reserved_bytes() < budget.get_max_bytes()
+        {
+            for id in std::mem::take(&mut self.context.databases_awaiting_memory) {
+                self.wake_database(id);
+            }
+        }
         while let Some(&(key, id)) = self.context.poll_timers.first()
             && key.0 <= self.context.now.monotonic_us
         {

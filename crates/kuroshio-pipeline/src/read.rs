@@ -5,6 +5,7 @@
 //! the snapshot alone, and so does a leader that has waited for the apply because there were too many such rows.
 
 use std::ops::ControlFlow;
+use std::task::Poll;
 
 use bytes::Bytes;
 use kuroshio_proto::limits::{MAX_MUTATION_COUNT, READ_PAGE_BYTES};
@@ -27,6 +28,10 @@ use crate::result_meter::{ResultLimit, ResultMeter};
 /// The interruptions after which each attempt of a read gets one more slice. The read then ends even if the store
 /// cannot remember what it has passed.
 const INTERRUPTIONS_PER_SLICE: usize = 16;
+/// The size of the rows after which a read of ranges returns its thread. It exceeds a page, so most reads take one slice.
+const SLICE_BYTES: usize = 2 * READ_PAGE_BYTES;
+/// The size that each visited row adds to its key and value in a slice.
+const ROW_COST_BYTES: usize = 256;
 
 /// Returns whether the revision of `database` in `snapshot` is above `max_revision`. It blocks.
 pub fn exceeds_revision(
@@ -39,25 +44,54 @@ pub fn exceeds_revision(
     Ok(Descriptor::load_record(view).map_err(convert_blocking_error)?.header.revision > max_revision)
 }
 
-/// Answers `request` from the applied state in `snapshot`. It blocks. Returns `None` if the database has not
-/// moved and is not active at `request.min_revision` or later in that state, because only the leader can tell whether
-/// it exists. It also returns `None` after one slice of expired rows, so that the leader continues the read.
-pub fn serve_eventual_read(
-    shard: ShardId,
-    snapshot: &dyn StoreSnapshot,
-    database: DatabaseId,
-    request: &ReadRequest,
-    limit: ResultLimit,
-) -> Result<Option<ShardReply>, StorageError> {
-    let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
-    let header = Descriptor::load_record(view).map_err(convert_blocking_error)?.header;
-    if !header.is_active_since(request.min_revision) || !request.is_permitted_during(header.settings.load_id)
-    {
-        return Ok(header.get_forwarding().map(ShardReply::Moved));
+/// An eventual read on a follower, with its progress.
+pub struct EventualRead {
+    request: ReadRequest,
+    suspended: Option<Box<CapturedRead>>,
+}
+
+impl EventualRead {
+    /// Returns a read that has not started.
+    pub fn new(request: ReadRequest) -> Self {
+        Self { request, suspended: None }
     }
-    let mut read = CapturedRead::without_overlay(request, &header, header.time_ms, limit);
-    let output = read.execute_read(request, view).map_err(convert_blocking_error)?;
-    Ok((!output.is_interrupted).then_some(ShardReply::Done(output.reply)))
+
+    /// Returns the request.
+    pub fn get_request(&self) -> &ReadRequest {
+        &self.request
+    }
+
+    /// Reads one slice of the applied state in `snapshot`. It blocks. After `Pending`, call it again with the same snapshot.
+    ///
+    /// The reply is `None` if the database has not moved and is not active at `min_revision` or later in that state,
+    /// because only the leader can tell whether it exists. It is also `None` after one slice of expired rows, so that the
+    /// leader continues the read.
+    pub fn read_slice(
+        &mut self,
+        shard: ShardId,
+        snapshot: &dyn StoreSnapshot,
+        database: DatabaseId,
+        limit: ResultLimit,
+    ) -> Result<Poll<Option<ShardReply>>, StorageError> {
+        let view = StoreView { snapshot, key_space: KeySpace { shard, database }, mode: ReadMode::Blocking };
+        let request = &self.request;
+        let header = Descriptor::load_record(view).map_err(convert_blocking_error)?.header;
+        if !header.is_active_since(request.min_revision)
+            || !request.is_permitted_during(header.settings.load_id)
+        {
+            return Ok(Poll::Ready(header.get_forwarding().map(ShardReply::Moved)));
+        }
+        let mut read = match self.suspended.take() {
+            Some(read) => *read,
+            None => CapturedRead::without_overlay(request, &header, header.time_ms, limit),
+        };
+        let output = read.execute_read(request, view).map_err(convert_blocking_error)?;
+        if read.is_suspended() {
+            self.suspended = Some(Box::new(read));
+            return Ok(Poll::Pending);
+        }
+        Ok(Poll::Ready((!output.is_interrupted).then_some(ShardReply::Done(output.reply))))
+    }
 }
 
 /// A digest of a set of keys and their versionstamps. It does not depend on the direction of the scan.
@@ -113,7 +147,7 @@ pub(crate) struct CapturedRead {
     range_overlays: Vec<RangeOverlay>,
     limit: ResultLimit,
     pub attempt: ReadAttempt,
-    /// The part that was read before `ReadError::NotCached`.
+    /// The part that was read before `ReadError::NotCached`, or in earlier slices.
     suspended: Option<Box<Execution>>,
 }
 
@@ -190,7 +224,12 @@ impl CapturedRead {
         stored_key_count + self.key_rows.len() / ROWS_PER_READ + range_read_count.sum::<usize>()
     }
 
-    /// Continues after the last completed row, if an earlier call with the same snapshot failed with `NotCached`.
+    /// Returns whether the last call of [`Self::execute_read`] ended without an output.
+    pub fn is_suspended(&self) -> bool {
+        self.suspended.is_some()
+    }
+
+    /// Reads one slice. It continues after the last completed row, if an earlier call with the same snapshot was suspended.
     pub fn execute_read(
         &mut self,
         request: &ReadRequest,
@@ -216,6 +255,7 @@ impl CapturedRead {
                 time_ms,
                 current_time_ms: self.current_time_ms,
                 remaining_bytes: page_bytes,
+                slice_bytes: 0,
                 overdue_keys: Vec::new(),
                 meter,
                 entries: Vec::with_capacity(request.keys.len()),
@@ -225,6 +265,11 @@ impl CapturedRead {
         };
         match self.read_remaining_rows(request, view, &mut execution) {
             Ok(true) => {}
+            Ok(false) if execution.slice_bytes > SLICE_BYTES => {
+                self.suspended = Some(Box::new(Execution { slice_bytes: 0, ..execution }));
+                let is_inline = view.mode == ReadMode::CachedOnly;
+                return if is_inline { Err(ReadError::NotCached) } else { Ok(ReadOutput::default()) };
+            }
             Ok(false) => return Ok(ReadOutput { is_interrupted: true, ..ReadOutput::default() }),
             Err(error) => {
                 execution.meter.release_unused_bytes();
@@ -244,7 +289,7 @@ impl CapturedRead {
         })
     }
 
-    /// Returns `false` if the slices of expired rows end first.
+    /// Returns `false` if `SLICE_BYTES`, or the slices of expired rows, end first.
     fn read_remaining_rows(
         &self,
         request: &ReadRequest,
@@ -291,6 +336,8 @@ struct Execution {
     time_ms: u64,
     current_time_ms: u64,
     remaining_bytes: usize,
+    /// The size of the visited rows of this slice. The row that takes it above `SLICE_BYTES` starts the next one.
+    slice_bytes: usize,
     overdue_keys: Vec<Key>,
     meter: ResultMeter,
     entries: Vec<Option<Entry>>,
@@ -307,7 +354,7 @@ impl Execution {
         is_live
     }
 
-    /// Returns `None` if `allowance` ends first.
+    /// Returns `None` if `allowance` or the slice ends first.
     fn read_range(
         &mut self,
         read: &RangeRead,
@@ -319,6 +366,13 @@ impl Execution {
         let overlay = &overlay[overlay.iter().take_while(|(key, _)| !unread.contains_key(key)).count()..];
         let flow =
             scan_merged_rows(&RangeRead { range: unread, ..*read }, overlay, view, allowance, |key, row| {
+                // Only a live row advances `last_key`.
+                if row.is_live_at(self.time_ms) {
+                    self.slice_bytes += ROW_COST_BYTES + key.len() + row.get_value_bytes();
+                }
+                if self.slice_bytes > SLICE_BYTES {
+                    return ControlFlow::Break(());
+                }
                 if !self.test_liveness(key, row) {
                     return ControlFlow::Continue(());
                 }
@@ -337,7 +391,7 @@ impl Execution {
                 }
                 ControlFlow::Continue(())
             })?;
-        let Some(flow) = flow else { return Ok(None) };
+        let Some(flow) = flow.filter(|_| self.slice_bytes <= SLICE_BYTES) else { return Ok(None) };
 
         let PartialRange { entries, count, digest, last_key } = std::mem::take(&mut self.partial_range);
         let (covered, remainder) = if flow.is_continue() {

@@ -3,11 +3,13 @@
 //! A record holds a whole outcome, which can be thousands of times larger than its bundle, and whose size is known only
 //! after evaluation. A refusal must precede the stamp. So a stamped bundle counts with the upper bound of its record
 //! until it is evaluated. A request that only this bound or speculative records would exclude waits, and a refusal
-//! depends on committed records alone. A limit is therefore exceeded by one record at most.
+//! depends on committed records alone. A limit is therefore exceeded by one record at most. The record that crosses
+//! the margin of the size quota is permanent, so it may hold one entry at most: a larger outcome becomes `QuotaExceeded`.
 
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RESULT_BYTES, MAX_VALUE_BYTES};
-use kuroshio_proto::{Bundle, DatabaseSettings, Mutation, RequestId};
+use kuroshio_proto::{Bundle, DatabaseSettings, Mutation, RequestId, codec};
 
+use crate::evaluator::Evaluation;
 use crate::format::descriptor::Contents;
 use crate::format::request_record::get_charged_bytes;
 use crate::sequencer::{Refusal, has_only_removals};
@@ -20,6 +22,7 @@ const MIN_RECORD_MARGIN_BYTES: u64 = 1 << 20;
 const MAX_EMPTY_RECORD_BYTES: usize = 256;
 /// An upper bound of a result or an entry without its key and value.
 const MAX_ELEMENT_BYTES: usize = 48;
+const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
 
 /// The space that the records of a database occupy, or soon may.
 pub(crate) struct RecordUsage<'a> {
@@ -75,6 +78,22 @@ fn check_size_margin(
     Ok(())
 }
 
+/// Returns whether the keys and values in the outcome of `evaluation`, whose record counts toward `max_size_bytes`, would
+/// grow the database beyond the margin of `bundle`, and are larger than one entry.
+pub(crate) fn exceeds_size_margin(
+    bundle: &Bundle,
+    evaluation: &Evaluation,
+    max_size_bytes: u64,
+    contents: &Contents,
+) -> bool {
+    if evaluation.measure_returned_bytes() <= MAX_ENTRY_BYTES {
+        return false;
+    }
+    let outcome_bytes = codec::measure_encoding(&evaluation.outcome) as u64;
+    let growth_bytes = outcome_bytes.saturating_add_signed(evaluation.size_change_bytes);
+    growth_bytes > 0 && check_size_margin(Some(bundle), max_size_bytes, contents, growth_bytes).is_err()
+}
+
 /// Returns the number of margins beyond a limit that a request may use. Removals have one. Their outcomes can hold values
 /// too, so cancellations and unconditional deletions have a second margin to themselves.
 pub(crate) fn count_margins(bundle: Option<&Bundle>) -> u64 {
@@ -104,7 +123,6 @@ fn check_timed_limit(
 
 /// Returns an upper bound of the record of `bundle`, or of a cancellation.
 pub(crate) fn compute_max_record_bytes(bundle: Option<&Bundle>) -> u64 {
-    const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
     let measure_result = |mutation: &Mutation| match *mutation {
         Mutation::Pop { count, .. } => {
             (count as usize * MAX_ENTRY_BYTES).min(MAX_RESULT_BYTES)

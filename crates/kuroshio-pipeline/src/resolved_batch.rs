@@ -253,6 +253,12 @@ impl ResolvedBatch {
     }
 }
 
+/// Appends the write that removes `deadline_ms` of the key of the batch's row write at `write_index`.
+pub(crate) fn append_deadline_removal(deadline_ms: u64, write_index: usize, writes: &mut Vec<u8>) {
+    let suffix = join_suffix(deadline_ms, &(write_index as u64).to_be_bytes());
+    append_write((Section::DeadlineRemoval, &suffix, None), writes);
+}
+
 /// Appends the writes that move `key` in the deadline index.
 pub(crate) fn append_deadline_writes(
     key: &[u8],

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kuroshio_pipeline::{Applier, PipelineJobResult};
-use kuroshio_proto::{Flow, ReplyAddress, ShardReply};
+use kuroshio_proto::Flow;
 use kuroshio_storage::{Prefetch, StorageError};
 
 use crate::entry_log::EntryPosition;
 use crate::membership::ReplicaId;
 use crate::message::Chunk;
 use crate::records::AppliedState;
+use crate::replica::follower_reads::ServedReads;
 use crate::snapshot::TransferId;
 
 /// The purpose of a [`Job`], by which a host may choose a thread or a priority.
@@ -85,7 +86,7 @@ pub(crate) enum Completion {
     Evaluated { term: u64, job_number: u64, result: PipelineJobResult },
     Applied { position: EntryPosition, applier: Applier },
     Flushed { install_count: u64, durable_index: u64 },
-    ReadsServed(Vec<(ReplyAddress, Option<ShardReply>)>),
+    ReadsServed(ServedReads),
     LogRead { term: u64, peer: ReplicaId, entries: Vec<(u64, Bytes)> },
     ChunkRead { peer: ReplicaId, transfer: TransferId, number: u64, chunk: Chunk },
     ChunksWritten { installed: Option<AppliedState>, has_backlog: bool },

@@ -49,8 +49,8 @@ pub(crate) struct Leader {
     unapplied_indexes: VecDeque<u64>,
     /// The result of `is_quorum_lagging` at the last heartbeat.
     was_quorum_lagging: bool,
-    /// The start times of the pipeline's running jobs, by their number.
-    running_jobs: BTreeMap<u64, u64>,
+    /// The start times of the pipeline's running jobs, each with whether it is a scan, by their number.
+    running_jobs: BTreeMap<u64, (u64, bool)>,
     job_count: u64,
     /// The number and the start time of the last heartbeat round, and the time of the next.
     round: u64,
@@ -206,7 +206,7 @@ impl Leader {
         result: PipelineJobResult,
     ) -> Result<(), StorageError> {
         let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.term == term) else { return Ok(()) };
-        if let Some(start_us) = self.running_jobs.remove(&job_number) {
+        if let Some((start_us, _)) = self.running_jobs.remove(&job_number) {
             stalls.job_durations.record_duration(context.clock.age_us, context.clock.time_us - start_us);
         }
         pipeline.handle_job_result(context.clock.now, result)
@@ -256,7 +256,7 @@ impl Leader {
         while let Some(job) = pipeline.poll_job() {
             self.job_count += 1;
             let job_number = self.job_count;
-            self.running_jobs.insert(job_number, time_us);
+            self.running_jobs.insert(job_number, (time_us, job.is_scan()));
             context.outbox.start_flow_job(JobKind::Evaluate, job.get_flow(), job.get_prefetch(), move || {
                 Ok(Completion::Evaluated { term, job_number, result: job.perform_work() })
             });

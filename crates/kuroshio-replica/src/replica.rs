@@ -4,7 +4,7 @@ mod apply;
 mod consensus;
 mod election;
 mod flush;
-mod follower_reads;
+pub(crate) mod follower_reads;
 mod follower_steps;
 mod handover;
 mod install_backoff;

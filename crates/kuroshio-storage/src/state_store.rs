@@ -268,6 +268,11 @@ pub trait StateStore: Send + Sync {
     /// Applies `batch` atomically. It may block.
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError>;
 
+    /// Like [`Self::write_batch`]. A store that copies `batch` frees it before the write.
+    fn write_owned_batch(&self, batch: WriteBatch) -> Result<(), StorageError> {
+        self.write_batch(&batch)
+    }
+
     /// Makes every completed write durable. It blocks.
     fn flush_writes(&self) -> Result<(), StorageError>;
 

@@ -51,6 +51,26 @@ fn job_passes_the_backlog_of_another_flow() {
     assert_eq!((flows.len(), flows[..2].contains(&READS)), (101, true));
 }
 
+#[test]
+fn eventual_reads_of_one_database_leave_threads_to_other_flows() {
+    let (pool, runtime) =
+        (JobPool::new(1, SyncTotals::default).unwrap(), Builder::new_current_thread().build().unwrap());
+    let _context = runtime.enter();
+    let (lock, (sender, receiver)) = (Arc::new(Mutex::new(())), mpsc::channel());
+    let guard = lock.lock();
+    for _ in 0..2 * NORMAL_THREAD_COUNT {
+        let (lock, sender) = (lock.clone(), sender.clone());
+        pool.submit_job(Flow { class: RequestClass::EventualRead, ..READS }, None, move || {
+            drop(lock.lock());
+            sender.send(()).unwrap();
+        });
+    }
+    pool.submit_job(READS, None, move || sender.send(()).unwrap());
+    receiver.recv_timeout(Duration::from_secs(30)).unwrap();
+    drop(guard);
+    assert_eq!(receiver.iter().count(), 2 * NORMAL_THREAD_COUNT);
+}
+
 /// A store in which only the key `cached` needs no disk read. It reports each step, and the key `blocker` waits for the test.
 struct ObservedStore {
     events: mpsc::Sender<String>,

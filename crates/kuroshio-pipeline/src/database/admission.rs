@@ -17,7 +17,7 @@ use crate::DiskState;
 use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
 use crate::evaluator::Work;
-use crate::format::request_record::{RequestRecord, share_bucket};
+use crate::format::request_record::{RecordLookup, share_bucket};
 use crate::gate::{
     Query, QueryKind, Waiter, encode_database_not_found, encode_load_mismatch, encode_result, encode_unknown,
 };
@@ -144,8 +144,10 @@ impl Database {
         uncertain_ids.sort_unstable_by(|first, second| first.0.cmp(&second.0));
         let reads = uncertain_ids.chunk_by(|first, second| share_bucket(&first.0, &second.0)).collect_vec();
         for task_reads in reads.chunks(context.config.job_read_count.max(1)) {
-            let (ids, indexes) = task_reads.iter().copied().flatten().cloned().unzip();
-            let task = Task::FindRequests { ids, indexes, records: Vec::new() };
+            let (ids, indexes): (_, Vec<_>) = task_reads.iter().copied().flatten().cloned().unzip();
+            let build_limit = |&index| context.build_result_limit(&self.requests[index].waiters[0].0, false);
+            let limits = indexes.iter().map(build_limit).collect();
+            let task = Task::FindRequests { ids, indexes, limits, records: Vec::new() };
             self.dispatch_task(task, Some(reads.len()), context)?;
         }
         Ok(())
@@ -154,7 +156,7 @@ impl Database {
     pub(super) fn complete_id_lookups(
         &mut self,
         indexes: Vec<RequestIndex>,
-        records: Vec<Option<RequestRecord>>,
+        records: Vec<RecordLookup>,
         context: &mut Context,
     ) -> Result<(), StorageError> {
         self.progress.lookup_count -= indexes.len();
@@ -162,6 +164,14 @@ impl Database {
         let DatabaseSettings { initial_sequence, load_id, .. } = self.committed.header.settings;
         let mut new_indexes = Vec::new();
         for (index, record) in indexes.into_iter().zip(records) {
+            let record = match record {
+                Ok(record) => record,
+                Err(refusal) => {
+                    context.metrics.refused_count += 1;
+                    self.fail_request(index, &encode_result(&Err(refusal.into())), context);
+                    continue;
+                }
+            };
             let request = &self.requests[index];
             let record = if load_id.is_none() || !self.committed.header.is_active() {
                 hide_deleted_record(&request.id, record, initial_sequence)?

@@ -12,6 +12,8 @@ use kuroshio_proto::{Outcome, RejectionReason, RequestId, Response, Versionstamp
 use kuroshio_storage::StorageError;
 
 use super::Database;
+use super::expansion::MAX_RANGE_WRITE_BYTES;
+use super::fetches::MIN_ROUND_BYTES;
 use crate::budget::release_bytes;
 use crate::context::Context;
 use crate::evaluator::{Access, Evaluation, Missing, ScanWork, Work};
@@ -24,9 +26,9 @@ use crate::gate::{encode_request_id_expired, encode_result};
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, Floors, compute_expiry_delay_ms};
 use crate::overlay::Overlay;
 use crate::quorum_time::BatchTime;
-use crate::record_limit::RecordUsage;
+use crate::record_limit::{RecordUsage, exceeds_size_margin};
 use crate::requests::RequestIndex;
-use crate::resolved_batch::{ResolvedBatch, append_deadline_writes};
+use crate::resolved_batch::{ResolvedBatch, append_deadline_removal, append_deadline_writes};
 use crate::sequencer::{FinalEffect, GatedOutput, SequencedBatch, StampedWork};
 use crate::writer::EncodedBatch;
 
@@ -72,6 +74,8 @@ pub(super) struct EvaluatedBatch {
     bundle_count: u64,
     size_bytes: usize,
     fetched_bytes: usize,
+    /// Its part of the expansion budget.
+    reserved_bytes: usize,
     /// Moved to the request table at commit.
     records: Vec<(RequestIndex, RequestRecord)>,
     requests: Vec<RequestIndex>,
@@ -101,7 +105,8 @@ impl Database {
         while operation_count < TURN_OPERATION_COUNT {
             let is_resolvable = self.unapplied_bytes < context.config.max_unapplied_bytes
                 && self.unresolved_batches.front().is_some_and(|batch| batch.unfinished_task_count == 0)
-                && !self.is_fetch_memory_full(context);
+                && !self.is_fetch_memory_full(context)
+                && self.reserve_awaited_bytes(context);
             if !self.range_fetches.is_empty() {
                 operation_count += RANGE_ROW_OPERATION_COUNT * (1 + self.insert_range_fetch(context));
             } else if is_resolvable {
@@ -254,6 +259,9 @@ impl Database {
                 evaluation.reject_bundle(RejectionReason::QuotaExceeded, &mut resolved.row_writes);
             }
             *operation_count += 1 + count_expiry_operations(bundle) + evaluation.write_count;
+            if !self.admit_output(bundle, &mut evaluation, &mut resolved, max_size_bytes, context) {
+                break;
+            }
             self.record_evaluation(bundle, evaluation, &mut resolved, max_size_bytes, &mut floors, context);
             batch.next_index += 1;
             let is_full = resolved.estimate_size_bytes() >= context.config.max_entry_bytes;
@@ -282,7 +290,7 @@ impl Database {
                 self.transfer_fetched_bytes(std::mem::take(&mut batch.fetched_bytes));
             }
         }
-        let Some(missing) = missing else {
+        let Some(mut missing) = missing else {
             self.unresolved_batches.push_front(batch);
             return Ok(());
         };
@@ -301,8 +309,50 @@ impl Database {
             self.overlay.pin_key(key, *needs_value, batch.pinned_sequence);
         }
         *operation_count += 1 + missing.keys.len() + missing.ranges.len();
+        let range_bytes = if missing.ranges.is_empty() {
+            0
+        } else if batch.pinned_sequence == batch.header.sequence {
+            batch.prefetched_bytes + batch.fetched_bytes
+        } else {
+            batch.fetched_bytes
+        };
         self.unresolved_batches.push_front(batch);
+        if !self.admit_expansion(range_bytes.saturating_sub(MIN_ROUND_BYTES), MAX_RANGE_WRITE_BYTES, context)
+        {
+            // The pinned keys must be loaded. The next evaluation names the ranges again.
+            missing.ranges.clear();
+        }
         self.start_fetches(0, missing, true, context)
+    }
+
+    /// Rejects `bundle` if its outcome is too large for the size quota. Returns `false`, and discards the writes of
+    /// `evaluation`, if it has to wait for memory.
+    fn admit_output(
+        &mut self,
+        bundle: &StampedWork,
+        evaluation: &mut Evaluation,
+        resolved: &mut ResolvedBatch,
+        max_size_bytes: u64,
+        context: &mut Context,
+    ) -> bool {
+        let (Some(index), Work::Bundle(bundle)) = (bundle.request, &bundle.work) else { return true };
+        let request = &self.requests[index];
+        if get_charged_bytes(&request.id, resolved.time_ms).is_some()
+            && exceeds_size_margin(bundle, evaluation, max_size_bytes, &self.evaluated.contents)
+        {
+            evaluation.reject_bundle(RejectionReason::QuotaExceeded, &mut resolved.row_writes);
+        }
+        let first_index = resolved.row_writes.len() - evaluation.write_count;
+        let key_bytes: usize = resolved.row_writes[first_index..].iter().map(|(key, _)| key.len()).sum();
+        let content_bytes = key_bytes + evaluation.measure_returned_bytes();
+        // The apply may write each key to the deadline index too.
+        let output_bytes = content_bytes + key_bytes;
+        if !self.admit_expansion(content_bytes.saturating_sub(request.cost_bytes), output_bytes, context) {
+            resolved.row_writes.truncate(first_index);
+            return false;
+        }
+        self.expansion.finish_bundle(output_bytes);
+        true
     }
 
     /// Releases `size_bytes` of fetched rows when the newest evaluated batch is applied.
@@ -366,12 +416,18 @@ impl Database {
         }
         contents.change_size(size_change_bytes, max_size_bytes);
 
-        for (key, row) in &resolved.row_writes[resolved.row_writes.len() - write_count..] {
+        let first_index = resolved.row_writes.len() - write_count;
+        let is_large = resolved.estimate_size_bytes() >= context.config.max_entry_bytes;
+        if is_large {
+            // Deadline removals refer to the order of the feed record.
+            resolved.row_writes[first_index..].sort_unstable_by(|first, second| first.0.cmp(&second.0));
+        }
+        for (write_index, (key, row)) in resolved.row_writes.iter().enumerate().skip(first_index) {
             if row.is_some() {
                 contents.preset_sequences.record_write(key, bundle.versionstamp.sequence);
             }
             let deadline_ms = row.as_ref().and_then(|row| row.expires_at_ms);
-            let old_deadline_ms = self.overlay.write_row(
+            let mut old_deadline_ms = self.overlay.write_row(
                 key,
                 row.clone(),
                 bundle.versionstamp.sequence,
@@ -379,6 +435,9 @@ impl Database {
                 context.config.max_small_row_count,
             );
             if deadline_ms != old_deadline_ms {
+                if let Some(removed_deadline_ms) = old_deadline_ms.take_if(|_| is_large) {
+                    append_deadline_removal(removed_deadline_ms, write_index, &mut resolved.other_writes);
+                }
                 append_deadline_writes(key, old_deadline_ms, deadline_ms, &mut resolved.other_writes);
                 if let Some(deadline_ms) = deadline_ms {
                     self.written_deadline_count += usize::from(self.maintenance_floors.is_some());
@@ -477,6 +536,7 @@ impl Database {
             bundle_count,
             size_bytes,
             fetched_bytes: 0,
+            reserved_bytes: std::mem::take(&mut self.expansion.unwritten_bytes),
             requests: Vec::new(),
             records: Vec::new(),
             outputs,
@@ -553,6 +613,7 @@ impl Database {
             release_bytes(&mut self.unapplied_bytes, batch.size_bytes);
             release_bytes(&mut self.fetched_bytes, batch.fetched_bytes);
             self.release_memory(batch.size_bytes + batch.fetched_bytes, context);
+            self.expansion.release_bytes(batch.reserved_bytes);
             self.requests.prefetch_requests(&batch.requests);
             for index in batch.requests {
                 let request = self.remove_request(index, context);

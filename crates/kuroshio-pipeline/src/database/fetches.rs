@@ -18,7 +18,7 @@ const READ_AHEAD_RANGE_BYTES: (usize, usize) = (8 << 10, 256 << 10);
 /// A database's fetched rows may use this fraction of the memory that admission would allow its requests.
 const FETCHED_MEMORY_DIVISOR: usize = 4;
 /// The memory of a round while the database or the node is short of memory.
-const MIN_ROUND_BYTES: usize = 64 << 10;
+pub(super) const MIN_ROUND_BYTES: usize = 64 << 10;
 
 impl Database {
     /// Returns whether evaluation should wait until an apply releases fetched rows.

@@ -6,6 +6,7 @@
 mod admission;
 mod backlog;
 mod batches;
+mod expansion;
 mod fetches;
 mod moves;
 mod queries;
@@ -19,6 +20,7 @@ use kuroshio_storage::StorageError;
 
 use self::backlog::ProgressMeter;
 use self::batches::{EvaluatedBatch, UnresolvedBatch};
+use self::expansion::ExpansionState;
 use self::moves::MoveState;
 use self::reads::WaitingReads;
 use self::tasks::TaskState;
@@ -76,6 +78,7 @@ pub(crate) struct Database {
     /// The number of `evaluated_batches` whose entries were polled.
     encoded_batch_count: usize,
     unapplied_bytes: usize,
+    expansion: ExpansionState,
     progress: ProgressMeter,
 
     ready_queries: VecDeque<Query>,
@@ -123,6 +126,7 @@ impl Database {
             committed_batch_count: 0,
             encoded_batch_count: 0,
             unapplied_bytes: 0,
+            expansion: ExpansionState::default(),
             progress: ProgressMeter::default(),
             ready_queries: VecDeque::new(),
             waiting_reads: WaitingReads::default(),
@@ -163,8 +167,9 @@ impl Database {
             && (!is_served
                 || self.do_reads_need_apply(context)
                 || self.has_expiry_backlog
-                // Bundles count against admission until they are applied. This is half of that limit.
-                || (self.committed_batch_count > 0 && !context.budget.can_admit(4 * self.in_flight_bytes))
+                // Bundles count against admission until they are applied.
+                || (self.committed_batch_count > 0 && self.is_memory_short(context))
+                || self.expansion.get_reserved_bytes() > 0
                 || self.is_fetch_memory_full(context));
         match (std::mem::replace(&mut self.awaits_apply, awaits_apply), awaits_apply) {
             (false, true) => _ = context.databases_awaiting_apply.insert(self.id),

@@ -184,8 +184,7 @@ impl Database {
         let read_count = stored_event_count
             + unapplied_records.iter().map(Bytes::len).sum::<usize>() / FEED_BYTES_PER_READ;
         let is_small_only = matches!(query.kind, QueryKind::Changes { is_small_only: true, .. });
-        let limit =
-            context.budget.node.build_result_limit(context.gate.get_requester(&query.waiter), is_small_only);
+        let limit = context.build_result_limit(&query.waiter, is_small_only);
         let read = FeedRead {
             after,
             last_sequence,
@@ -221,7 +220,8 @@ impl Database {
         };
         context.metrics.id_lookup_count += 1;
         let initial_sequence = header.settings.initial_sequence;
-        self.dispatch_task(Task::Lookup { query, id, initial_sequence, reply }, Some(1), context)
+        let limit = context.build_result_limit(&query.waiter, false);
+        self.dispatch_task(Task::Lookup { query, id, initial_sequence, limit, reply }, Some(1), context)
     }
 }
 

@@ -141,8 +141,7 @@ impl Database {
             Consistency::Strong => *start_time_ms.get_or_insert(context.quorum_time.estimate_ms),
             Consistency::Eventual => 0,
         };
-        let limit =
-            context.budget.node.build_result_limit(context.gate.get_requester(&query.waiter), *is_small_only);
+        let limit = context.build_result_limit(&query.waiter, *is_small_only);
         // The caller has tested the request against the committed revision only.
         attempt.is_applied_state_current &= self.applied.header.is_active_since(header.revision);
         let mut read = Some(CapturedRead::without_overlay(&request, header, current_time_ms, limit));
@@ -181,7 +180,10 @@ impl Database {
         if is_inline && !attempt.is_applied_state_current {
             output.entries.iter().flatten().for_each(|entry| self.overlay.cache_entry(entry));
         }
-        if output.is_interrupted {
+        if read.is_suspended() {
+            let message = "the read did not finish before its deadline".to_owned();
+            self.answer_query(query, encode_unknown(UnknownReason::Timeout, message), context);
+        } else if output.is_interrupted {
             attempt.interruption_count += 1;
             self.waiting_reads.interrupted.push_back((query, attempt));
         } else if output.overdue_keys.is_empty() {

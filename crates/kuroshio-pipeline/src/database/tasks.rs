@@ -1,8 +1,9 @@
 //! Decides where the tasks of a database run: on the event loop if they are small and cached, and otherwise in a job.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use kuroshio_storage::{ReadError, ReadMode, StorageError};
+use kuroshio_storage::{ReadError, ReadMode, StorageError, StoreSnapshot};
 
 use super::Database;
 use crate::context::Context;
@@ -143,7 +144,19 @@ impl Database {
         }
     }
 
-    pub fn handle_job_result(&mut self, task: Task, context: &mut Context) -> Result<(), StorageError> {
+    /// A suspended read continues on its `snapshot` until its deadline. It keeps its position among the running jobs.
+    pub fn handle_job_result(
+        &mut self,
+        task: Task,
+        snapshot: Option<Arc<dyn StoreSnapshot>>,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        if let (Some(snapshot), Task::Read { query, .. }) = (snapshot, &task)
+            && context.now.monotonic_us < context.gate.get_deadline_us(&query.waiter)
+        {
+            context.start_job(PipelineJob::new(context.get_key_space(self.id), snapshot, task));
+            return Ok(());
+        }
         self.tasks.read_job_count -= usize::from(is_read(&task));
         if let Task::Fetch { .. } = task {
             self.tasks.fetch_job_count -= 1;

@@ -43,6 +43,9 @@ pub(crate) enum Section {
     FeedTrim,
     /// The same for the records of UUIDv7s.
     RequestTrim,
+    /// Only in entries: removes a record of `Deadlines` without repeating its key. Suffix: the deadline, then the index of
+    /// the key among the row writes of the preceding feed record.
+    DeadlineRemoval,
 }
 
 impl Section {
@@ -61,7 +64,7 @@ impl Section {
             Self::Feed | Self::TimedRequests | Self::MoveLog | Self::FeedTrim | Self::RequestTrim => {
                 Table::History
             }
-            Self::PermanentRequests | Self::Deadlines => Table::Requests,
+            Self::PermanentRequests | Self::Deadlines | Self::DeadlineRemoval => Table::Requests,
         }
     }
 }

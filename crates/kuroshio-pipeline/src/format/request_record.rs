@@ -10,11 +10,12 @@
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, codec};
-use kuroshio_storage::{Direction, ReadError, StorageError};
+use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, Unknown, codec};
+use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
 use super::layout::{Section, StoreView, split_suffix};
 use super::{Reader, append_slice, measure_slice};
+use crate::ResultLimit;
 
 /// Wider buckets save store keys and lengthen lookups: 8 ms holds 4,000 ids at 500,000 bundles/s.
 pub(crate) const BUCKET_MS: u64 = 8;
@@ -26,6 +27,11 @@ const CHARGED_LEAD_MS: u64 = 24 * 3600 * 1000;
 pub(crate) const RECORD_OVERHEAD_BYTES: usize = 32;
 /// A purge passes through the log, so it rewrites only a value that shrinks by at least this factor.
 const MIN_PURGE_RATIO: usize = 2;
+/// The size of the records after which a scan leaves the event loop.
+const MAX_INLINE_SCAN_BYTES: usize = 1 << 20;
+
+/// The record of an id, if it has one, or the refusal of the memory for its outcome.
+pub(crate) type RecordLookup = Result<Option<RequestRecord>, Unknown>;
 
 /// The durable answer to a request id.
 #[derive(Debug, Clone)]
@@ -121,7 +127,13 @@ pub(crate) fn scan_timed_records(
     mut visitor: impl FnMut(&[u8], Option<BundleHash>, &[u8]) -> ControlFlow<()>,
 ) -> Result<(), ReadError> {
     let (start, end) = (time_range_ms.start.to_be_bytes(), time_range_ms.end.to_be_bytes());
+    let max_bytes = if view.mode == ReadMode::CachedOnly { MAX_INLINE_SCAN_BYTES } else { usize::MAX };
+    let mut scanned_bytes = 0;
     view.scan_section(Section::TimedRequests, &start, Some(&end), Direction::Forward, |_, value| {
+        scanned_bytes += value.len();
+        if scanned_bytes > max_bytes {
+            return Ok(ControlFlow::Break(()));
+        }
         let mut reader = Reader(value);
         reader.read_value::<u64>()?;
         for record in reader.into_values() {
@@ -131,7 +143,8 @@ pub(crate) fn scan_timed_records(
             }
         }
         Ok(ControlFlow::Continue(()))
-    })
+    })?;
+    if scanned_bytes > max_bytes { Err(ReadError::NotCached) } else { Ok(()) }
 }
 
 /// Returns the outcome in the stored record of a permanent id.
@@ -154,14 +167,17 @@ pub(crate) fn share_bucket(first: &RequestId, second: &RequestId) -> bool {
 }
 
 /// Returns the record of each of `request_ids`, which are sorted and distinct. Of the records of a UUIDv7 in a deleted
-/// database and in its restored successor, it returns the newest.
+/// database and in its restored successor, it returns the newest. `limits` has one element per id.
 pub(crate) fn find_records(
     view: StoreView<'_>,
     request_ids: &[RequestId],
-) -> Result<Vec<Option<RequestRecord>>, ReadError> {
-    let build_record =
-        |bundle_hash, reply: &[u8]| RequestRecord { bundle_hash, reply: reply.to_vec().into() };
-    let mut records = vec![None; request_ids.len()];
+    limits: &[ResultLimit],
+) -> Result<Vec<RecordLookup>, ReadError> {
+    let mut records = vec![Ok(None); request_ids.len()];
+    let mut set_record = |index: usize, bundle_hash, reply: &[u8]| {
+        records[index] =
+            limits[index].copy_result(reply).map(|reply| Some(RequestRecord { bundle_hash, reply }));
+    };
     let mut first_index = 0;
     for group in request_ids.chunk_by(share_bucket) {
         if let Some(bucket_ms) = get_bucket_ms(&group[0]) {
@@ -169,7 +185,7 @@ pub(crate) fn find_records(
                 if let Ok(uuid) = uuid.try_into()
                     && let Ok(index) = group.binary_search(&RequestId::Timed(uuid))
                 {
-                    records[first_index + index] = Some(build_record(bundle_hash, reply));
+                    set_record(first_index + index, bundle_hash, reply);
                 }
                 ControlFlow::Continue(())
             })?;
@@ -177,7 +193,7 @@ pub(crate) fn find_records(
             && let Some(value) = view.get_record(Section::PermanentRequests, text.as_bytes())?
         {
             let (bundle_hash, reply) = Reader(&value).read_value()?;
-            records[first_index] = Some(build_record(bundle_hash, reply));
+            set_record(first_index, bundle_hash, reply);
         }
         first_index += group.len();
     }

@@ -90,7 +90,7 @@ proptest! {
         let mut feed_read = FeedRead { limit, after: 0, last_sequence: 3, selection: Selection::Export, applied_sequence: 3, unapplied_records: Vec::new(), suspended: None };
         let results = [
             Row::load_record(view, &get_key()).is_ok(),
-            find_records(view, &list_ids()).is_ok(),
+            find_records(view, &list_ids(), &vec![crate::NodeBudget::new(0).build_result_limit(kuroshio_proto::NodeId(0), false); list_ids().len()]).is_ok(),
             feed_read.read_page(view).is_ok(),
             MaintenanceScan::new(descriptor, u64::MAX, 0).scan_records(view).is_ok(),
             ScheduleScan::default().scan_descriptors(view).is_ok(),

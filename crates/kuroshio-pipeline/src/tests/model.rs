@@ -23,7 +23,7 @@ use crate::format::entry::{BatchRecord, decode_entry};
 use crate::format::feed_record::FeedRecordReader;
 use crate::format::layout::Section;
 use crate::format::row::Row;
-use crate::{NodeBudget, PipelineConfig, serve_eventual_read};
+use crate::{EventualRead, NodeBudget, PipelineConfig};
 
 const STEP_COUNT: u64 = 1500;
 
@@ -341,14 +341,14 @@ impl Simulation {
 
     fn read_follower(&mut self) {
         let (database, request) = (self.choose_database(), self.generator.generate_read());
-        let reply = serve_eventual_read(
+        let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), false);
+        let result = EventualRead::new(request.clone()).read_slice(
             SHARD,
             &*self.follower.store.take_snapshot(),
             database,
-            &request,
-            NodeBudget::new(1 << 30).build_result_limit(NodeId(0), false),
-        )
-        .unwrap();
+            limit,
+        );
+        let std::task::Poll::Ready(reply) = result.unwrap() else { panic!("a generated read has one slice") };
         let model = self.models.get_mut(&database).unwrap();
         assert_eq!(reply.is_some(), model.descriptor.header.is_active());
         if let Some(ShardReply::Done(reply)) = reply {

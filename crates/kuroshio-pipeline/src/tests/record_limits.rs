@@ -34,6 +34,11 @@ fn build_delete() -> Mutation {
     Mutation::Delete { key: key!["queue", 2] }
 }
 
+fn get_rejection_reason(result: &OperationResult) -> Option<RejectionReason> {
+    let Ok(Response::Outcome(Outcome::NotCommitted(rejection))) = result else { return None };
+    Some(rejection.reason)
+}
+
 impl Host {
     fn describe_database(&mut self) -> DatabaseStatus {
         match self.execute_operation(Operation::Describe) {
@@ -114,6 +119,22 @@ fn concurrent_string_ids_stop_at_the_margin_of_the_size_quota() {
     let size_bytes = host.describe_database().size_bytes;
     assert!((2 << 20..(2 << 20) + MAX_RECORD_BYTES).contains(&size_bytes), "size_bytes is {size_bytes}");
     assert_eq!(host.count_replies(UnknownReason::RequestIdQuotaExceeded), 2000 - 28);
+}
+
+#[test]
+fn outcome_that_exceeds_the_margin_of_string_ids_is_not_recorded() {
+    let mut host = start_filled_host(1 << 20);
+    let checks = vec![Check::Versionstamp { key: key!["queue", 3], expected: None }; 100];
+    let bundle = Bundle { checks, mutations: vec![build_add()] };
+    for (id, expected_reason) in [
+        ("order".parse().unwrap(), RejectionReason::QuotaExceeded),
+        (host.generate_id(), RejectionReason::CheckFailed),
+    ] {
+        let result = host.execute_operation(Operation::new_commit(id, bundle.clone()));
+        assert_eq!(get_rejection_reason(&result), Some(expected_reason));
+    }
+    assert!(host.describe_database().size_bytes < 1 << 20);
+    host.execute_operation(Operation::Cancel("other".parse().unwrap())).unwrap();
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::host::{Host, SHARD};
 use crate::{Applier, NodeBudget, PipelineConfig};
 
 pub const DATABASE: DatabaseId = DatabaseId::FIRST_TENANT;
-const OTHER_DATABASE: DatabaseId = DatabaseId(DATABASE.0 + 1);
+pub const OTHER_DATABASE: DatabaseId = DatabaseId(DATABASE.0 + 1);
 
 pub fn start_host(config: PipelineConfig, settings: DatabaseSettings) -> Host {
     let mut host = Host::new(MemoryStore::new(), NodeBudget::new(192 << 20), config);

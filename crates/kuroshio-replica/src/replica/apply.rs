@@ -10,6 +10,10 @@ use crate::entry_log::{EntryPosition, collect_entries};
 use crate::job::{Completion, JobKind};
 use crate::records::{AppliedState, StoreState, put_store_state};
 
+/// The entry size above which the applies of a node take turns. Only range deletions over long keys exceed it.
+const LARGE_ENTRY_BYTES: usize = 8 << 20;
+/// The time within which the store is expected to flush such an entry by itself.
+const LARGE_APPLY_INTERVAL_US: u64 = 30_000_000;
 /// A backlog of this size accumulates for several apply intervals. The store's cost follows the number of
 /// databases and keys in a run, not the number of writes, so a longer run costs less per commit.
 const BUSY_BACKLOG_BYTES: u64 = 32 << 10;
@@ -98,13 +102,21 @@ impl Replica {
             position,
             membership: self.context.history.committed.clone(),
         });
+        let (budget, now_us) = (self.context.budget.clone(), self.context.clock.now.monotonic_us);
         self.context.outbox.start_job(JobKind::Apply, move || {
             let data: Vec<_> =
                 entries.iter().filter_map(|entry| Some((entry.get_term(), entry.get_data()?))).collect();
+            let is_large = data.iter().any(|(_, entry)| entry.len() > LARGE_ENTRY_BYTES);
+            let mut guard = is_large.then(|| budget.lock_large_apply());
+            let previous_us = guard.as_mut().and_then(|time_us| time_us.replace(now_us));
+            if previous_us.is_some_and(|previous_us| now_us < previous_us + LARGE_APPLY_INTERVAL_US) {
+                // The memtables may still hold the previous large entry, far beyond their limit.
+                store.flush_writes()?;
+            }
             let mut batch = WriteBatch::default();
             applier.build_write_batch(&*store.take_snapshot(), &data, &mut batch)?;
             put_store_state(&mut batch, shard, &state);
-            store.write_batch(&batch)?;
+            store.write_owned_batch(batch)?;
             Ok(Completion::Applied { position, applier })
         });
     }

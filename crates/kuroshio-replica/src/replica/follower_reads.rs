@@ -1,17 +1,20 @@
 //! Serves eventual reads and pages of the change feed from the committed state of a replica that does not lead.
+//!
+//! A long read takes one job per slice, so that other databases get their turns, and it ends at its deadline.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Poll;
 
 use kuroshio_pipeline::{
-    FeedIndex, ResultLimit, UnappliedFeed, build_prefetch, exceeds_revision, serve_eventual_read,
+    EventualRead, FeedIndex, ResultLimit, UnappliedFeed, build_prefetch, exceeds_revision,
     serve_follower_changes,
 };
 use kuroshio_proto::{
-    ChangesRequest, Consistency, FencedRoute, Flow, Key, Operation, ReadRequest, ReplyAddress, RequestClass,
-    ShardReply, ShardRequest, codec,
+    ChangesRequest, Consistency, DatabaseId, FencedRoute, Flow, Key, Operation, ReplyAddress, RequestClass,
+    ShardId, ShardReply, ShardRequest, codec,
 };
-use kuroshio_storage::StoreSnapshot;
+use kuroshio_storage::{StorageError, StoreSnapshot};
 
 use crate::Replica;
 use crate::context::Context;
@@ -19,12 +22,16 @@ use crate::job::{Completion, JobKind};
 
 const MAX_READ_COUNT: usize = 1 << 13;
 const READS_PER_JOB: usize = 64;
+/// Each read of ranges may take a whole slice.
+const RANGE_READS_PER_JOB: usize = 8;
+/// The reads of one database that continue after their first slice. The leader, which has a queue, gets the others.
+const MAX_LONG_READ_COUNT: usize = 16;
 /// The batches after which a turn indexes no further entry.
 const INDEXED_BATCHES_PER_TURN: usize = 2048;
 
 /// A request that a follower may answer.
 enum FollowerRead {
-    Keys(ReadRequest),
+    Keys(EventualRead),
     Changes(ChangesRequest, Option<UnappliedFeed>),
 }
 
@@ -36,7 +43,7 @@ impl FollowerRead {
             Operation::Read(read) | Operation::SmallRead(read)
                 if read.consistency == Consistency::Eventual =>
             {
-                Some((Self::Keys(read), is_small_only))
+                Some((Self::Keys(EventualRead::new(read)), is_small_only))
             }
             Operation::Changes(changes) | Operation::SmallChanges(changes) => {
                 Some((Self::Changes(changes, None), is_small_only))
@@ -48,19 +55,59 @@ impl FollowerRead {
     /// Returns the keys of a read without ranges.
     fn get_point_keys(&self) -> &[Key] {
         match self {
-            Self::Keys(read) if read.ranges.is_empty() => &read.keys,
+            Self::Keys(read) if read.get_request().ranges.is_empty() => &read.get_request().keys,
             _ => &[],
         }
     }
 }
 
-type QueuedRead = (ReplyAddress, FencedRoute, FollowerRead, ResultLimit);
+struct QueuedRead {
+    address: ReplyAddress,
+    route: FencedRoute,
+    read: FollowerRead,
+    limit: ResultLimit,
+    deadline_us: u64,
+    /// Whether it counts in `long_read_counts`.
+    is_long: bool,
+}
+
+impl QueuedRead {
+    /// The reply is `None` if the leader must answer.
+    fn read_slice(
+        &mut self,
+        shard: ShardId,
+        view: &dyn StoreSnapshot,
+    ) -> Result<Poll<Option<ShardReply>>, StorageError> {
+        let (database, limit) = (self.route.route.database, self.limit.clone());
+        if let Some(max_revision) = self.route.max_revision
+            && exceeds_revision(shard, view, database, max_revision)?
+        {
+            // The leader sends the refusal.
+            return Ok(Poll::Ready(None));
+        }
+        match &mut self.read {
+            FollowerRead::Keys(read) => read.read_slice(shard, view, database, limit),
+            FollowerRead::Changes(changes, feed) => {
+                serve_follower_changes(shard, view, feed.take(), database, changes, limit).map(Poll::Ready)
+            }
+        }
+    }
+}
+
+/// The reads of a job, each with the result of its slice.
+pub(crate) struct ServedReads {
+    flow: Option<Flow>,
+    /// Set if a read has further slices.
+    view: Option<Arc<dyn StoreSnapshot>>,
+    results: Vec<(QueuedRead, Poll<Option<ShardReply>>)>,
+}
 
 #[derive(Default)]
 pub(super) struct FollowerReads {
     /// The reads that are not yet in a job.
     queued: Vec<QueuedRead>,
     unanswered_count: usize,
+    long_read_counts: BTreeMap<DatabaseId, usize>,
     unapplied_entries: UnappliedEntries,
 }
 
@@ -102,7 +149,15 @@ impl Replica {
             self.follower_reads.unanswered_count += 1;
             let limit = self.context.budget.build_result_limit(address.node, is_small_only);
             let route = FencedRoute { route: request.route, max_revision: request.max_revision };
-            self.follower_reads.queued.push((address, route, read, limit));
+            let deadline_us = self.context.clock.now.monotonic_us + u64::from(request.timeout_ms) * 1000;
+            self.follower_reads.queued.push(QueuedRead {
+                address,
+                route,
+                read,
+                limit,
+                deadline_us,
+                is_long: false,
+            });
         } else {
             self.redirect_requests([address]);
         }
@@ -120,16 +175,15 @@ impl Replica {
         }
         let mut reads = std::mem::take(&mut self.follower_reads.queued);
         if !self.context.is_caught_up() {
-            return self
-                .handle_reads_served(reads.into_iter().map(|(address, ..)| (address, None)).collect());
+            return reads.into_iter().for_each(|read| self.finish_follower_read(&read, None));
         }
         // The view is taken here, so that an install or a removal that begins later does not affect it.
         let view = self.context.store.handle.take_snapshot();
         let entries = &mut self.follower_reads.unapplied_entries;
-        if reads.iter().any(|(_, _, read, _)| matches!(read, FollowerRead::Changes(..))) {
+        if reads.iter().any(|queued| matches!(queued.read, FollowerRead::Changes(..))) {
             entries.index_committed_entries(&self.context);
         }
-        for (_, route, read, _) in &mut reads {
+        for QueuedRead { route, read, .. } in &mut reads {
             if let FollowerRead::Changes(changes, feed) = read {
                 *feed = entries.feed_index.select_feed(route.route.database, changes);
             }
@@ -137,17 +191,18 @@ impl Replica {
         // The rows of one database may be cold, so its reads share no job with those of another. Feed pages are recent.
         let mut groups: BTreeMap<_, Vec<QueuedRead>> = BTreeMap::new();
         for queued in reads {
-            let (_, route, read, _) = &queued;
+            let QueuedRead { route, read, .. } = &queued;
             let database = matches!(read, FollowerRead::Keys(_)).then_some(route.route.database);
             groups.entry((database, read.get_point_keys().is_empty())).or_default().push(queued);
         }
-        for ((database, _), mut reads) in groups {
+        for ((database, is_scan), mut reads) in groups {
+            let read_count = if database.is_some() && is_scan { RANGE_READS_PER_JOB } else { READS_PER_JOB };
             let tenant = database.filter(|database| !database.is_system());
             let flow = tenant.map(|database| Flow { database, class: RequestClass::EventualRead });
             while !reads.is_empty() {
                 self.start_read_job(
                     flow,
-                    reads.split_off(reads.len().saturating_sub(READS_PER_JOB)),
+                    reads.split_off(reads.len().saturating_sub(read_count)),
                     view.clone(),
                 );
             }
@@ -156,39 +211,54 @@ impl Replica {
 
     fn start_read_job(&mut self, flow: Option<Flow>, reads: Vec<QueuedRead>, view: Arc<dyn StoreSnapshot>) {
         let shard = self.context.config.shard;
-        let keys = reads.iter().flat_map(|(_, _, read, _)| read.get_point_keys());
+        let keys = reads.iter().flat_map(|queued| queued.read.get_point_keys());
         let prefetch = flow.and_then(|flow| build_prefetch(shard, &view, flow.database, keys));
         let view = prefetch.clone().map_or(view, |prefetch| prefetch);
         self.context.outbox.start_flow_job(JobKind::Read, flow, prefetch, move || {
-            let replies = reads.into_iter().map(|(address, route, read, limit)| {
-                let database = route.route.database;
-                if let Some(max_revision) = route.max_revision
-                    && exceeds_revision(shard, &*view, database, max_revision)?
-                {
-                    // The leader sends the refusal.
-                    return Ok((address, None));
-                }
-                let reply = match read {
-                    FollowerRead::Keys(read) => serve_eventual_read(shard, &*view, database, &read, limit),
-                    FollowerRead::Changes(changes, feed) => {
-                        serve_follower_changes(shard, &*view, feed, database, &changes, limit)
-                    }
-                };
-                reply.map(|reply| (address, reply))
-            });
-            replies.collect::<Result<_, _>>().map(Completion::ReadsServed)
+            let mut results = Vec::with_capacity(reads.len());
+            for mut read in reads {
+                let result = read.read_slice(shard, &*view)?;
+                results.push((read, result));
+            }
+            let view = results.iter().any(|(_, result)| result.is_pending()).then_some(view);
+            Ok(Completion::ReadsServed(ServedReads { flow, view, results }))
         });
     }
 
-    pub(super) fn handle_reads_served(&mut self, replies: Vec<(ReplyAddress, Option<ShardReply>)>) {
-        let (reply_count, unanswered_count) = (replies.len(), self.follower_reads.unanswered_count);
-        assert!(reply_count <= unanswered_count, "{reply_count} replies answer {unanswered_count} reads");
-        self.follower_reads.unanswered_count -= reply_count;
-        for (address, reply) in replies {
-            match reply {
-                Some(reply) => self.context.outbox.replies.push((address, reply)),
-                None => self.redirect_requests([address]),
+    pub(super) fn handle_reads_served(&mut self, ServedReads { flow, view, results }: ServedReads) {
+        for (mut read, result) in results {
+            if let Poll::Ready(reply) = result {
+                self.finish_follower_read(&read, reply);
+            } else if self.context.clock.now.monotonic_us < read.deadline_us
+                && self.admit_long_read(&mut read)
+            {
+                self.start_read_job(flow, vec![read], view.clone().expect("a pending read has a view"));
+            } else {
+                self.finish_follower_read(&read, None);
             }
+        }
+    }
+
+    fn admit_long_read(&mut self, read: &mut QueuedRead) -> bool {
+        let read_count = self.follower_reads.long_read_counts.entry(read.route.route.database).or_default();
+        if !read.is_long && *read_count < MAX_LONG_READ_COUNT {
+            *read_count += 1;
+            read.is_long = true;
+        }
+        read.is_long
+    }
+
+    /// Sends `reply`, or else a redirection.
+    fn finish_follower_read(&mut self, read: &QueuedRead, reply: Option<ShardReply>) {
+        let FollowerReads { unanswered_count, long_read_counts, .. } = &mut self.follower_reads;
+        *unanswered_count = unanswered_count.checked_sub(1).expect("each read is answered once");
+        if read.is_long {
+            long_read_counts.entry(read.route.route.database).and_modify(|read_count| *read_count -= 1);
+            long_read_counts.retain(|_, read_count| *read_count > 0);
+        }
+        match reply {
+            Some(reply) => self.context.outbox.replies.push((read.address, reply)),
+            None => self.redirect_requests([read.address]),
         }
     }
 }

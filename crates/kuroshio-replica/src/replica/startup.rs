@@ -34,7 +34,7 @@ use crate::role::RoleState;
 use crate::store::Store;
 use crate::{Replica, ReplicaConfig};
 
-/// Holds one entry of the largest size.
+/// Holds one entry of bundles of the largest size. Failed checks and range deletions can make an entry larger.
 const MIN_ENTRY_LIMIT_BYTES: u64 = 2 << 20;
 /// A new leader must first apply a whole run of entries.
 const MAX_APPLY_EXTENSION_BYTES: u64 = 8 << 20;

@@ -254,6 +254,12 @@ impl StateStore for SegmentedStore {
         self.write_runs(runs, base_batch)
     }
 
+    fn write_owned_batch(&self, batch: WriteBatch) -> Result<(), StorageError> {
+        let (runs, base_batch) = self.split_batch(&batch)?;
+        drop(batch);
+        self.write_runs(runs, base_batch)
+    }
+
     fn flush_writes(&self) -> Result<(), StorageError> {
         let _suspension = self.tail.file_system.get_pacer().map(WritePacer::suspend_pacing);
         self.base.flush_writes()

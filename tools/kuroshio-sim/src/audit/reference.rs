@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use kuroshio_pipeline::{Applier, NodeBudget, serve_eventual_read};
+use kuroshio_pipeline::{Applier, EventualRead, NodeBudget};
 use kuroshio_proto::{Consistency, DatabaseId, NodeId, ReadRequest, Response, ShardId, ShardReply};
 use kuroshio_routing::decode_result;
 use kuroshio_storage::{
@@ -79,8 +79,13 @@ impl ReferenceState {
     pub fn read_sequence(&self, database: DatabaseId) -> Option<u64> {
         let request = ReadRequest { consistency: Consistency::Eventual, ..ReadRequest::default() };
         let limit = NodeBudget::new(1 << 30).build_result_limit(NodeId(0), false);
-        let reply = serve_eventual_read(self.shard, &*self.store.take_snapshot(), database, &request, limit);
-        let ShardReply::Done(result) = reply.expect("the reference store has no fault")? else { return None };
+        let reply =
+            EventualRead::new(request).read_slice(self.shard, &*self.store.take_snapshot(), database, limit);
+        let std::task::Poll::Ready(Some(ShardReply::Done(result))) =
+            reply.expect("the reference store has no fault")
+        else {
+            return None;
+        };
         match decode_result(&result) {
             Ok(Response::Read(read)) => Some(read.sequence),
             _ => None,

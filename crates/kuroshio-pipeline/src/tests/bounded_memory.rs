@@ -1,0 +1,130 @@
+//! Small requests that need much memory or many rows stay within the node's budgets.
+
+use kuroshio_proto::*;
+
+use super::host::Host;
+use super::scenarios::{DATABASE, OTHER_DATABASE, build_add, get_unknown_reason, start_host};
+use crate::PipelineConfig;
+
+const VALUE_BYTES: usize = 60_000;
+const CHECK_COUNT: u32 = 80;
+
+fn start_filled_host(key_count: u32) -> Host {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    host.fill_queue(key_count, VALUE_BYTES, None);
+    host
+}
+
+/// Returns a commit whose rejection has 4.8 MB.
+fn build_failing_commit(id: RequestId) -> Operation {
+    let checks =
+        (0..CHECK_COUNT).map(|index| Check::Versionstamp { key: key!["queue", index], expected: None });
+    Operation::new_commit(id, Bundle { checks: checks.collect(), mutations: Vec::new() })
+}
+
+fn build_read(ranges: Vec<RangeRead>) -> Operation {
+    Operation::Read(ReadRequest { ranges, consistency: Consistency::Eventual, ..ReadRequest::default() })
+}
+
+fn build_count(reverse: bool) -> RangeRead {
+    RangeRead { range: KeyRange::from_prefix(&key!["queue"]), limit: 10_000, reverse, count_only: true }
+}
+
+#[test]
+fn recorded_outcomes_beyond_the_result_budget_are_refused_until_it_has_room() {
+    let mut host = start_filled_host(CHECK_COUNT);
+    let ids: Vec<_> = (0..10).map(|_| host.generate_id()).collect();
+    let outcomes: Vec<_> =
+        ids.iter().map(|id| host.execute_operation(build_failing_commit(id.clone()))).collect();
+    for build_operation in [build_failing_commit, Operation::Cancel, Operation::Lookup] {
+        for id in &ids {
+            host.send_request(DATABASE, build_operation(id.clone()));
+        }
+        host.run_until_idle();
+        let refusal_count = host.count_replies(UnknownReason::Overloaded);
+        assert!((1..ids.len()).contains(&refusal_count), "refusal_count is {refusal_count}");
+        host.replies.clear();
+        assert!(host.execute_operation(build_operation(ids[9].clone())) == outcomes[9]);
+        assert_eq!(host.budget.get_result_budget().get_reserved_bytes(), 0);
+    }
+}
+
+#[test]
+fn evaluation_of_large_outcomes_waits_for_the_apply_of_earlier_ones() {
+    let mut host = start_filled_host(CHECK_COUNT);
+    for _ in 0..20 {
+        let id = host.generate_id();
+        host.send_request(DATABASE, build_failing_commit(id));
+    }
+    host.run_evaluation();
+    let in_flight_bytes = host.budget.get_in_flight_bytes();
+    assert!(in_flight_bytes < 32 << 20, "in_flight_bytes is {in_flight_bytes}");
+    host.run_until_idle();
+    assert_eq!(host.replies.values().filter(|reply| reply.is_ok()).count(), 20);
+    assert_eq!(host.budget.get_expansion_budget().get_reserved_bytes(), 0);
+}
+
+#[test]
+fn large_range_deletions_of_two_databases_take_turns() {
+    let mut host = start_filled_host(0);
+    let suffix = "x".repeat(2000);
+    for database in [DATABASE, OTHER_DATABASE] {
+        for first_index in (0..10_000_u32).step_by(400) {
+            let build_set = |index| Mutation::Set {
+                key: key!["row", index, &*suffix],
+                value: Value::Int(1),
+                expiry: Some(Expiry::AfterMs(1 << 30)),
+            };
+            host.send_mutations(database, (first_index..first_index + 400).map(build_set).collect());
+            host.run_until_idle();
+        }
+    }
+    host.change_epoch(0);
+    let deletion = Mutation::DeleteRange { range: KeyRange::from_prefix(&key!["row"]) };
+    let tokens =
+        [DATABASE, OTHER_DATABASE].map(|database| host.send_mutations(database, vec![deletion.clone()]));
+    host.run_evaluation();
+    assert_eq!(host.proposed.len(), 1);
+    assert!(host.proposed[0].len() < 21 << 20, "the entry has {} bytes", host.proposed[0].len());
+    let fetched_key_count = host.pipeline.get_metrics().fetched_key_count;
+    assert!(fetched_key_count < 13_000, "fetched_key_count is {fetched_key_count}");
+    host.run_until_idle();
+    for token in tokens {
+        assert!(matches!(host.replies[&token], Ok(Response::Outcome(Outcome::Committed(_)))));
+    }
+    assert_eq!(host.replica.list_records(kuroshio_storage::Table::Requests).len(), 0);
+    assert_eq!(host.budget.get_expansion_budget().get_reserved_bytes(), 0);
+}
+
+#[test]
+fn long_read_takes_many_jobs_and_sees_one_state() {
+    let mut host = start_filled_host(300);
+    // These writes stay in the overlay while the read starts.
+    let build_set =
+        |index: u32| Mutation::Set { key: key!["queue", index, 0], value: Value::Int(1), expiry: None };
+    host.send_mutations(DATABASE, (0..300).map(build_set).collect());
+    host.run_evaluation();
+    host.commit_entry().unwrap();
+    let token = host.send_request(DATABASE, build_read(vec![build_count(false), build_count(true)]));
+    for _ in 0..3 {
+        host.finish_jobs();
+        host.advance_pipeline();
+    }
+    assert!(!host.replies.contains_key(&token));
+    host.execute_mutations(vec![Mutation::Delete { key: key!["queue", 0, 0] }]).unwrap();
+    let Ok(Response::Read(response)) = &host.replies[&token] else { panic!("expected a read") };
+    assert_eq!((response.ranges[0].count, &response.ranges[0]), (600, &response.ranges[1]));
+}
+
+#[test]
+fn long_read_ends_at_its_deadline() {
+    let mut host = start_filled_host(300);
+    let (address, read) =
+        (ReplyAddress { node: NodeId(1), token: 0 }, build_read(vec![build_count(false); 100]));
+    host.pipeline.handle_fenced_request(host.now, address, DATABASE, None, 50, read);
+    host.advance_pipeline();
+    host.advance_time(50);
+    host.execute_mutations(vec![build_add()]).unwrap();
+    assert_eq!(get_unknown_reason(&host.replies[&0]), Some(UnknownReason::Timeout));
+    assert_eq!(host.budget.get_in_flight_bytes(), 0);
+}
