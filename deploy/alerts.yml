@@ -79,6 +79,8 @@ groups:
       - alert: KuroshioRefusesRequests
         expr: >
           sum by (instance) (rate(kuroshio_pipeline_refusals_total[5m]))
+          + sum by (instance) (rate(kuroshio_replica_shed_requests_total[5m]))
+          + sum by (instance) (rate(kuroshio_router_shed_requests_total[5m]))
           + sum by (instance) (rate(kuroshio_router_refusals_total[5m])) > 10
         for: 10m
         labels: { severity: ticket }

@@ -59,6 +59,9 @@ async fn metrics_match_the_commits_the_alert_rules_and_the_documentation() {
         let heading = format!("## {}\n", rule["annotations"]["runbook"].as_str().unwrap());
         assert!(RUNBOOK_TEXT.contains(&heading), "{rule}");
     }
+    let overload_symptom =
+        RUNBOOK_TEXT.lines().find(|line| line.contains("| [Overload](overload.md) |")).unwrap();
+    assert!(find_metric_names(overload_symptom).is_subset(&find_metric_names(ALERTS_TEXT)));
     let remove_suffix = |name: &str| {
         let suffixes = ["_bucket", "_sum", "_count"].into_iter();
         suffixes.fold(name, |name, suffix| name.strip_suffix(suffix).unwrap_or(name)).to_owned()
