@@ -413,7 +413,8 @@ paths:
               required: [absent_nodes]
               properties:
                 absent_nodes: {type: array, items: {type: string}}
-                accept_data_loss: {type: boolean, description: Whether replicas continue although they lack commits or a majority.}
+                accept_data_loss: {type: boolean, description: Whether replicas continue although they lack commits or a majority. It requires shards.}
+                shards: {type: array, items: {type: string}, description: "The shards to override, by default all. Two replicas that do not know each other as voters must not both be overridden."}
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}

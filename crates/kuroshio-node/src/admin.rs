@@ -29,6 +29,8 @@ struct ForcedRecovery {
     /// Whether replicas continue although they are known to lack commits.
     #[serde(default)]
     accept_data_loss: bool,
+    /// The shards to which the override applies, or all.
+    shards: Option<Vec<String>>,
 }
 
 pub(crate) fn build_admin_routes(node: Arc<Node>) -> Router {
@@ -56,12 +58,18 @@ async fn get_cluster_status(State(node): State<Arc<Node>>) -> Json<Arc<ClusterSt
 }
 
 async fn force_recovery(node: State<Arc<Node>>, body: Bytes) -> StatusResult {
-    let ForcedRecovery { absent_nodes, accept_data_loss } = parse_body(&body)?;
+    let ForcedRecovery { absent_nodes, accept_data_loss, shards } = parse_body(&body)?;
+    if accept_data_loss && shards.is_none() {
+        return Err(InvalidRequest::new("shards is missing, expected it with accept_data_loss").into());
+    }
     let absent_ids = node.find_nodes("absent_nodes", &absent_nodes)?;
-    tracing::warn!(?absent_nodes, accept_data_loss, "the operator overrides the restart rule");
+    tracing::warn!(?absent_nodes, accept_data_loss, ?shards, "the operator overrides the restart rule");
     node.broadcast_shard_input(|| {
-        let absent_ids = absent_ids.clone();
+        let (absent_ids, shards) = (absent_ids.clone(), shards.clone());
         ShardInput::from_call(move |replica, now| {
+            if shards.is_some_and(|shards| !shards.contains(&replica.get_shard().to_string())) {
+                return;
+            }
             if accept_data_loss {
                 replica.accept_data_loss(now, &absent_ids);
             } else {

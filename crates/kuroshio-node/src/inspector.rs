@@ -35,6 +35,7 @@ impl ReplicaReport {
             lacks_commits: status.lacks_commits,
             unhealthy_members: list_names(&status.unhealthy_members),
             domain_deficit,
+            last_entry: (status.last_term, status.last_index),
             commit_index: status.commit_index,
             applied_index: status.applied_index,
         }

@@ -92,6 +92,8 @@ pub struct ReplicaReport {
     pub unhealthy_members: Vec<String>,
     /// On a leader, a zone or region whose loss would leave no majority of the voters.
     pub domain_deficit: Option<DeficitReport>,
+    /// The term and the index of its last log entry.
+    pub last_entry: (u64, u64),
     /// The highest log index that is known to be committed.
     pub commit_index: u64,
     /// The highest log index that the state store reflects.

@@ -38,14 +38,15 @@ impl ShardState {
     /// Adopts the view of the replica on `sender` if it is authoritative, and returns whether the leader changed.
     ///
     /// Within a known term only the leader's own word counts: its followers still name it after it has
-    /// stepped down.
+    /// stepped down. Without a known leader, that word also counts in an earlier term, in which an operator may have
+    /// resumed the shard.
     pub fn merge_view(&mut self, sender: NodeId, view: &GroupView) -> bool {
-        let is_authoritative =
-            view.term > self.term || (view.term == self.term && view.leader == Some(sender));
+        let is_authoritative = view.term > self.term
+            || ((view.term == self.term || self.leader.is_none()) && view.leader == Some(sender));
         if !is_authoritative || view.leader.is_none() {
             return false;
         }
-        if view.term > self.term {
+        if view.term != self.term {
             self.first_query_us = None;
         }
         self.term = view.term;
@@ -55,3 +56,19 @@ impl ShardState {
 }
 
 pub(crate) type LeaderTable = DeterministicMap<ShardId, ShardState>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leader_of_an_earlier_term_is_adopted_only_while_none_is_known() {
+        let build_view = |term, node| GroupView { term, leader: Some(NodeId(node)), members: Vec::new() };
+        let mut state = ShardState::default();
+        assert!(state.merge_view(NodeId(1), &build_view(9, 1)));
+        assert!(!state.merge_view(NodeId(2), &build_view(5, 2)));
+        state.leader = None;
+        assert!(!state.merge_view(NodeId(3), &build_view(5, 2)));
+        assert!(state.merge_view(NodeId(2), &build_view(5, 2)));
+    }
+}

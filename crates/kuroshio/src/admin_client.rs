@@ -66,9 +66,10 @@ impl<'a> AdminClient<'a> {
         node: &ClusterNode,
         absent_names: &[String],
         accept_data_loss: bool,
+        shards: &[&String],
     ) -> Result<()> {
         let request = self.http.post(format!("{}/v1/node/force-recovery", node.url));
-        let body = serde_json::json!({"absent_nodes": absent_names, "accept_data_loss": accept_data_loss});
+        let body = serde_json::json!({"absent_nodes": absent_names, "accept_data_loss": accept_data_loss, "shards": shards});
         self.send_request(node, request.json(&body)).await.map(drop)
     }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use kuroshio_client::ClusterFile;
-use kuroshio_node::{NodeAnswer, ReplicaReport};
+use kuroshio_node::{LOSS_ACCEPTANCE_LIFETIME, NodeAnswer, ReplicaReport};
 use kuroshio_progress::print_message;
 
 use crate::admin_client::{AdminClient, block_on};
@@ -55,6 +55,21 @@ fn depends_on_node(answer: &NodeAnswer, name: &String) -> bool {
     iter_replicas(answer).any(|replica| replica.waiting_for.contains(name) || replica.voters.contains(name))
 }
 
+fn find_replica<'a>(answers: &'a [NodeAnswer], name: &str, shard: &str) -> Option<&'a ReplicaReport> {
+    iter_replicas(answers.iter().find(|answer| answer.name == name)?).find(|replica| replica.shard == shard)
+}
+
+/// Returns whether the override of the node `name` may accept a loss in `shard`, or `None` if it must get no override.
+///
+/// A replica asks only the voters that it knows. One that does not know `survivor` could continue beside it.
+fn may_accept_loss(answers: &[NodeAnswer], shard: &str, name: &String, survivor: &String) -> Option<bool> {
+    let voters = &find_replica(answers, name, shard)?.voters;
+    let knows_survivor = voters.contains(survivor);
+    // With a waiver alone, one of more than two voters only regains its vote.
+    (knows_survivor || (voters.len() > 2 && find_replica(answers, survivor, shard)?.voters.contains(name)))
+        .then_some(knows_survivor)
+}
+
 /// What the nodes' statuses show about the shards.
 #[derive(Default)]
 struct Diagnosis {
@@ -62,6 +77,8 @@ struct Diagnosis {
     led_shards: BTreeSet<String>,
     /// The shards of which every running voter is known to lack commits.
     outdated_shards: BTreeSet<String>,
+    /// By shard, the name of its leader, or else of the running voter with the newest log.
+    survivors: BTreeMap<String, String>,
     /// By the name of a node, the shards in which it waits.
     waiting_shards: BTreeMap<String, Vec<String>>,
 }
@@ -79,8 +96,14 @@ impl Diagnosis {
         let mut diagnosis = Self::default();
         for (shard, replicas) in shards {
             let voters: Vec<_> = replicas.values().filter(|replica| is_voter(replica)).collect();
-            let is_led = (voters.iter())
-                .any(|voter| voter.role == "leader" && has_majority(voter, |name| !absent.contains(name)));
+            let is_leader = |voter: &ReplicaReport| {
+                voter.role == "leader" && has_majority(voter, |name| !absent.contains(name))
+            };
+            let is_led = voters.iter().any(|voter| is_leader(voter));
+            let survivor = replicas
+                .iter()
+                .max_by_key(|(_, replica)| (is_leader(replica), is_voter(replica), replica.last_entry));
+            diagnosis.survivors.extend(survivor.map(|(&name, _)| (shard.clone(), name.clone())));
             let is_outdated = !voters.is_empty()
                 && voters.iter().all(|voter| voter.lacks_commits && voter.leader.is_none());
             let may_vote = |name: &String| match replicas.get(name) {
@@ -113,8 +136,11 @@ async fn resume_shards(
     let mut overrides: BTreeMap<&String, (Vec<String>, Option<Instant>)> = BTreeMap::new();
     let (mut leaderless_shards, mut resumed_shards) = (BTreeSet::new(), BTreeSet::new());
     let mut progress_time = Instant::now();
+    let mut survivors = BTreeMap::new();
     loop {
         let diagnosis = Diagnosis::new(&answers, &arguments.absent);
+        // The first choice stays, because that replica may have continued already.
+        survivors = diagnosis.survivors.into_iter().chain(survivors).collect();
         for (node, answer) in cluster.nodes.iter().zip(&answers) {
             let Some(shards) = diagnosis.waiting_shards.get(&node.name) else { continue };
             leaderless_shards.extend(shards.iter().cloned());
@@ -123,7 +149,16 @@ async fn resume_shards(
             let mut names = arguments.absent.clone();
             names.retain(|name| sent_names.contains(name) || depends_on_node(answer, name));
             if names != *sent_names || sent_time.is_none_or(|time| time.elapsed() >= RESEND_INTERVAL) {
-                client.force_recovery(node, &names, arguments.accept_data_loss).await?;
+                let mut groups: BTreeMap<bool, Vec<_>> = BTreeMap::new();
+                for ReplicaReport { shard, .. } in iter_replicas(answer) {
+                    if let Some(may_accept) = may_accept_loss(&answers, shard, &node.name, &survivors[shard])
+                    {
+                        groups.entry(may_accept && arguments.accept_data_loss).or_default().push(shard);
+                    }
+                }
+                for (accepts_loss, shards) in groups {
+                    client.force_recovery(node, &names, accepts_loss, &shards).await?;
+                }
                 (*sent_names, *sent_time) = (names, Some(Instant::now()));
             }
         }
@@ -186,7 +221,12 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         "nothing was changed. If a waiting node runs on an old copy of its disk, the override loses the commits that \
          only it and {absent_names} had acknowledged. If none does, add --confirm-current-disks"
     );
-    resume_shards(arguments, &cluster, &client, answers).await?;
+    let result = resume_shards(arguments, &cluster, &client, answers).await;
+    if result.is_err() && arguments.accept_data_loss {
+        // The operator may start a node as soon as the command has failed.
+        tokio::time::sleep(LOSS_ACCEPTANCE_LIFETIME).await;
+    }
+    result?;
     for name in waiting_shards.keys() {
         print_message!("Node {name} no longer waits for {absent_names}.");
     }

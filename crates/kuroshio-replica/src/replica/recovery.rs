@@ -17,6 +17,7 @@ mod rollback;
 mod survivor;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use kuroshio_proto::{NodeId, Now};
 use rand::Rng;
@@ -30,6 +31,9 @@ use crate::role::RoleState;
 
 /// A nonce that is forgotten only costs one more election.
 const REMEMBERED_NONCE_COUNT: usize = 64;
+
+/// The time for which an acceptance of data loss waits for its round. A command that has failed must not act later.
+pub const LOSS_ACCEPTANCE_LIFETIME: Duration = Duration::from_secs(7);
 
 struct Answer {
     identity: Identity,
@@ -71,6 +75,8 @@ pub(super) struct Recovery {
     leaderless_round_count: u32,
     /// The nodes whose answer the operator has waived.
     waived_nodes: BTreeSet<NodeId>,
+    /// Set from an acceptance of data loss until a round is complete.
+    loss_acceptance_end_us: Option<u64>,
     answered_nonces: VecDeque<u64>,
     /// The time of the last new nonce.
     answered_us: Option<u64>,
@@ -106,6 +112,19 @@ impl Replica {
         self.force_recovery(now, absent);
         if let Some(round) = &mut self.recovery.round {
             round.accepts_data_loss = is_waiting;
+            self.recovery.loss_acceptance_end_us =
+                Some(now.monotonic_us + LOSS_ACCEPTANCE_LIFETIME.as_micros() as u64);
+        }
+    }
+
+    fn expire_loss_acceptance(&mut self) {
+        let now_us = self.context.clock.now.monotonic_us;
+        if self.recovery.loss_acceptance_end_us.take_if(|end_us| now_us >= *end_us).is_some() {
+            self.recovery.waived_nodes.clear();
+            self.recovery.round.iter_mut().for_each(|round| round.accepts_data_loss = false);
+            if self.get_leader().is_none() {
+                self.require_missing_commits();
+            }
         }
     }
 
@@ -245,6 +264,7 @@ impl Replica {
     }
 
     pub(super) fn advance_recovery(&mut self) {
+        self.expire_loss_acceptance();
         let (timing, time_us) = (self.context.config.timing, self.context.clock.time_us);
         if !self.role.is_recovering() {
             let idle_us = self.get_leaderless_us().min(time_us - self.recovery.completed_us);
@@ -312,6 +332,7 @@ impl Replica {
             self.process_raft_changes();
         }
         self.recovery.minimum_position = minimum_position;
+        self.recovery.loss_acceptance_end_us = None;
         if self.role.is_recovering() {
             self.role.enter_role(RoleState::new_follower());
         }

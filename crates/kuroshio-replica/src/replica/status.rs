@@ -64,6 +64,8 @@ pub struct ReplicaStatus {
     pub compacted_index: u64,
     /// The index of the last entry.
     pub last_index: u64,
+    /// The term of that entry.
+    pub last_term: u64,
     /// The highest index that is known to be committed.
     pub commit_index: u64,
     /// The index of the last entry that the store reflects.
@@ -141,6 +143,11 @@ impl ReplicaMetrics {
 }
 
 impl Replica {
+    /// Returns the id of this replica's shard.
+    pub fn get_shard(&self) -> kuroshio_proto::ShardId {
+        self.context.config.shard
+    }
+
     /// Returns the part that the replica plays.
     pub fn get_role(&self) -> Role {
         match self.role {
@@ -185,6 +192,7 @@ impl Replica {
             can_stop: self.can_stop(),
             has_successor: leader.and_then(|leader| leader.find_successor(&self.context, u64::MAX)).is_some(),
             compacted_index: self.context.raft.store().get_base().index,
+            last_term: self.context.get_last_position().term,
             last_index: self.context.get_last_position().index,
             commit_index: self.context.raft.raft_log.committed,
             applied_index: self.context.store.applied.index,

@@ -180,3 +180,37 @@ async fn override_names_a_node_that_only_the_old_disks_know() {
     let client = cluster.connect_gateway(&old, WAIT_TIMEOUT).await;
     assert_eq!(ledger.read_total(&client, Consistency::Strong).await.unwrap(), Value::Int(100 * AMOUNT));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn override_resumes_only_the_newer_of_a_replaced_node_and_its_replacement() {
+    let placement = "--set=placement = { interval_ms = 200, repair_delay_ms = 2000 }";
+    let mut cluster = TestCluster::start(&["--regions=1", "--nodes-per-region=4", placement]).await;
+    let (ledger, names) = (Ledger::create(&cluster).await, cluster.list_node_names());
+    // The first node shares its zone with the last.
+    let (replaced, replacement) = (&names[0], &names[3]);
+    cluster.kill_node(replaced).await;
+    let directory_flag = format!("--directory={}", cluster.directory.path().display());
+    let output = run_program(&["cluster", &directory_flag, "drain", replaced]);
+    assert!(output.status.success(), "{output:?}");
+    ledger.commit_additions(100).await;
+    futures::future::join_all(names[1..].iter().map(|name| cluster.kill_node(name))).await;
+    for name in [replaced, replacement] {
+        cluster.restart_node(name);
+        cluster.read_status(name).await;
+    }
+
+    let cluster_flag = format!("--cluster={}", cluster.get_cluster_path().display());
+    let output = run_program(&[
+        "force-recovery",
+        &cluster_flag,
+        "--absent",
+        &names[1..3].join(","),
+        "--accept-data-loss",
+    ]);
+    assert!(output.status.success(), "{output:?}");
+    for _ in 0..20 {
+        let replicas = cluster.read_status(replaced).await.replicas;
+        assert!(replicas.iter().all(|replica| replica.voters != names[..1]), "{replicas:?}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

@@ -82,6 +82,23 @@ fn minority_continues_from_its_newest_log_only_if_the_operator_accepts_data_loss
 }
 
 #[test]
+fn acceptance_of_data_loss_expires_unless_it_takes_effect() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.simulation.cut_power(C);
+    scenario.commit_increments(5);
+    scenario.simulation.cut_power(A);
+    scenario.simulation.erase_disk(B);
+    scenario.simulation.start_node(C);
+    scenario.simulation.run_for(SECOND);
+    scenario.simulation.accept_data_loss(scenario.shard, C, vec![A]);
+    for node in [B, A] {
+        scenario.simulation.run_for(8 * SECOND);
+        scenario.simulation.start_node(node);
+    }
+    assert_resumed(scenario, &[]);
+}
+
+#[test]
 fn survivor_does_not_wait_for_a_lost_member_whose_removal_it_has_synced() {
     let mut scenario = Scenario::start(|_| {});
     scenario.commit_increments(5);

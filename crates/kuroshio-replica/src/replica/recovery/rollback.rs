@@ -59,6 +59,10 @@ impl Replica {
         self.adopt_term(position.term);
     }
 
+    pub(super) fn require_missing_commits(&mut self) {
+        self.rollback_guard.waived_position = EntryPosition::default();
+    }
+
     pub(super) fn record_committed_position(&mut self, position: EntryPosition) {
         self.rollback_guard.committed_position = self.rollback_guard.committed_position.max(position);
     }
