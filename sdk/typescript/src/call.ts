@@ -49,6 +49,8 @@ export interface Carrier {
   readonly hasNewConnection: boolean;
   /** Returns the latest time at which the transfer of the request or of a reply was seen to continue. */
   getProgressTimeMs(): number;
+  /** Returns whether it has received nothing, although other requests to its URL have since its start. */
+  isOvertaken(): boolean;
   /** Records that one of its attempts has timed out. */
   suspectGateway(): void;
   /** Records that one of its calls no longer waits for it. */
@@ -195,9 +197,8 @@ export class Call {
     const { config, retryBudget } = this.#context;
     const isAtLimit = this.carriers.length >= Math.max(config.gatewayUrls.length, MIN_OPEN_ATTEMPT_LIMIT);
     if (isAtLimit && !this.#isLatestAttemptSilent()) {
-      // The next failure of an attempt schedules the retry.
       this.state = "waiting";
-      return this.#setTimer(Infinity);
+      return this.#setTimer(config.attemptTimeoutMs);
     }
     if (performance.now() >= this.deadlineMs || !(isFailover || retryBudget.takeToken(this.#getDatabase()))) {
       return this.#startBackoff();
@@ -210,10 +211,14 @@ export class Call {
     this.queueAttempt();
   }
 
-  /** Returns whether the latest attempt may wait on an old connection that was lost without an error. */
+  /** Returns whether the latest attempt may wait on a connection that was lost, or on a balancer's silent node. */
   #isLatestAttemptSilent(): boolean {
-    const { gateway, hasNewConnection } = this.carriers.at(-1)!;
-    return gateway.isUnresponsive && !hasNewConnection;
+    const carrier = this.carriers.at(-1)!;
+    const silenceMs = performance.now() - carrier.startMs - (this.options.waitMs ?? 0);
+    return (
+      (carrier.gateway.isUnresponsive && !carrier.hasNewConnection) ||
+      (carrier.isOvertaken() && silenceMs >= 1.5 * this.#context.config.attemptTimeoutMs)
+    );
   }
 
   #startBackoff(): void {

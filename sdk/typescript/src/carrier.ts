@@ -46,6 +46,7 @@ export class HttpCarrier implements Carrier {
   #unansweredCount: number;
   #waitingCount: number;
   #incompleteLine = "";
+  #hasInput = false;
   #silenceTimer: ReturnType<typeof setInterval> | undefined;
   readonly #initialReceiptCount: number;
   /** The arrival of the latest part of an incomplete reply. */
@@ -82,7 +83,15 @@ export class HttpCarrier implements Carrier {
 
   getProgressTimeMs(): number {
     if (!this.#upload) return this.#downloadTimeMs;
+    // A balancer may pass probes to another node. A later upload that was fast shows that the link is not the cause.
+    const { startMs, lengthPerMs } = this.gateway.lastUpload;
+    if (startMs > this.startMs && this.#upload.length / lengthPerMs < this.#context.attemptTimeoutMs / 4)
+      return -Infinity;
     return Math.min(this.gateway.readyTimeMs, this.#upload.endTimeMs - this.#context.attemptTimeoutMs);
+  }
+
+  isOvertaken(): boolean {
+    return !this.#hasInput && this.gateway.receiptCount !== this.#initialReceiptCount;
   }
 
   suspectGateway(): void {
@@ -122,7 +131,11 @@ export class HttpCarrier implements Carrier {
   }
 
   #recordInput(isIncompleteReply: boolean): void {
-    this.gateway.receiptCount++;
+    const { gateway, startMs } = this;
+    gateway.receiptCount++;
+    this.#hasInput = true;
+    if (this.#upload)
+      gateway.lastUpload = { startMs, lengthPerMs: this.#upload.length / (performance.now() - startMs) };
     this.#finishUpload();
     if (isIncompleteReply) this.#downloadTimeMs = performance.now();
   }
@@ -163,7 +176,7 @@ export class HttpCarrier implements Carrier {
 
   #handleResponse(response: HttpResponse): void {
     const [{ gateway }, { token }] = [this, this.#context];
-    gateway.receiptCount++;
+    this.#recordInput(false);
     gateway.nodeId = response.gatewayId ?? gateway.nodeId;
     if (this.#waitingCount === 0) return;
     const result = this.#isBatch

@@ -224,7 +224,7 @@ export class Database {
    *
    * It costs one round trip if the client's cache holds the current value of each key that it reads, and two if the
    * cache is cold or stale. A run may see stale or mutually inconsistent values, and is then discarded, so the
-   * function must have no other effects. It is never run again after a commit with an unknown outcome.
+   * function must have no other effects. It is never run again while an earlier run can commit.
    *
    * Throws what the function threw from current reads, a `RequestError` if a read failed, a `CommitError`, or a
    * `TooManyConflictsError`.

@@ -28,6 +28,8 @@ export class Gateway {
   nextProbeTimeMs = 0;
   /** The time of the latest successful readiness probe. */
   readyTimeMs = -Infinity;
+  /** The start and the rate of the latest large request whose response has begun. */
+  lastUpload = { startMs: -Infinity, lengthPerMs: 0 };
   /** Increases whenever something arrives from it. */
   receiptCount = 0;
   /** The calls that it got by preference in the current window. */

@@ -114,3 +114,30 @@ testInVirtualTime("only a large request may take longer than the attempt timeout
   };
   assert.deepEqual(await Promise.all([1, 50_000].map(countRetries)), [2, 0]);
 });
+
+/** Returns the time that a commit takes if a balancer drops its first `silentCount` attempts, and serves others. */
+async function measureBehindBalancer(valueLength: number, silentCount: number): Promise<number> {
+  const client = createClient(
+    (_, path) => (path.includes("silent") && silentCount-- > 0 ? new Promise(() => undefined) : new Response(COMMIT)),
+    { gatewayUrls: ["http://127.0.0.1:1"] },
+  );
+  const bundle = new BundleBuilder();
+  for (let index = 0; index < 10; index++) bundle.setValue([index], "x".repeat(valueLength));
+  const startMs = performance.now();
+  const outcome = client.getDatabase("silent").commit(bundle);
+  while (client.getMetrics().pendingCallCount > 0) {
+    // No retry has the same time, so no batch forms.
+    await sleepFor(730);
+    await client.getDatabase("served").commit(bundle);
+  }
+  assert.equal((await outcome).status, "committed");
+  return performance.now() - startMs;
+}
+
+testInVirtualTime("an upload is repeated once later ones have shown that the link is fast", async () => {
+  assert.ok((await measureBehindBalancer(50_000, 1)) < 4000);
+});
+
+testInVirtualTime("a call continues after three silent attempts while their URL serves others", async () => {
+  assert.ok((await measureBehindBalancer(1, 3)) < 12_000);
+});
