@@ -6,6 +6,9 @@ use crate::DeterministicMap;
 use crate::message::GroupView;
 use crate::router::{FeedOffload, MemberRelay};
 
+/// The duration of queries without a result after which a leader of an earlier term is accepted.
+const TERM_TIMEOUT_US: u64 = 1_000_000;
+
 #[derive(Default)]
 pub(crate) struct ShardState {
     /// The nodes with a replica.
@@ -38,11 +41,14 @@ impl ShardState {
     /// Adopts the view of the replica on `sender` if it is authoritative, and returns whether the leader changed.
     ///
     /// Within a known term only the leader's own word counts: its followers still name it after it has
-    /// stepped down. Without a known leader, that word also counts in an earlier term, in which an operator may have
+    /// stepped down. Once that leader stays silent, the word also counts in an earlier term, in which an operator may have
     /// resumed the shard.
-    pub fn merge_view(&mut self, sender: NodeId, view: &GroupView) -> bool {
-        let is_authoritative = view.term > self.term
-            || ((view.term == self.term || self.leader.is_none()) && view.leader == Some(sender));
+    pub fn merge_view(&mut self, now_us: u64, sender: NodeId, view: &GroupView) -> bool {
+        let is_silent = self
+            .first_query_us
+            .is_some_and(|first_us| now_us > first_us.max(self.last_reply_us) + TERM_TIMEOUT_US);
+        let is_authoritative =
+            view.term > self.term || ((view.term == self.term || is_silent) && view.leader == Some(sender));
         if !is_authoritative || view.leader.is_none() {
             return false;
         }
@@ -62,13 +68,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn leader_of_an_earlier_term_is_adopted_only_while_none_is_known() {
+    fn leader_of_an_earlier_term_is_adopted_only_after_a_silence() {
         let build_view = |term, node| GroupView { term, leader: Some(NodeId(node)), members: Vec::new() };
         let mut state = ShardState::default();
-        assert!(state.merge_view(NodeId(1), &build_view(9, 1)));
-        assert!(!state.merge_view(NodeId(2), &build_view(5, 2)));
-        state.leader = None;
-        assert!(!state.merge_view(NodeId(3), &build_view(5, 2)));
-        assert!(state.merge_view(NodeId(2), &build_view(5, 2)));
+        assert!(state.merge_view(2 * TERM_TIMEOUT_US, NodeId(1), &build_view(9, 1)));
+        assert!(!state.merge_view(2 * TERM_TIMEOUT_US, NodeId(2), &build_view(5, 2)));
+        state.first_query_us = Some(0);
+        assert!(!state.merge_view(2 * TERM_TIMEOUT_US, NodeId(3), &build_view(5, 2)));
+        assert!(state.merge_view(2 * TERM_TIMEOUT_US, NodeId(2), &build_view(5, 2)));
     }
 }

@@ -74,7 +74,7 @@ impl<C> Router<C> {
 
     pub(super) fn handle_group(&mut self, now_us: u64, sender: NodeId, shard: ShardId, view: &GroupView) {
         let state = self.shards.entry(shard).or_default();
-        if state.merge_view(sender, view) {
+        if state.merge_view(now_us, sender, view) {
             self.redirect_requests(now_us, shard);
         }
         self.update_member_relay(now_us, sender, shard, view);

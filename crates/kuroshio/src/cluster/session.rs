@@ -85,7 +85,7 @@ impl Session {
             statuses.partition(|status| is_known(&status.credentials_digest.secrets));
         // A minority may have missed a rotation.
         ensure!(
-            known.len() >= unknown.len() + refusal_count,
+            unknown.len() + refusal_count < known.len().max(1),
             "the nodes have other secrets than --directory {}, expected its latest copy",
             self.directory.display()
         );

@@ -120,6 +120,28 @@ async fn copy_of_the_directory_with_a_retired_authority_is_refused() {
 }
 
 #[tokio::test]
+async fn earlier_copy_of_the_directory_is_refused_if_half_of_the_nodes_missed_the_rotation() {
+    let mut deployment = Deployment::found_cluster(&["east", "west"], "");
+    deployment.start_cluster().await;
+    deployment.copy_cluster_directory("earlier");
+    for step in ["prepare", "switch", "finish"] {
+        assert_success(&deployment.run_in_directory("cluster", &format!("rotate admin-token {step}")));
+        deployment.reload_nodes().await;
+    }
+    fs::copy(
+        deployment.resolve_path("earlier/nodes/n1/spec.json"),
+        deployment.get_machine_directory(1).join("spec.json"),
+    )
+    .unwrap();
+    deployment.signal_node(1, Signal::HUP);
+    deployment.wait_for_problem("HTTP 401").await;
+    assert_failure(
+        &deployment.run_in_directory("earlier", "rotate certificates"),
+        "expected its latest copy",
+    );
+}
+
+#[tokio::test]
 async fn followed_backup_continues_after_a_rotation_and_a_restart() {
     let mut deployment = start_single_node().await;
     deployment.create_database("game").await;
