@@ -93,6 +93,10 @@ impl Follower {
     pub fn record_heartbeat(&mut self, context: &mut Context, heartbeat: &Heartbeat) {
         self.leader_commit_index = self.leader_commit_index.max(heartbeat.leader_commit_index);
         self.is_promotion_deferred |= heartbeat.is_promotion_deferred;
+        // Readiness would permit the loss of another voter just when only two remain.
+        if heartbeat.is_removal_pending {
+            context.store.catch_up_index = None;
+        }
         context.store.replicated_index = heartbeat.replicated_index;
         context.store.releasable_index = heartbeat.releasable_index;
         context.store.urgent_releasable_index = heartbeat.urgent_releasable_index;

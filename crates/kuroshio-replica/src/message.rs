@@ -119,6 +119,8 @@ pub(crate) struct Heartbeat {
     pub shard_bytes: Option<u64>,
     /// Whether the recipient is a learner that has caught up, and whose promotion waits for another node.
     pub is_promotion_deferred: bool,
+    /// Whether an uncommitted membership removes the recipient, although its node remains a target.
+    pub is_removal_pending: bool,
     /// The members that do not answer, each with the time since its last reply.
     pub silences_us: Vec<(NodeId, u64)>,
 }

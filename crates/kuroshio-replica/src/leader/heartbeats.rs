@@ -46,6 +46,7 @@ impl Leader {
         // Every quorum lags until the first acknowledgments of a term.
         let is_lagging = self.is_quorum_lagging(context);
         let is_quorum_lagging = std::mem::replace(&mut self.was_quorum_lagging, is_lagging) && is_lagging;
+        let latest_membership = context.history.get_latest();
         let silences_us = self.list_silences_us(context);
         for peer in self.peers.values() {
             let heartbeat = Heartbeat {
@@ -62,6 +63,8 @@ impl Leader {
                 shard_bytes: (self.get_pipeline().filter(|_| peer.install != InstallState::None))
                     .and_then(|pipeline| pipeline.measure_database_bytes()),
                 is_promotion_deferred: self.is_promotion_deferred(context, peer.address),
+                is_removal_pending: latest_membership.target.contains(&peer.address.node)
+                    && latest_membership.iter_members().all(|member| member != peer.address),
                 silences_us: silences_us.clone(),
             };
             context.outbox.send_message(peer.address, self.term, &Body::Heartbeat(heartbeat));

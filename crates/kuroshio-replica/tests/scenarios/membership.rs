@@ -98,3 +98,21 @@ fn invalid_and_outdated_targets_have_no_effect() {
     cluster.run_for(2 * SECOND);
     assert!(cluster.is_ready(&[0, 1, 2]));
 }
+
+#[test]
+fn voter_that_returns_while_its_removal_is_uncommitted_is_not_ready() {
+    let mut cluster = Cluster::start(3, disable_quiescence);
+    let (replica_id, last_index) = (cluster.get_status(2).replica_id, cluster.get_status(0).last_index);
+    cluster.nodes.iter_mut().for_each(|node| node.fsync_us = 300 * MS);
+    cluster.isolate_node(2);
+    assert!(cluster.run_until(20 * SECOND, |cluster| cluster.get_status(0).last_index > last_index));
+    cluster.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.get_status(2).is_ready);
+    assert_ne!(
+        cluster.get_status(2).replica_id,
+        replica_id,
+        "it is ready under the id that is being removed"
+    );
+    cluster.kill_node(0);
+    cluster.assert_convergence(&[1, 2]);
+}
