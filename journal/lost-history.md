@@ -19,13 +19,14 @@ showed a sixth: the repetition of a lost move had the same number, so its target
 | Move the catalog forward by 2^32 | Chosen. All those holders are then merely behind |
 | The time in seconds in a database id | Failed 1 of 8 runs, in which the whole resumption took less than a second. It is now in milliseconds |
 | Create or delete a missing database unaided | Not built. The first hides a loss, and the second would destroy the data if its disks return |
+| A creation takes the incarnation after a lost one | Withdrawn. A repeated creation then [deleted confirmed rows](bug-repeated-creation-deletes-rows.md) |
 | Delete the database of a pending creation whose shard is ahead | Withdrawn. The catalog may have lost only the confirmation |
 
 ## Costs
 
 - A database id takes 9 bytes in messages and entries, instead of 3. A commit to the catalog has two more mutations.
 - A new leader describes each of its databases once, at 1,000 per second.
-- A move, a creation after a deletion, and a creation that changes nothing each take one more round trip to a shard. The last two wait at most 2 s for it.
+- A move, a creation after a deletion, and a creation that changes nothing each take one more round trip to a shard. The last two wait at most 2 s for each silent shard.
 - A pass of a backup that finds events sends two more requests.
 
 ## What remains

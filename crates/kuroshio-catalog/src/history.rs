@@ -56,6 +56,20 @@ pub(crate) fn continues_history(digest: u64, changes: &[RecordChange]) -> bool {
     find_last_digest(changes).unwrap_or(digest) == expected_digest
 }
 
+/// Returns whether a copy contradicts `latest`, which is the catalog's digest with the sequence number that wrote it.
+fn is_history_lost(
+    copy_sequence: u64,
+    copy_digest: u64,
+    undelivered_sequences: &[u64],
+    latest: Option<&(u64, Record)>,
+) -> bool {
+    // Earlier releases wrote no digest, so the last sequence number is unknown until the first commit after an upgrade.
+    let Some((sequence, record)) = latest else { return copy_digest != 0 };
+    let later_sequences = copy_sequence + 1..=*sequence;
+    (later_sequences.is_empty() && *record != Record::Digest(copy_digest))
+        || !undelivered_sequences.iter().all(|sequence| later_sequences.contains(sequence))
+}
+
 /// Returns whether the `copied` record describes a node, shard or region that the catalog's `current` one lacks.
 fn is_record_lost(copied: &Record, current: Option<&Record>) -> bool {
     match (copied, current) {
@@ -78,17 +92,13 @@ impl Catalog {
         let position = self.cache.get_sequence_and_digest();
         let undelivered_sequences = self.cache.list_undelivered_sequences();
         let stored = self.database_reader.read_record(Record::Digest(0).build_key()).await?;
-        let (sequence, record) =
-            stored.map_or((0, Record::Digest(0)), |stored| (stored.versionstamp.sequence, stored.record));
-        if let Some((copy_sequence, digest)) = position {
-            let later_sequences = copy_sequence + 1..=sequence;
-            if (later_sequences.is_empty() && record != Record::Digest(digest))
-                || !undelivered_sequences.iter().all(|sequence| later_sequences.contains(sequence))
-            {
-                return Err(self.abandon_history(copy_sequence).await);
-            }
+        let latest = stored.map(|stored| (stored.versionstamp.sequence, stored.record));
+        if let Some((copy_sequence, digest)) = position
+            && is_history_lost(copy_sequence, digest, &undelivered_sequences, latest.as_ref())
+        {
+            return Err(self.abandon_history(copy_sequence).await);
         }
-        Ok(sequence)
+        Ok(latest.map_or(0, |(sequence, _)| sequence))
     }
 
     /// Attempts to make all nodes replace their copies, because the one at `copy_sequence` contradicts the catalog or a
@@ -139,5 +149,18 @@ impl Catalog {
             self.client.swap_records(chunk).await.remove(0)?.ok_or_else(build_contention_error)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strong_read_ahead_of_the_copy_is_no_loss_before_the_first_digest() {
+        assert!(!is_history_lost(5, 0, &[9], None));
+        assert!(is_history_lost(5, 77, &[], None));
+        assert!(!is_history_lost(5, 0, &[9], Some(&(10, Record::Digest(77)))));
+        assert!(is_history_lost(5, 0, &[9], Some(&(8, Record::Digest(77)))));
     }
 }

@@ -95,7 +95,7 @@ impl Lifecycle {
                 return Ok(progress);
             }
             let mut records = self.build_pending_records(names, &mut progress, changes).await?;
-            self.skip_used_incarnations(&mut records).await;
+            self.adopt_lost_recreations(&mut records).await;
             // One unavailable shard or lost bundle does not keep the other names from completing.
             let write_result = self.swap_records(&mut progress, records).await;
             self.confirm_pending_records(&mut progress).await?;

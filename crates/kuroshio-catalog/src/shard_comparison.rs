@@ -4,7 +4,7 @@
 //! agree. With one, the later revision wins. A database that its shard lacks is neither created nor deleted unaided,
 //! because the disks that have it may yet return.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,13 +48,26 @@ impl From<OperationResult> for Presence {
 }
 
 impl CatalogClient {
+    /// A shard that answers no request of a window gets no further ones, so it costs [`PRESENCE_TIMEOUT`] only once.
     pub(crate) async fn fetch_presences(&self, routes: impl AsRef<[Route]>) -> Vec<Presence> {
-        let mut presences = Vec::new();
-        for routes in routes.as_ref().chunks(WINDOW_DATABASE_COUNT) {
+        let routes = routes.as_ref();
+        let mut presences: Vec<_> = routes.iter().map(|_| Presence::Unknown).collect();
+        let mut silent_shards = BTreeSet::new();
+        for (routes, presences) in
+            routes.chunks(WINDOW_DATABASE_COUNT).zip(presences.chunks_mut(WINDOW_DATABASE_COUNT))
+        {
+            let mut window: Vec<_> = routes.iter().copied().zip(presences).collect();
+            window.retain(|(route, _)| !silent_shards.contains(&route.shard));
             let requests: Vec<_> =
-                routes.iter().map(|&route| ShardRequest::new(route, &Operation::Describe)).collect();
-            presences
-                .extend(self.call_window(&requests, PRESENCE_TIMEOUT).await.into_iter().map(Presence::from));
+                window.iter().map(|&(route, _)| ShardRequest::new(route, &Operation::Describe)).collect();
+            let results = self.call_window(&requests, PRESENCE_TIMEOUT).await;
+            silent_shards.extend(window.iter().map(|(route, _)| route.shard));
+            for ((route, presence), result) in window.into_iter().zip(results) {
+                *presence = result.into();
+                if *presence != Presence::Unknown {
+                    silent_shards.remove(&route.shard);
+                }
+            }
         }
         presences
     }
@@ -117,8 +130,9 @@ impl DatabaseRecord {
 }
 
 impl Lifecycle {
-    /// Keeps the recreations among `records` from taking over a database whose creation the catalog has lost.
-    pub(crate) async fn skip_used_incarnations(&self, records: &mut [(usize, DatabaseRecord)]) {
+    /// Replaces each recreation among `records` by the database that its shard has, if the catalog has lost the creation
+    /// of that. The request then plans its change again, as for any existing database.
+    pub(crate) async fn adopt_lost_recreations(&self, records: &mut [(usize, DatabaseRecord)]) {
         let mut recreations: Vec<_> = records.iter_mut().map(|(_, record)| record).collect();
         recreations.retain(|record| record.state == DatabaseState::Creating && record.revision > 1);
         let routes: Vec<_> = recreations.iter().map(|record| record.route).collect();
@@ -126,7 +140,7 @@ impl Lifecycle {
             if let Presence::Active(status) = presence
                 && status.revision >= record.revision
             {
-                *record = record.skip_incarnation(status.revision);
+                *record = record.adopt_status(&status);
             }
         }
     }

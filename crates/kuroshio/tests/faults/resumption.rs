@@ -191,6 +191,27 @@ async fn resumed_catalog_replaces_later_copies_and_follows_the_shards() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repetition_of_a_lost_recreation_keeps_the_rows() {
+    let mut scenario = Scenario::start(2, 0).await;
+    // The leaders compare these databases first, which takes seconds.
+    let region = &scenario.cluster.file.regions[1];
+    let definitions: Vec<_> =
+        (0..12_000).map(|index| json!({"name": format!("game-{index}"), "home_region": region})).collect();
+    assert_eq!(scenario.call_api("POST", "databases", Some(json!({"databases": definitions}))).await.0, 200);
+    scenario.create_database("shop", 1);
+    scenario.expect_success("db delete shop --yes");
+    scenario.save_images().await;
+    scenario.create_database("shop", 1);
+    scenario.write_value("shop", "later").await;
+    scenario.resume_from_images().await;
+
+    let definition = json!({"home_region": scenario.cluster.file.regions[1]});
+    let reply = scenario.call_api("PUT", "databases/shop?revision=0", Some(definition)).await;
+    assert_eq!(reply.1["created"], false, "{reply:?}");
+    assert_eq!(scenario.read_value("shop").await, "later");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn repetition_of_a_lost_move_keeps_later_commits() {
     let mut scenario = Scenario::start(2, 0).await;
     // A third of the repetitions have the target of the lost move.

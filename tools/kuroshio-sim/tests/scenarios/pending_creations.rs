@@ -100,3 +100,17 @@ fn bulk_creation_of_a_crashed_gateway_is_finished_within_seconds() {
     simulation.run_for(12 * SECOND);
     assert_eq!(count_records(&simulation, B, DatabaseState::Active), database_count);
 }
+
+#[test]
+fn repeated_bulk_creation_waits_for_unavailable_shards_once() {
+    let database_count = 5_000;
+    let mut simulation = start_placed_cluster(&[3, 3], 600_000);
+    let creation = start_creation(&mut simulation, A, REMOTE, database_count);
+    simulation.wait_for_task(creation).unwrap();
+    REMOTE_MAJORITY.into_iter().for_each(|node| simulation.kill_node(node));
+    let start_us = simulation.get_time_us();
+    let repetition = start_creation(&mut simulation, A, REMOTE, database_count);
+    assert_eq!(simulation.wait_for_task(repetition), Ok(vec![false; database_count]));
+    let elapsed_us = simulation.get_time_us() - start_us;
+    assert!(elapsed_us < 4_000_000, "elapsed_us is {elapsed_us}");
+}
