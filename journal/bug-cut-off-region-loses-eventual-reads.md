@@ -1,6 +1,6 @@
 # A region that is cut off stops answering eventual reads from its own replica
 
-**Open.** Found by model-run tests. No fix was tried yet. `tests/known-issues/cut-off-region-loses-eventual-reads.py` shows it.
+**Open.** Found by model-run tests. A cut-off replica cannot know of a deletion, so serving it would undo that fix. `tests/known-issues/cut-off-region-loses-eventual-reads.py` shows it.
 
 - **Class:** availability regression under one ordinary fault, from 236ba51. It is the cost of [confirmed deletions](bug-kb11-read-of-deleted-database.md).
 - **Trigger:** `survive = "region"`; one region is cut off for over 5 s. No database is deleted.
