@@ -56,10 +56,10 @@ impl Node {
             store.wait_for_tail();
             store.maintain_tail()
         })?;
-        let start_time = Instant::now();
+        let (node, start_time) = (self.clone(), Instant::now());
         self.start_history_thread("history-reclaim", move |store| {
             std::thread::sleep(RECLAMATION_INTERVAL);
-            while store.reclaim_segments(start_time.elapsed().as_millis() as u64)? {}
+            while node.run_reclamation(|| store.reclaim_segments(start_time.elapsed().as_millis() as u64))? {}
             Ok(())
         })
     }
@@ -81,10 +81,19 @@ impl Node {
         std::thread::Builder::new().name(name.to_owned()).spawn(run_steps).map(drop)
     }
 
-    pub(crate) async fn reclaim_disk_space(&self) {
+    /// Runs a `step` of RocksDB or of the history. Each plans with all the free space, so they run concurrently only if
+    /// that suffices for both.
+    fn run_reclamation<T>(&self, step: impl FnOnce() -> T) -> T {
+        let disk = *self.disk.lock();
+        let _guard = (disk.free_bytes < disk.compaction_bytes).then(|| self.store.reclamation_lock.lock());
+        step()
+    }
+
+    pub(crate) async fn reclaim_disk_space(self: &Arc<Self>) {
         let run_step = async |step: fn(&RocksStore) -> Result<(), StorageError>| {
-            let store = self.store.rocksdb.clone();
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || step(&store)).await {
+            let node = self.clone();
+            let reclaim = move || node.run_reclamation(|| step(&node.store.rocksdb));
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(reclaim).await {
                 self.stop_on_storage_error(&error);
             }
         };

@@ -9,6 +9,7 @@ use kuroshio_pipeline::decode_history_time_ms;
 use kuroshio_proto::ShardId;
 use kuroshio_rocksdb::{RocksOptions, RocksStore};
 use kuroshio_storage::{HistoryOptions, OsFileSystem, SegmentedStore, StorageError};
+use parking_lot::Mutex;
 
 use self::job_queue::JobQueue;
 
@@ -26,6 +27,8 @@ pub(crate) struct NodeStore {
     pub apply_queue: Arc<JobQueue>,
     /// It is separate, so that no apply waits behind a repair.
     pub snapshot_queue: Arc<JobQueue>,
+    /// Serializes the reclamation of both parts on a disk that may have space for only one.
+    pub reclamation_lock: Mutex<()>,
 }
 
 impl NodeStore {
@@ -35,11 +38,15 @@ impl NodeStore {
         let (apply_queue, snapshot_queue) = (JobQueue::new(thread_count), JobQueue::new(thread_count));
         let tail_bytes = MAX_TAIL_BYTES.min(options.memory_bytes / 3);
         options.memory_bytes -= tail_bytes;
+        let history_path = path.join(HISTORY_DIRECTORY);
+        if history_path.is_dir() {
+            SegmentedStore::remove_temporary_files(&OsFileSystem::open(&history_path)?)?;
+        }
         let rocksdb = Arc::new(RocksStore::open(path, options)?);
-        let file_system = Arc::new(OsFileSystem::open(path.join(HISTORY_DIRECTORY))?);
+        let file_system = Arc::new(OsFileSystem::open(history_path)?);
         let history_options = HistoryOptions::new(decode_history_time_ms, tail_bytes);
         let segmented = Arc::new(SegmentedStore::open(rocksdb.clone(), file_system, history_options)?);
-        Ok(Self { rocksdb, segmented, apply_queue, snapshot_queue })
+        Ok(Self { rocksdb, segmented, apply_queue, snapshot_queue, reclamation_lock: Mutex::default() })
     }
 
     /// Estimates the disk space of the replica of `shard`.
@@ -50,6 +57,6 @@ impl NodeStore {
 
     /// Returns the disk space that flushes and compactions may need beyond what the files occupy now. It blocks.
     pub fn estimate_compaction_bytes(&self) -> Result<u64, StorageError> {
-        Ok(self.rocksdb.estimate_compaction_bytes()? + self.segmented.get_reserve_bytes())
+        Ok(self.rocksdb.estimate_compaction_bytes()? + self.segmented.get_unused_reserve_bytes())
     }
 }

@@ -12,6 +12,7 @@ use rocksdb::{AsColumnFamilyRef, AsRawPtr, Cache, Options};
 
 use crate::RocksStore;
 use crate::reclamation::DELETED_RANGE_REWRITE_RATIO;
+use crate::statistics::MAX_LEVELED_COMPACTION_BYTES;
 use crate::store::get_family;
 
 /// A smaller row shares its page with others, and a scan reads them together.
@@ -94,6 +95,16 @@ fn select_file_count(files: &[BlobFile], table_bytes: u64, deleted_bytes: u64) -
     Some(best_count)
 }
 
+/// Returns how many of the oldest `files` a collection can rewrite within `max_copy_bytes`, together with `table_bytes`.
+fn count_fitting_files(files: &[BlobFile], table_bytes: u64, max_copy_bytes: u64) -> usize {
+    let mut required_bytes = table_bytes.min(MAX_LEVELED_COMPACTION_BYTES);
+    let has_space = |file: &&BlobFile| {
+        required_bytes += file.size_bytes - file.garbage_bytes;
+        required_bytes <= max_copy_bytes
+    };
+    files.iter().take_while(has_space).count()
+}
+
 impl RocksStore {
     fn get_raw_handles(&self) -> (*mut rocksdb_t, *mut rocksdb_column_family_handle_t) {
         // SAFETY: The callers use the pointer only while they borrow `self`.
@@ -132,11 +143,16 @@ impl RocksStore {
         }
     }
 
-    /// Rewrites the oldest blob files if that is due. `table_bytes` is the size of the rows' table files. It blocks.
-    pub(crate) fn collect_blob_garbage(&self, table_bytes: u64) {
+    /// Rewrites the oldest blob files if that is due, as far as `max_copy_bytes` permits. `table_bytes` is the size of the
+    /// rows' table files. It blocks.
+    pub(crate) fn collect_blob_garbage(&self, table_bytes: u64, max_copy_bytes: u64) {
         let (files, deleted_bytes) =
             (self.list_blob_files(), self.reclamation.deleted_blob_bytes.load(Ordering::Relaxed));
         let Some(file_count) = select_file_count(&files, table_bytes, deleted_bytes) else { return };
+        let file_count = count_fitting_files(&files[..file_count], table_bytes, max_copy_bytes);
+        if file_count == 0 {
+            return;
+        }
         let (database, family) = self.get_raw_handles();
         // RocksDB rounds the number of files down.
         let file_fraction = f64::min(1.0, (file_count as f64 + 0.5) / files.len() as f64);
@@ -183,6 +199,15 @@ mod tests {
     fn one_collection_fits_the_disk_reserve() {
         assert_eq!(select_among(&[(20, 0), (20, 90)], 0, 0), Some(10));
         assert_eq!(select_among(&[(200, 0), (200, 90)], 0, 0), Some(50));
+    }
+
+    #[test]
+    fn one_collection_fits_the_free_space() {
+        let files = [BlobFile { size_bytes: 100, garbage_bytes: 10 }; 5];
+        assert_eq!(
+            [109, 110, 300, 1000].map(|max_copy_bytes| count_fitting_files(&files, 20, max_copy_bytes)),
+            [0, 1, 3, 5]
+        );
     }
 
     #[test]

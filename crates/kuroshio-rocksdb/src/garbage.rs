@@ -70,12 +70,17 @@ fn estimate_cost_bytes(files: &[&LiveFile], range: &GarbageRange) -> u64 {
             }
         }
     }
-    cost_bytes.max(MIN_COST_BYTES)
+    cost_bytes
 }
 
 /// Returns the span whose benefit exceeds its cost by most, if any does. The candidates are the span of all `ranges`,
-/// those of their halves, and so on, because neighbors share the cost of their files.
-pub(crate) fn select_compaction(files: &[&LiveFile], mut ranges: Vec<GarbageRange>) -> Option<GarbageRange> {
+/// those of their halves, and so on, because neighbors share the cost of their files. `has_space` takes a span and the size
+/// of its input files.
+pub(crate) fn select_compaction(
+    files: &[&LiveFile],
+    mut ranges: Vec<GarbageRange>,
+    has_space: impl Fn(&GarbageRange, u64) -> bool,
+) -> Option<GarbageRange> {
     ranges.sort();
     let (mut candidates, mut best) = (vec![&ranges[..]], None);
     while let Some(group) = candidates.pop() {
@@ -84,17 +89,21 @@ pub(crate) fn select_compaction(files: &[&LiveFile], mut ranges: Vec<GarbageRang
         if group.len() > 1 {
             candidates.extend(group.chunks(group.len().div_ceil(2)));
         }
-        let gain_bytes = span.benefit_bytes.checked_sub(estimate_cost_bytes(files, &span));
+        let cost_bytes = estimate_cost_bytes(files, &span);
+        let gain_bytes = span
+            .benefit_bytes
+            .checked_sub(cost_bytes.max(MIN_COST_BYTES))
+            .filter(|_| has_space(&span, cost_bytes));
         best = best.max(gain_bytes.map(|gain_bytes| (gain_bytes, span)));
     }
     best.map(|(_, span)| span)
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    fn build_file(level: i32, start: u8, end: u8, size_mib: usize) -> LiveFile {
+    pub(crate) fn build_file(level: i32, start: u8, end: u8, size_mib: usize) -> LiveFile {
         LiveFile {
             column_family_name: String::new(),
             name: String::new(),
@@ -113,7 +122,8 @@ mod tests {
         files.extend((0..10).map(|index| build_file(6, 10 * index, 10 * index + 9, 100)));
         let mut list = GarbageList::default();
         benefits.iter().for_each(|&(key, benefit_mib)| list.add_range(&[key], &[key], benefit_mib << 20));
-        select_compaction(&Vec::from_iter(&files), list.0).map(|span| (span.start[0], span.end[0]))
+        select_compaction(&Vec::from_iter(&files), list.0, |_, _| true)
+            .map(|span| (span.start[0], span.end[0]))
     }
 
     #[test]

@@ -5,7 +5,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kuroshio_proto::codec;
-use kuroshio_storage::{StorageError, Table};
+use kuroshio_storage::{StorageError, Table, compute_max_copy_bytes, measure_free_bytes};
 use parking_lot::Mutex;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range, properties};
 
@@ -13,6 +13,7 @@ use crate::RocksStore;
 use crate::error::convert_error;
 use crate::garbage::{GarbageList, GarbageRange, get_file_bounds, select_compaction};
 use crate::options::get_family_name;
+use crate::statistics::MAX_LEVELED_COMPACTION_BYTES;
 use crate::store::{build_write_options, get_family};
 
 /// The bytes that are rewritten, at most, to free one byte of a deleted range.
@@ -69,18 +70,39 @@ impl TableGarbage {
     }
 
     /// Ends a round, and returns the span to compact now. `files` are those of the table, ordered by level. With its
-    /// blob files, it has `size_bytes`.
-    fn take_due_span(&mut self, table: Table, files: &[&LiveFile], size_bytes: u64) -> Option<GarbageRange> {
-        let mut ranges = [&self.deleted_ranges.0[..], &self.scanned_ranges.0[..]].concat();
+    /// blob files, it has `size_bytes`. The output of the compaction must fit in `max_copy_bytes`.
+    fn take_due_span(
+        &mut self,
+        table: Table,
+        files: &[&LiveFile],
+        size_bytes: u64,
+        max_copy_bytes: u64,
+    ) -> Option<GarbageRange> {
+        let mut tombstones = Vec::new();
         if table == Table::Data {
-            ranges.extend(iter_stored_tombstones(files, size_bytes));
+            tombstones.extend(iter_stored_tombstones(files, size_bytes));
         }
+        let ranges = [&self.deleted_ranges.0[..], &self.scanned_ranges.0, &tombstones].concat();
+        let max_input_bytes = match table {
+            Table::Requests | Table::History => u64::MAX,
+            Table::Data | Table::Replica | Table::Metadata => MAX_LEVELED_COMPACTION_BYTES,
+        };
+        let has_space = |span: &GarbageRange, input_bytes: u64| {
+            let sum_benefits = |ranges: &[GarbageRange]| -> u64 {
+                let covered =
+                    ranges.iter().filter(|range| span.start <= range.start && range.end <= span.end);
+                covered.map(|range| range.benefit_bytes).sum()
+            };
+            let dropped_bytes = sum_benefits(&self.deleted_ranges.0) / DELETED_RANGE_REWRITE_RATIO
+                + sum_benefits(&tombstones) / DELETED_ROW_REWRITE_RATIO;
+            input_bytes.saturating_sub(dropped_bytes).min(max_input_bytes) <= max_copy_bytes
+        };
         self.scanned_ranges.0.retain_mut(|range| {
             range.benefit_bytes -= range.benefit_bytes.div_ceil(SCAN_ROUND_COUNT);
             range.benefit_bytes > 0
         });
         let was_due = std::mem::take(&mut self.is_due);
-        let span = select_compaction(files, ranges)?;
+        let span = select_compaction(files, ranges, has_space)?;
         if !was_due {
             self.is_due = true;
             return None;
@@ -196,6 +218,10 @@ impl RocksStore {
         Ok(())
     }
 
+    fn measure_max_copy_bytes(&self) -> Result<u64, StorageError> {
+        measure_free_bytes(self.database.path()).map(compute_max_copy_bytes)
+    }
+
     /// Performs one round, which compacts at most one span per table, and only if one was already due at the previous
     /// round. Call it every few seconds: the delay lets the snapshots end that still see the deleted data. It blocks.
     pub fn reclaim_garbage(&self) -> Result<(), StorageError> {
@@ -210,8 +236,13 @@ impl RocksStore {
             let files: Vec<_> =
                 all_files.iter().filter(|file| file.column_family_name == get_family_name(table)).collect();
             let size_bytes = self.get_file_bytes(table)?;
-            let span =
-                self.reclamation.tables.lock()[table as usize].take_due_span(table, &files, size_bytes);
+            let max_copy_bytes = self.measure_max_copy_bytes()?;
+            let span = self.reclamation.tables.lock()[table as usize].take_due_span(
+                table,
+                &files,
+                size_bytes,
+                max_copy_bytes,
+            );
             if let Some(span) = span {
                 let family = get_family(&self.database, table);
                 self.database.compact_range_cf_opt(family, Some(&span.start), Some(&span.end), &options);
@@ -222,10 +253,28 @@ impl RocksStore {
                 self.reclamation.compaction_count.fetch_add(1, Ordering::Relaxed);
             }
         }
-        self.collect_blob_garbage(self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?);
+        self.collect_blob_garbage(
+            self.get_property(Table::Data, properties::LIVE_SST_FILES_SIZE)?,
+            self.measure_max_copy_bytes()?,
+        );
         if self.reclamation.compaction_count.load(Ordering::Relaxed) > compaction_count {
             self.save_pending_deletions()?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deleted_range_stays_pending_until_its_compaction_fits_the_free_space() {
+        let (file, mut garbage) = (crate::garbage::tests::build_file(6, 0, 99, 100), TableGarbage::default());
+        garbage.deleted_ranges.add_range(&[0], &[20], DELETED_RANGE_REWRITE_RATIO * (20 << 20));
+        let is_compacted = [79, 79, 79, 80, 80].map(|max_copy_mib| {
+            garbage.take_due_span(Table::Data, &[&file], 100 << 20, max_copy_mib << 20).is_some()
+        });
+        assert_eq!(is_compacted, [false, false, false, false, true]);
     }
 }

@@ -37,7 +37,7 @@ pub struct RocksStatistics {
 }
 
 /// RocksDB's default bound on the input of one leveled compaction.
-const MAX_LEVELED_COMPACTION_BYTES: u64 = 25 * (64 << 20);
+pub(crate) const MAX_LEVELED_COMPACTION_BYTES: u64 = 25 * (64 << 20);
 const LIVE_BLOB_FILE_SIZE: &str = "rocksdb.live-blob-file-size";
 
 impl RocksStore {

@@ -339,6 +339,61 @@ fn rewrites_stay_within_the_reserve_while_a_snapshot_retains_their_sources() {
     assert!(disk.measure_files() <= initial_bytes * 4 / 5, "{} bytes", disk.measure_files());
 }
 
+/// Returns a store with 12 databases of equal size, of which one has just been deleted.
+fn open_store_with_deletion(disk: &mut Disk) -> SegmentedStore {
+    let (store, mut batch) = (disk.open_store().unwrap(), WriteBatch::default());
+    (0..120).for_each(|second| append_and_trim(&store, second, &[1000; 12]));
+    batch.delete_range(Table::History, &build_key(1, 7, 2, &[]), &build_key(1, 7, 3, &[]));
+    store
+        .write_batch(&batch)
+        .and_then(|()| store.flush_writes())
+        .and_then(|()| store.maintain_tail())
+        .unwrap();
+    store
+}
+
+#[test]
+fn rewrites_use_only_the_free_space() {
+    let mut disk = Disk::new(1, 256 << 10);
+    let store = open_store_with_deletion(&mut disk);
+    let initial_bytes = disk.measure_files();
+    disk.files.set_capacity_bytes(Some(initial_bytes + (30 << 10)));
+    assert_eq!(store.reclaim_segments(120_000), Ok(false));
+    assert_eq!(store.get_statistics().rewritten_bytes, 0);
+
+    disk.files.set_capacity_bytes(Some(initial_bytes + (300 << 10)));
+    while store.reclaim_segments(120_000).unwrap() {}
+    assert!(disk.measure_files() <= initial_bytes - 120 * 2000, "{} bytes", disk.measure_files());
+    assert_eq!(list_history(&*store.take_snapshot()).len(), 120 * 11);
+}
+
+#[test]
+fn copies_count_against_the_reserve_until_their_sources_are_removed() {
+    let mut disk = Disk::new(1, 256 << 10);
+    let store = open_store_with_deletion(&mut disk);
+    let (snapshot, initial_bytes) = (store.take_snapshot(), disk.measure_files());
+    store.reclaim_segments(120_000).unwrap();
+    let copied_bytes = disk.measure_files() - initial_bytes;
+    assert!(copied_bytes > 0);
+    assert_eq!(store.get_unused_reserve_bytes(), store.get_reserve_bytes() - copied_bytes);
+    drop(snapshot);
+    while store.reclaim_segments(120_000).unwrap() {}
+    assert_eq!(store.get_unused_reserve_bytes(), store.get_reserve_bytes());
+}
+
+#[test]
+fn snapshot_does_not_stop_the_rewrites_of_later_segments() {
+    let mut disk = Disk::new(1, 256 << 10);
+    let store = open_store_with_deletion(&mut disk);
+    let snapshot = store.take_snapshot();
+    while store.reclaim_segments(120_000).unwrap() {}
+    let initial_bytes = disk.measure_files();
+    (120..520).for_each(|second| append_and_trim(&store, second, &[1000, 1, 1, 1]));
+    let growth_bytes = disk.measure_files() - initial_bytes;
+    assert!(growth_bytes < 2 * 400 * 2000, "growth_bytes is {growth_bytes}");
+    assert_eq!(list_history(&*snapshot).len(), 120 * 11);
+}
+
 #[test]
 fn small_segments_are_merged() {
     let mut disk = Disk::new(1, 1 << 20);

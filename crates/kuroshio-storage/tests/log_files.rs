@@ -219,3 +219,20 @@ fn full_disk_removes_the_spare_segments() {
         assert_eq!(file_system.list_files().unwrap().len(), 3, "expected the manifest and two segments");
     }
 }
+
+#[test]
+fn relocation_waits_until_the_disk_has_space_for_the_copies() {
+    let file_system = MemoryFileSystem::new(0);
+    let options = LogOptions { target_size_bytes: 200_000, ..OPTIONS };
+    let (mut log, _) = Log::open(Arc::new(file_system.clone()), options).unwrap();
+    log.append_records(&[LogRecord::Entry { shard: ShardId(3), index: 1, payload: vec![1; 20_000].into() }])
+        .unwrap();
+    append_mixed_entries(&mut log, 0..200).unwrap();
+    file_system.set_capacity_bytes(Some(log.get_size_bytes() + 15_000));
+    log.set_disk_full(true);
+    log.sync_records().unwrap();
+    assert_eq!(log.get_relocation_count(), 0);
+    file_system.set_capacity_bytes(Some(log.get_size_bytes() + 60_000));
+    log.sync_records().unwrap();
+    assert!(log.get_relocation_count() > 0);
+}

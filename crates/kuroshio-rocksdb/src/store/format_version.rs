@@ -1,6 +1,6 @@
 //! The format version of the store, and the upgrade from the previous one.
 
-use kuroshio_storage::{StorageError, Table};
+use kuroshio_storage::{StorageError, Table, measure_free_bytes};
 
 use super::{RocksStore, build_write_options, get_family};
 use crate::error::convert_error;
@@ -43,10 +43,8 @@ impl RocksStore {
     fn require_migration_space(&self) -> Result<(), StorageError> {
         let table_bytes: u64 =
             MIGRATED_TABLES.into_iter().map(|table| self.get_file_bytes(table)).sum::<Result<_, _>>()?;
-        let space = rustix::fs::statvfs(self.database.path())
-            .map_err(|error| StorageError::Io(format!("cannot measure the free space: {error}")))?;
         let (free_bytes, required_bytes) =
-            (space.f_bavail * space.f_frsize, table_bytes + MIGRATION_MARGIN_BYTES);
+            (measure_free_bytes(self.database.path())?, table_bytes + MIGRATION_MARGIN_BYTES);
         if free_bytes < required_bytes {
             return Err(StorageError::Io(format!(
                 "the disk has {free_bytes} free bytes, expected at least {required_bytes} to upgrade the state store \

@@ -159,12 +159,14 @@ impl Disk {
         self.unsynced_changes.push(change);
     }
 
+    fn get_used_bytes(&self) -> u64 {
+        self.cached_names.values().map(|number| self.inodes[number].cached.len() as u64).sum()
+    }
+
     fn check_capacity(&mut self, inode_number: u64, end_offset: usize) -> Result<(), StorageError> {
         let growth_bytes = end_offset.saturating_sub(self.get_inode(inode_number)?.cached.len());
         let Some(capacity_bytes) = self.capacity_bytes.filter(|_| growth_bytes > 0) else { return Ok(()) };
-        let used_bytes: usize =
-            self.cached_names.values().map(|number| self.inodes[number].cached.len()).sum();
-        if (used_bytes + growth_bytes) as u64 > capacity_bytes {
+        if self.get_used_bytes() + growth_bytes as u64 > capacity_bytes {
             return Err(StorageError::Io(format!("no space left: capacity_bytes is {capacity_bytes}")));
         }
         Ok(())
@@ -330,6 +332,13 @@ impl FileSystem for MemoryFileSystem {
         disk.durable_names = disk.cached_names.clone();
         disk.inodes.retain(|number, _| disk.durable_names.values().any(|linked| linked == number));
         Ok(())
+    }
+
+    fn measure_free_bytes(&self) -> Result<u64, StorageError> {
+        let disk = self.disk.lock();
+        Ok(disk
+            .capacity_bytes
+            .map_or(u64::MAX, |capacity_bytes| capacity_bytes.saturating_sub(disk.get_used_bytes())))
     }
 
     fn generate_salt(&self) -> u64 {

@@ -14,6 +14,14 @@ use crate::{StorageError, WritePacer};
 pub use memory::*;
 pub use os::*;
 
+/// The disk space that a copy leaves to the log and to flushes.
+const COPY_MARGIN_BYTES: u64 = 32 << 20;
+
+/// Returns the most that a rewrite or relocation may write before it frees its source, on a disk with `free_bytes`.
+pub fn compute_max_copy_bytes(free_bytes: u64) -> u64 {
+    free_bytes - COPY_MARGIN_BYTES.min(free_bytes / 2)
+}
+
 /// One flat directory.
 pub trait FileSystem: Send + Sync {
     /// Returns the names of the files, in ascending order.
@@ -33,6 +41,9 @@ pub trait FileSystem: Send + Sync {
 
     /// Makes every earlier creation, rename and removal durable.
     fn sync_directory(&self) -> Result<(), StorageError>;
+
+    /// Returns the bytes by which the files can still grow.
+    fn measure_free_bytes(&self) -> Result<u64, StorageError>;
 
     /// Returns a random number. It is part of this trait so that a simulation replays exactly.
     fn generate_salt(&self) -> u64;

@@ -20,6 +20,14 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
+/// Returns the bytes that an unprivileged process can still write to the disk of `path`.
+pub fn measure_free_bytes(path: &Path) -> Result<u64, StorageError> {
+    let space = rustix::fs::statvfs(path)
+        .map_err(io::Error::from)
+        .map_err(describe_error("measure the free space of", path))?;
+    Ok(space.f_bavail.saturating_mul(space.f_frsize))
+}
+
 /// Durably creates the directory `path` and its missing ancestors.
 ///
 /// Each directory is synced into its parent before the next is created. So only the deepest existing one can be left
@@ -108,6 +116,10 @@ impl FileSystem for OsFileSystem {
 
     fn sync_directory(&self) -> Result<(), StorageError> {
         self.directory.sync_all().map_err(describe_error("sync", &self.path))
+    }
+
+    fn measure_free_bytes(&self) -> Result<u64, StorageError> {
+        measure_free_bytes(&self.path)
     }
 
     fn generate_salt(&self) -> u64 {

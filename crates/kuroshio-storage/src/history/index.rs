@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use super::SegmentedStore;
 use super::extent::{Location, build_index_bound, scan_extents_of_ranges};
@@ -28,7 +27,7 @@ pub(super) struct IndexUpdate<'a> {
 
 impl IndexUpdate<'_> {
     pub fn insert_segment(&mut self, segment: u64, size: SegmentSize) {
-        Arc::make_mut(&mut self.store.tail.state.lock().version).segment_pins.insert(segment, Arc::new(()));
+        self.store.tail.state.lock().insert_segment_pin(segment);
         self.index.segments.insert(segment, SegmentUsage { size, ..SegmentUsage::default() });
         self.changed_segments.insert(segment);
         self.store.statistics.lock().written_bytes += size.file_bytes;

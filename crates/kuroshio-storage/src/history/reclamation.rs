@@ -12,7 +12,7 @@ use super::extent::{Extent, Location, scan_extents_of_ranges};
 use super::manifest::{IndexHeader, ManifestRecord, SegmentUsage, decode_record};
 use super::operations::{Record, ShardOperations};
 use super::segment::{SegmentDirectory, ValueReader, format_file_name};
-use crate::{PacingSuspension, ReadError, ReadMode, StorageError, Table, WritePacer};
+use crate::{PacingSuspension, ReadError, ReadMode, StorageError, Table, WritePacer, compute_max_copy_bytes};
 
 /// Segments are rewritten while their records exceed their garbage by less than this factor.
 const MIN_TOTAL_TO_GARBAGE_RATIO: u64 = 8;
@@ -55,6 +55,11 @@ pub(super) struct Reclamation {
 }
 
 impl SegmentUsage {
+    /// Returns the size of the live records with their share of the directory.
+    fn estimate_copy_bytes(&self) -> u64 {
+        self.get_live_bytes().saturating_mul(self.size.file_bytes) / self.size.record_bytes.max(1)
+    }
+
     fn has_many_deleted_records(&self) -> bool {
         MIN_SEGMENT_TO_DELETED_RATIO * self.deleted_bytes > self.size.record_bytes
     }
@@ -68,8 +73,8 @@ impl SegmentedStore {
         self.index_deletions(reclamation, now_ms)?;
         self.retire_segments(reclamation, now_ms)?;
         for _ in 0..MAX_REWRITE_COUNT {
-            let sources = self.select_rewritten_segments(now_ms);
-            if sources.is_empty() || !self.can_rewrite(reclamation) {
+            let sources = self.select_rewritten_segments(reclamation, now_ms)?;
+            if sources.is_empty() {
                 break;
             }
             let is_urgent = self.index.lock().segments[&sources[0]].has_many_deleted_records();
@@ -82,7 +87,7 @@ impl SegmentedStore {
             }
         }
         self.remove_files(&mut reclamation.obsolete_segments, now_ms)?;
-        Ok(self.can_rewrite(reclamation) && !self.select_rewritten_segments(now_ms).is_empty())
+        Ok(!self.select_rewritten_segments(reclamation, now_ms)?.is_empty())
     }
 
     /// Lets segments be written at full speed until the result is dropped.
@@ -97,12 +102,22 @@ impl SegmentedStore {
         statistics.memory_bytes as u64 + rewritten_bytes.min(statistics.get_live_bytes())
     }
 
-    /// Returns whether the copies whose sources still exist fit in [`Self::get_reserve_bytes`]. A snapshot may retain
-    /// those sources for hours.
-    fn can_rewrite(&self, reclamation: &Reclamation) -> bool {
+    /// Returns the part of [`Self::get_reserve_bytes`] that no rewrite occupies, so that a rewrite does not take the disk
+    /// below its reserve.
+    pub fn get_unused_reserve_bytes(&self) -> u64 {
+        let statistics = self.get_statistics();
+        self.get_reserve_bytes().saturating_sub(statistics.copied_bytes).max(statistics.memory_bytes as u64)
+    }
+
+    /// A snapshot may retain its segments for hours. They are rewritten only while the copies whose sources still exist fit
+    /// in [`Self::get_reserve_bytes`], but later segments always are.
+    fn find_first_rewritable_segment(&self, reclamation: &Reclamation) -> u64 {
         let copied_bytes: u64 =
             reclamation.obsolete_segments.iter().map(|obsolete| obsolete.copied_bytes).sum();
-        copied_bytes <= (MAX_REWRITE_COUNT * self.options.get_segment_bytes()) as u64
+        if copied_bytes <= (MAX_REWRITE_COUNT * self.options.get_segment_bytes()) as u64 {
+            return 0;
+        }
+        self.tail.state.lock().find_last_retained_segment().map_or(0, |segment| segment + 1)
     }
 
     fn index_deletions(&self, reclamation: &mut Reclamation, now_ms: u64) -> Result<(), StorageError> {
@@ -180,27 +195,38 @@ impl SegmentedStore {
         for obsolete in obsolete_segments.extract_if(.., is_unused) {
             self.tail.file_system.remove_file(&format_file_name(obsolete.segment))?;
         }
-        self.statistics.lock().obsolete_bytes =
-            obsolete_segments.iter().map(|obsolete| obsolete.file_bytes).sum();
+        let mut statistics = self.statistics.lock();
+        statistics.copied_bytes = obsolete_segments.iter().map(|obsolete| obsolete.copied_bytes).sum();
+        statistics.obsolete_bytes = obsolete_segments.iter().map(|obsolete| obsolete.file_bytes).sum();
         Ok(())
     }
 
-    /// Returns the segments whose live records should be copied into one new segment.
-    fn select_rewritten_segments(&self, now_ms: u64) -> Vec<u64> {
+    /// Returns the segments whose live records should be copied into one new segment, for which the disk has space.
+    fn select_rewritten_segments(
+        &self,
+        reclamation: &Reclamation,
+        now_ms: u64,
+    ) -> Result<Vec<u64>, StorageError> {
+        let first_segment = self.find_first_rewritable_segment(reclamation);
+        // The flush that frees the sources seals the tail first.
+        let tail_bytes = self.tail.state.lock().memory_bytes as u64;
+        let max_copy_bytes =
+            compute_max_copy_bytes(self.tail.file_system.measure_free_bytes()?.saturating_sub(tail_bytes));
         let (options, segments) = (&self.options, &mut self.index.lock().segments);
         let segment_bytes = options.get_segment_bytes() as u64;
         let (mut total_bytes, mut garbage_bytes) = (0, 0);
-        for usage in segments.values_mut() {
+        for (_, usage) in segments.range_mut(first_segment..) {
             total_bytes += usage.size.record_bytes;
             garbage_bytes += usage.get_garbage_bytes();
             if usage.get_garbage_bytes() > 0 {
                 usage.garbage_time_ms.get_or_insert(now_ms);
             }
         }
+        let iter_segments = || segments.range(first_segment..);
         let max_garbage_bytes = options.min_garbage_bytes.max(total_bytes / MIN_TOTAL_TO_GARBAGE_RATIO);
         let mut candidates: Vec<(&u64, &SegmentUsage)> = Vec::new();
         if garbage_bytes > max_garbage_bytes {
-            candidates.extend(segments.iter().filter(|(_, usage)| usage.get_garbage_bytes() > 0));
+            candidates.extend(iter_segments().filter(|(_, usage)| usage.get_garbage_bytes() > 0));
             candidates
                 .sort_by_cached_key(|(_, usage)| 1024 * usage.get_live_bytes() / usage.size.record_bytes);
             candidates.retain(|(_, usage)| {
@@ -210,35 +236,38 @@ impl SegmentedStore {
             });
         } else {
             let is_overdue = |time_ms: u64| now_ms - time_ms >= options.max_garbage_age_ms;
-            candidates.extend(segments.iter().filter(|(_, usage)| usage.has_many_deleted_records()));
+            candidates.extend(iter_segments().filter(|(_, usage)| usage.has_many_deleted_records()));
             if candidates.iter().map(|(_, usage)| usage.deleted_bytes).sum::<u64>()
                 <= options.min_garbage_bytes
             {
-                candidates = segments
-                    .iter()
+                candidates = iter_segments()
                     .filter(|(_, usage)| usage.garbage_time_ms.is_some_and(is_overdue))
                     .collect();
             }
         }
-        if candidates.is_empty() {
+        candidates.retain(|(_, usage)| usage.estimate_copy_bytes() <= max_copy_bytes);
+        let is_merge = candidates.is_empty();
+        if is_merge {
             candidates
-                .extend(segments.iter().filter(|(_, usage)| usage.size.record_bytes < segment_bytes / 8));
+                .extend(iter_segments().filter(|(_, usage)| usage.size.record_bytes < segment_bytes / 8));
             if candidates.len() <= options.max_small_segment_count {
                 candidates.clear();
             }
         }
-        let mut copied_bytes = 0;
+        let (mut copied_bytes, mut required_bytes) = (0, 0);
         let has_space = |(_, usage): &(&u64, &SegmentUsage)| {
             let is_first = copied_bytes == 0;
             copied_bytes += usage.get_live_bytes();
-            is_first || copied_bytes <= segment_bytes / 2
+            required_bytes += usage.estimate_copy_bytes();
+            (is_first || copied_bytes <= segment_bytes / 2) && required_bytes <= max_copy_bytes
         };
-        candidates
+        let sources: Vec<_> = candidates
             .into_iter()
             .take(MAX_SOURCE_COUNT)
             .take_while(has_space)
             .map(|(&segment, _)| segment)
-            .collect()
+            .collect();
+        Ok(if is_merge && sources.len() == 1 { Vec::new() } else { sources })
     }
 
     /// Returns the extents that refer to `segments`, in key order.
@@ -284,6 +313,8 @@ impl SegmentedStore {
                 operations.records.push(Record { offset, ..*record });
                 offset_change = offset.wrapping_sub(record.offset);
             }
+            self.statistics.lock().copied_bytes +=
+                records.iter().map(|record| record.get_end_offset() - record.offset).sum::<u64>();
             relocations.push((location.build_index_key(&records), offset_change));
         }
         let SegmentDirectory { segment, size, .. } = writer.finish_file(shards.into_values().collect())?;

@@ -56,6 +56,15 @@ impl SegmentedStore {
         Ok(store)
     }
 
+    /// Removes the incomplete segments of a store that is not open. It needs no free space, unlike opening the base store.
+    pub fn remove_temporary_files(file_system: &dyn FileSystem) -> Result<(), StorageError> {
+        let names = file_system.list_files()?;
+        names
+            .iter()
+            .filter(|name| name.ends_with(TEMPORARY_EXTENSION))
+            .try_for_each(|name| file_system.remove_file(name))
+    }
+
     fn recover_segments(&self, mut indexed_numbers: BTreeMap<u32, u64>) -> Result<(), StorageError> {
         let file_system = &*self.tail.file_system;
         let names = file_system.list_files()?;
@@ -104,8 +113,8 @@ impl SegmentedStore {
         for directory in &directories {
             unlisted_segments.remove(&directory.segment);
         }
-        let temporary_names = names.into_iter().filter(|name| name.ends_with(TEMPORARY_EXTENSION));
-        for name in temporary_names.chain(unlisted_segments.into_iter().map(format_file_name)) {
+        Self::remove_temporary_files(file_system)?;
+        for name in unlisted_segments.into_iter().map(format_file_name) {
             file_system.remove_file(&name)?;
         }
         // New operations reuse the numbers of the discarded ones, so no later recovery may find those again.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use imbl::{OrdMap, Vector};
 use kuroshio_proto::prefetch_memory;
@@ -71,6 +71,8 @@ pub(super) struct Version {
     pub runs: OrdMap<u32, Vector<Arc<Run>>>,
     /// The segments to which the index may refer. A file is not removed while its pin is shared.
     pub segment_pins: OrdMap<u64, Arc<()>>,
+    /// An upper bound of the keys of `segment_pins`. Each insertion replaces the allocation.
+    last_pinned_segment: Arc<u64>,
 }
 
 #[derive(Default)]
@@ -84,6 +86,8 @@ pub(super) struct TailState {
     pub memory_bytes: usize,
     /// The durable segments that are not indexed, in order.
     sealed_segments: VecDeque<SegmentDirectory>,
+    /// The replaced values of [`Version::last_pinned_segment`], which only snapshots hold.
+    snapshot_segment_bounds: Vec<Weak<u64>>,
 }
 
 impl TailState {
@@ -101,6 +105,19 @@ impl TailState {
         self.unsealed_bytes += run.get_memory_bytes();
         self.memory_bytes += run.get_memory_bytes();
         self.unsealed_runs.push(run);
+    }
+
+    pub fn insert_segment_pin(&mut self, segment: u64) {
+        let version = Arc::make_mut(&mut self.version);
+        version.segment_pins.insert(segment, Arc::new(()));
+        self.snapshot_segment_bounds.push(Arc::downgrade(&version.last_pinned_segment));
+        version.last_pinned_segment = Arc::new(segment.max(*version.last_pinned_segment));
+        self.snapshot_segment_bounds.retain(|bound| bound.strong_count() > 0);
+    }
+
+    /// Returns the last segment that a snapshot retains. It ignores the snapshots taken since the last segment was added.
+    pub fn find_last_retained_segment(&self) -> Option<u64> {
+        self.snapshot_segment_bounds.iter().filter_map(|bound| Some(*bound.upgrade()?)).max()
     }
 
     pub fn has_unsealed_deletion(&self) -> bool {

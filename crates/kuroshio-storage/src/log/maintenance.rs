@@ -105,7 +105,7 @@ impl MaintenanceJob {
                 .preparation
                 .map(|preparation| preparation.prepare_segment(file_system))
                 .transpose()?,
-            relocated_entries: self.relocation.map(RelocationSource::read_entries).transpose()?,
+            relocated_entries: self.relocation.map(RelocationSource::read_entries).transpose()?.flatten(),
         })
     }
 }

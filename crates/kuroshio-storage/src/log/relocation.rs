@@ -3,6 +3,9 @@
 //! Segments are recycled in order, so an entry that its shard cannot compact would retain all later writes of the other
 //! shards. A copy is an ordinary append: its source is recycled only once a durable frame reports it as durable.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -11,7 +14,7 @@ use kuroshio_proto::ShardId;
 use super::frame::SegmentPosition;
 use super::index::SPAN_BYTES;
 use super::{Log, LogReader, LogRecord};
-use crate::StorageError;
+use crate::{StorageError, compute_max_copy_bytes};
 
 /// A full disk divides the target size by this.
 const FULL_DISK_TARGET_DIVISOR: u64 = 16;
@@ -21,6 +24,8 @@ pub(super) struct RelocationSource {
     reader: LogReader,
     start: SegmentPosition,
     end_offset: u64,
+    /// An upper bound of the disk space that the copies take.
+    required_bytes: u64,
 }
 
 /// The last payload of each shard and index in a [`RelocationSource`], live or not.
@@ -30,9 +35,13 @@ pub(super) struct SegmentEntries {
 }
 
 impl RelocationSource {
-    pub fn read_entries(self) -> Result<SegmentEntries, StorageError> {
+    /// Returns `None` if the disk has no space for the copies.
+    pub fn read_entries(self) -> Result<Option<SegmentEntries>, StorageError> {
+        if self.required_bytes > compute_max_copy_bytes(self.reader.file_system.measure_free_bytes()?) {
+            return Ok(None);
+        }
         let payloads = self.reader.read_frames(self.start, self.end_offset, |_, _| true)?;
-        Ok(SegmentEntries { segment: self.start.segment, payloads })
+        Ok(Some(SegmentEntries { segment: self.start.segment, payloads }))
     }
 }
 
@@ -67,10 +76,14 @@ impl Log {
         let (offset, end_offset) = (self.reader.shared.lock().index.iter_segment_spans(segment))
             .map(|(_, _, span)| (span.start.offset, span.end_offset))
             .reduce(|first, second| (first.0.min(second.0), first.1.max(second.1)))?;
+        let live_bytes = self.reader.shared.lock().index.get_live_bytes(segment);
+        // Copies that fill the active segment cause the preallocation of another one.
+        let fills_segment = self.end.offset + live_bytes >= self.options.get_segment_bytes(self.end.segment);
         Some(RelocationSource {
             reader: self.reader.clone(),
             start: SegmentPosition { segment, offset },
             end_offset,
+            required_bytes: live_bytes + if fills_segment { self.options.segment_bytes } else { 0 },
         })
     }
 
@@ -95,6 +108,10 @@ impl Log {
                 records.push(LogRecord::Relocation { shard, first_index, shard_last_index, payloads });
                 last_record_bytes = span.record_bytes;
             }
+        }
+        // Without a live entry, a sync during the read may already have released the segment.
+        if records.is_empty() {
+            return Ok(());
         }
         records.chunks(1).try_for_each(|records| self.append_frame(records))?;
         self.relocation_count += 1;

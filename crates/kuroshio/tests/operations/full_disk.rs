@@ -170,3 +170,18 @@ async fn node_without_any_space_stops_and_recovers_every_commit() {
     deployment.start_cluster().await;
     assert_eq!(read_counter(&game).await, Value::Int(1));
 }
+
+#[tokio::test]
+async fn node_starts_on_a_disk_that_an_incomplete_history_segment_has_filled() {
+    let file_system = SmallFileSystem::mount_tmpfs();
+    let mut deployment = Deployment::found_cluster(&["east"], "");
+    file_system.adopt_data_directory(&deployment);
+    deployment.start_cluster().await;
+    deployment.stop_node(0).await;
+
+    let mut segment = File::create(file_system.path.join("store/history/0000000000009999.tmp")).unwrap();
+    assert_eq!(io::copy(&mut io::repeat(1), &mut segment).unwrap_err().kind(), io::ErrorKind::StorageFull);
+    drop(segment);
+    deployment.start_cluster().await;
+    assert_committed(increment_counter(&deployment.create_database("game").await).await);
+}
