@@ -72,3 +72,22 @@ fn other_bundle_beside_a_refused_commit_is_told_to_retry() {
         assert_eq!(get_unknown_reason(&result), Some(UnknownReason::Unavailable));
     }
 }
+
+#[test]
+fn requests_behind_a_deletion_are_not_refused_before_its_commit() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    host.send_request(DATABASE, Operation::Delete { revision: 2 });
+    let operations = [build_commit(host.generate_id(), build_add()), Operation::Cancel(host.generate_id())];
+    let tokens = operations.map(|operation| {
+        let token = host.send_request(DATABASE, operation);
+        host.run_evaluation();
+        while host.confirm_barrier().is_some() {
+            host.run_evaluation();
+        }
+        assert_eq!(host.replies.get(&token), None);
+        token
+    });
+    host.run_until_idle();
+    let reasons = tokens.map(|token| get_unknown_reason(&host.replies[&token]));
+    assert_eq!(reasons, [Some(UnknownReason::DatabaseNotFound); 2]);
+}
