@@ -24,5 +24,4 @@ A bound on all new requests per pass, which [simulated-cpu.md](simulated-cpu.md)
 **Tests.** `retry_storms.rs` of the simulator's scenarios has the seeds' configuration. `refusals.rs` of the gateway counts passes. The scenarios in `overload.rs` again keep their slowdown
 during the closing cancellations, and bound the neighbor's p99 on saturated gateways (76 ms).
 
-**Open: a leader that needs longer than the timeout for 256 bundles.** The pipeline takes that many at any rate. With random overloads of up to 2 s instead of 1 s, 1 of 1,500 overload seeds failed `liveness`.
-Its leader evaluated about 18 bundles/s, so nearly every admitted request timed out after 4 s, and returned its credit. Withholding that credit did not help: the limit then ended for lack of answers.
+A very slow leader still collapses: see [bug-slow-leader-collapses.md](bug-slow-leader-collapses.md).

@@ -48,3 +48,37 @@ fn callers_that_the_scheduler_refuses_do_not_starve_admitted_requests() {
         run_retry_storm(caller_count, 256 << 20);
     }
 }
+
+/// Returns the commits that `caller_count` callers with a timeout of 600 ms get confirmed in 5 s, from a sole voter that
+/// needs longer than that timeout for 256 bundles.
+fn count_commits_of_slow_leader(caller_count: usize) -> u64 {
+    let mut scenario = Scenario::start(|setup| (setup.config.core_count, setup.founders) = (1, vec![A]));
+    scenario.simulation.set_cpu_slowdown(A, 1_000);
+    let end_ms = scenario.simulation.get_handle().get_wall_ms() + 5_000;
+    let callers = Vec::from_iter((0..caller_count).map(|_| {
+        let increments = Vec::from_iter((0..125).map(|_| scenario.build_increment()));
+        let (client, handle) = (scenario.client.clone(), scenario.simulation.get_handle());
+        async move {
+            let mut commit_count = 0;
+            for increment in increments.into_iter().take_while(|_| handle.get_wall_ms() < end_ms) {
+                let result = client.clone().call_operation(GATEWAY, increment, 600 * MILLISECOND).await;
+                commit_count += u64::from(result.is_ok());
+                handle.sleep_for(40 * MILLISECOND).await;
+            }
+            commit_count
+        }
+    }));
+    scenario.simulation.block_on(join_all(callers)).into_iter().sum()
+}
+
+/// An open bug: see `journal/bug-slow-leader-collapses.md`.
+#[test]
+#[should_panic(expected = "the goodput collapsed")]
+fn slow_leader_keeps_its_goodput_under_overload() {
+    let [base_count, overload_count] = [16, 600].map(count_commits_of_slow_leader);
+    assert!(base_count >= 100, "base_count is {base_count}, expected at least 100");
+    assert!(
+        overload_count >= base_count / 5,
+        "the goodput collapsed: overload_count is {overload_count}, and base_count is {base_count}"
+    );
+}
