@@ -188,10 +188,17 @@ impl Leader {
         };
         let get_reading_ms =
             |peer: &Peer| Some(filter_reading(peer, peer.last_reading, timing.election_timeout_us)?.wall_ms);
+        let readings = self.peers.values().filter_map(|peer| peer.undelayed_reading);
+        let last_receipt_us = readings.map(|reading| reading.received_at.monotonic_us).max().unwrap_or(0);
         let estimate_time_ms = |peer: &Peer| {
             let max_age_us = 2 * timing.election_timeout_us + timing.quiescent_interval_us;
             let reading = filter_reading(peer, peer.undelayed_reading, max_age_us)?;
-            Some(reading.wall_ms + (now.monotonic_us - reading.received_at.monotonic_us) / 1000)
+            let receipt_us = reading.received_at.monotonic_us;
+            let time_ms = reading.wall_ms + (now.monotonic_us - receipt_us) / 1000;
+            // A fast reading from before a quiescent interval must not form a quorum with one from after it.
+            let is_outdated = receipt_us + timing.election_timeout_us < last_receipt_us
+                && time_ms > now.wall_ms + timing.retransmit_timeout_us / 1000;
+            (!is_outdated).then_some(time_ms)
         };
         let completed = self.quorum_clock.completed;
         let confirmed_ms =

@@ -173,3 +173,28 @@ fn fresh_ids_commit_after_all_clocks_were_ahead_and_earlier_ids_never_execute() 
     assert_eq!(scenario.read_gold(), 3);
     scenario.finish();
 }
+
+#[test]
+fn clocks_that_are_fast_more_than_a_second_apart_expire_nothing_on_an_idle_shard() {
+    let expiries = [Some(Expiry::AfterMs(60_000)), None];
+    for (expiry, phase_index) in
+        expiries.into_iter().flat_map(|expiry| (0..10).map(move |index| (expiry, index)))
+    {
+        let mut scenario = Scenario::start(|_| {});
+        scenario.commit_mutations(vec![Mutation::Set { key: key!["gold"], value: Value::Int(7), expiry }]);
+        scenario.simulation.set_clock_offset(B, 24 * HOUR_MS);
+        scenario.simulation.run_for(10 * SECOND + phase_index * 200 * MILLISECOND);
+        scenario.simulation.set_clock_offset(B, 0);
+        scenario.simulation.run_for(1_200 * MILLISECOND);
+        // The leader keeps the reading of `B` from before the correction.
+        scenario.simulation.disrupt_links(&[B], &[A], LinkFault::Drop);
+        scenario.simulation.set_clock_offset(C, 24 * HOUR_MS);
+        for _ in 0..20 {
+            let commit = scenario.commit_mutations(Vec::new());
+            assert!(commit.time_ms <= get_correct_time_ms(&scenario), "phase_index is {phase_index}");
+            assert_eq!(scenario.read_gold(), 7);
+            scenario.simulation.run_for(10 * MILLISECOND);
+        }
+        scenario.finish();
+    }
+}
