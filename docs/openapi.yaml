@@ -437,6 +437,7 @@ paths:
                 is_writer_paused: {type: boolean}
                 failed_stage: {enum: [sequencer, writer, null]}
                 blocks_event_loops: {type: boolean}
+                blocks_shard_loop: {type: boolean}
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}

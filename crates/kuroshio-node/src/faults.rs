@@ -1,5 +1,6 @@
 //! Faults that a test injects into a running node, if `testing.allow_fault_injection` is set.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use kuroshio_core::ShardInput;
@@ -38,6 +39,8 @@ pub struct Faults {
     pub failed_stage: Option<Stage>,
     /// Whether every event loop blocks for good, as in a deadlock. The request may get no reply.
     pub blocks_event_loops: bool,
+    /// Whether the loop of one shard blocks permanently.
+    pub blocks_shard_loop: bool,
 }
 
 impl Node {
@@ -54,8 +57,13 @@ impl Node {
             _ => Duration::from_millis(faults.fsync_stall_ms.into()),
         };
         self.log_writer.set_fsync_delay(self.config.testing.get_fsync_delay() + fsync_stall);
+        let blocks_next_shard = Cell::new(faults.blocks_shard_loop);
         self.broadcast_shard_input(|| {
+            let blocks_shard = blocks_next_shard.take();
             ShardInput::Call(Box::new(move |replica, now| {
+                if blocks_shard {
+                    std::thread::sleep(PERMANENT_DELAY);
+                }
                 replica.set_writer_paused(is_writer_paused);
                 if failed_stage.is_some() {
                     replica.abort_epoch(now);

@@ -14,6 +14,7 @@ use self::output_task::{OutputSender, spawn_output_task};
 use crate::load_meter::{LoadMeter, ThreadMode};
 use crate::node::Node;
 use crate::tick::record_requests;
+use crate::watchdog::TurnMonitor;
 
 /// With fewer event loops, a dedicated thread takes the core of the loops that perform its outputs.
 const MIN_DEDICATED_LOOP_COUNT: usize = 3;
@@ -50,6 +51,7 @@ async fn run_turns(
 ) -> ControlFlow<()> {
     let mode = if output_sender.is_some() { ThreadMode::Dedicated } else { ThreadMode::Shared };
     let handle = shard_loop.get_handle().clone();
+    let monitor = TurnMonitor::register_shard(handle.shard);
     let mut meter = LoadMeter::new(mode, node.clock.read_now().monotonic_us);
     let (mut inputs, mut replica_outputs) = (Vec::new(), Vec::new());
     let mut timer = std::pin::pin!(tokio::time::sleep_until(tokio::time::Instant::now()));
@@ -62,14 +64,16 @@ async fn run_turns(
             }
         }
         let now = node.clock.read_now();
-        if let Err(error) = shard_loop.run_turn(now, &mut inputs, &mut replica_outputs) {
-            node.stop_on_storage_error(&error);
-        }
-        if let Some(sender) = &output_sender {
-            sender.offload_outputs(&mut replica_outputs);
-        }
-        node.update_core(|core, now, outputs| {
-            core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
+        monitor.monitor_turn(|| {
+            if let Err(error) = shard_loop.run_turn(now, &mut inputs, &mut replica_outputs) {
+                node.stop_on_storage_error(&error);
+            }
+            if let Some(sender) = &output_sender {
+                sender.offload_outputs(&mut replica_outputs);
+            }
+            node.update_core(|core, now, outputs| {
+                core.handle_replica_outputs(now, &handle, &mut replica_outputs, outputs)
+            })
         })?;
         if node.config.worker_thread_count.get() >= MIN_DEDICATED_LOOP_COUNT
             && meter.choose_mode(now.monotonic_us) != mode

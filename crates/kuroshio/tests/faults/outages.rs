@@ -49,3 +49,17 @@ async fn blocked_node_ends_and_paused_node_continues() {
     assert!(log.contains("every event loop is blocked"), "{log}");
     wait_until("the paused node is ready", async || cluster.is_node_ready(&paused.name).await).await;
 }
+
+#[tokio::test]
+async fn node_with_one_blocked_shard_loop_ends() {
+    let cluster = TestCluster::start(&["--regions=1", "--set=worker_thread_count = 4"]).await;
+    let blocked = &cluster.file.nodes[1];
+    let request =
+        cluster.http.put(format!("{}/v1/node/faults", blocked.url)).bearer_auth(&cluster.file.admin_token);
+    // The reply may be queued on the event loop that blocks.
+    let _ = request.json(&json!({"blocks_shard_loop": true})).timeout(Duration::from_secs(10)).send().await;
+    let lock_file = std::fs::File::open(cluster.get_data_directory(&blocked.name).join("lock")).unwrap();
+    wait_until("the blocked node has ended", async || lock_file.try_lock().is_ok()).await;
+    let log = std::fs::read_to_string(cluster.get_log_path(&blocked.name)).unwrap();
+    assert!(log.contains("loop is blocked; stopping the node"), "{log}");
+}
