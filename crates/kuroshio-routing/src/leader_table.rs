@@ -29,6 +29,10 @@ pub(crate) struct ShardState {
     pub first_query_us: Option<u64>,
     pub feed_offload: FeedOffload,
     pub member_relay: Option<MemberRelay>,
+    /// The time at which an ingress last returned a successful result that only the leader can give.
+    pub last_relayed_result_us: u64,
+    /// The ingress that is chosen last, until it returns such a result, or another does after the given time.
+    pub bypassed_ingress: Option<(NodeId, u64)>,
 }
 
 impl ShardState {

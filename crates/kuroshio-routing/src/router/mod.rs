@@ -2,6 +2,7 @@
 
 mod admission;
 mod feed_offload;
+mod ingress_bypass;
 mod leaders;
 mod member_relay;
 mod memory;

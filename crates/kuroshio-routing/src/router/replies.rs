@@ -57,6 +57,10 @@ impl<C> Router<C> {
         }
         if is_ok_result(&result) {
             self.memory.record_answer(request);
+            if matches!(target, Target::Ingress(_)) && !request.allows_follower {
+                state.last_relayed_result_us = now_us;
+                state.bypassed_ingress.take_if(|(ingress, end_us)| *ingress == sender || *end_us <= now_us);
+            }
         }
         let known_leader = state.leader;
         if !self.requeue_refused_request(now_us, token, &result) {

@@ -79,6 +79,7 @@ impl<C> Router<C> {
         let (shard, target) = (pending.request.route.shard, pending.target);
         if pending.deadline_us <= now_us {
             if !self.await_slow_request(now_us, token) {
+                self.update_ingress_bypass(now_us, token);
                 self.expire_request(now_us, token);
             }
             return;
@@ -123,6 +124,7 @@ impl<C> Router<C> {
         } else if let Some(neighbor) = self.choose_relay_node(token) {
             self.transmit_request(now_us, token, Target::Ingress(neighbor));
         } else {
+            self.update_ingress_bypass(now_us, token);
             self.resend_request(now_us, token);
         }
         let is_leader_silent =

@@ -81,11 +81,16 @@ fn node_with_a_stalled_disk_leaves_its_idle_shards_too_and_is_replaced() {
 
 /// Partitions the leader of `shard` from the other nodes of its region, and returns it.
 fn partition_leader_from_its_region(simulation: &mut Simulation, shard: ShardId) -> NodeId {
-    let (leader, mut peers) = (simulation.find_leader(shard).unwrap(), simulation.list_nodes());
-    peers.retain(|&node| node != leader && node.get_region() == leader.get_region());
-    simulation.disrupt_links(&[leader], &peers, LinkFault::Drop);
-    simulation.disrupt_links(&peers, &[leader], LinkFault::Drop);
+    let leader = simulation.find_leader(shard).unwrap();
+    partition_node_from_its_region(simulation, leader);
     leader
+}
+
+fn partition_node_from_its_region(simulation: &mut Simulation, node: NodeId) {
+    let mut peers = simulation.list_nodes();
+    peers.retain(|&peer| peer != node && peer.get_region() == node.get_region());
+    simulation.disrupt_links(&[node], &peers, LinkFault::Drop);
+    simulation.disrupt_links(&peers, &[node], LinkFault::Drop);
 }
 
 #[test]
@@ -114,4 +119,29 @@ fn leader_that_is_partitioned_from_its_region_is_replaced() {
     });
     simulation.heal_network();
     simulation.wait_until_placed();
+}
+
+#[test]
+fn busy_gateway_bypasses_an_ingress_that_is_partitioned_from_its_region() {
+    let mut simulation = start_placed_cluster(&[3, 3, 3], 600_000);
+    let client = simulation.create_database("game", RegionId(1), Survive::Zone);
+    let other_client = simulation.create_database("other", RegionId(0), Survive::Zone);
+    simulation.wait_until_placed();
+    let [gateway, ingress] = [0, 1].map(|region| NodeId::new(RegionId(region), 0));
+    partition_node_from_its_region(&mut simulation, ingress);
+    simulation.run_for(5 * SECOND);
+    // Only the first reads wait for the detection.
+    for timeout in [3 * SECOND, 500 * MILLISECOND] {
+        let tasks = Vec::from_iter((0..100).map(|_| {
+            // These requests enter through `gateway`, for which `ingress` is therefore never silent.
+            let read = build_gold_read(Consistency::Strong);
+            let other_task = simulation
+                .spawn_task(None, other_client.clone().call_operation(ingress, read.clone(), timeout));
+            simulation.run_for(30 * MILLISECOND);
+            [other_task, simulation.spawn_task(None, client.clone().call_operation(gateway, read, timeout))]
+        }));
+        for task in tasks.into_iter().flatten() {
+            expect_read(simulation.wait_for_task(task));
+        }
+    }
 }
