@@ -1,6 +1,7 @@
 //! Passes the events of the gateway and the transport to the core, and performs its outputs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ impl Node {
                 self.get_catalog().handle_control_message(sender, message)
             }
             NodeOutput::DeliverStatusMessage(sender, message) => self.handle_survey_message(sender, &message),
+            // The replica would begin no handover, and could become a voter just before the process ends.
+            NodeOutput::OpenShard(_) if self.is_stopping.load(Ordering::SeqCst) => {}
             NodeOutput::OpenShard(opening) => match self.core.open_shard(now, *opening, rand::random()) {
                 Ok(shard_loop) => drop(tokio::spawn(run_shard_task(self.share_node(), shard_loop))),
                 Err(error) => self.stop_on_storage_error(&error),

@@ -32,21 +32,20 @@ pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
 impl Node {
     pub(crate) async fn prepare_stop(&self) {
         tracing::info!("stopping");
-        self.is_stopping.store(true, Ordering::Relaxed);
-        tokio::join!(self.hand_over_shards(), sleep(Duration::from_millis(self.config.stop_delay_ms.into())));
+        let start_time = Instant::now();
+        self.is_stopping.store(true, Ordering::SeqCst);
+        self.broadcast_shard_input(|| ShardInput::Call(Box::new(|replica, now| replica.begin_handover(now))));
+        sleep(Duration::from_millis(self.config.stop_delay_ms.into())).await;
+        self.wait_for_handovers(start_time).await;
     }
 
-    async fn hand_over_shards(&self) {
-        let start_time = Instant::now();
+    async fn wait_for_handovers(&self, start_time: Instant) {
         let mut successor_time = start_time;
-        // A replica that is opened later does not begin a handover.
-        let initial_reports = self.core.list_shard_reports();
-        self.broadcast_shard_input(|| ShardInput::Call(Box::new(|replica, now| replica.begin_handover(now))));
         loop {
             let mut reports = self.core.list_shard_reports();
-            reports.retain(|shard, report| {
+            reports.retain(|_, report| {
                 let is_leader = report.status.leader == Some(self.id) && report.status.voters.len() > 1;
-                initial_reports.contains_key(shard) && (is_leader || !report.status.can_stop)
+                is_leader || !report.status.can_stop
             });
             if reports.is_empty() {
                 return;

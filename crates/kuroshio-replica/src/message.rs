@@ -141,7 +141,7 @@ pub(crate) struct HeartbeatReply {
     pub disk_state: DiskState,
     /// Whether the sender has suspended its election timeout.
     pub is_quiescent: bool,
-    /// Whether the sender is a voter whose host is shutting down.
+    /// Whether the sender's host is shutting down.
     pub is_stopping: bool,
 }
 

@@ -58,7 +58,9 @@ impl Leader {
                 urgent_releasable_index: context.store.urgent_releasable_index,
                 is_quiescent,
                 is_voter_stopping: self.is_voter_stopping,
-                permits_stop: peer.stop_round.is_some_and(|round| self.permits_stop(context, round)),
+                permits_stop: peer.stop_round.is_some_and(|round| {
+                    context.membership.learners.contains(&peer.address) || self.permits_stop(context, round)
+                }),
                 is_quorum_lagging,
                 shard_bytes: (self.get_pipeline().filter(|_| peer.install != InstallState::None))
                     .and_then(|pipeline| pipeline.measure_database_bytes()),
@@ -102,8 +104,11 @@ impl Leader {
     }
 
     /// Returns whether any voter is stopping. `is_stopping` tells that of this replica.
-    pub fn check_stopping_voters(&mut self, is_stopping: bool) -> bool {
-        self.is_voter_stopping = is_stopping || self.peers.values().any(|peer| peer.stop_round.is_some());
+    pub fn check_stopping_voters(&mut self, context: &Context, is_stopping: bool) -> bool {
+        self.is_voter_stopping = is_stopping
+            || self.peers.values().any(|peer| {
+                peer.stop_round.is_some() && !context.membership.learners.contains(&peer.address)
+            });
         self.is_voter_stopping
     }
 

@@ -264,16 +264,17 @@ impl Leader {
     fn plan_voter_change(&self, context: &Context) -> Option<Membership> {
         let current = &context.membership;
         let is_healthy = |member: &Address| self.is_member_healthy(context, *member);
+        let is_promotable = |learner: &Address| self.is_learner_promotable(context, *learner);
         let has_surplus = current.voters.len() > current.target.len();
-        if !has_surplus && !current.learners.iter().any(is_healthy) {
+        if !has_surplus && !current.learners.iter().any(is_promotable) {
             return None;
         }
         let is_target_ready =
-            current.iter_absent_nodes().next().is_none() && current.learners.iter().all(is_healthy);
+            current.iter_absent_nodes().next().is_none() && current.learners.iter().all(is_promotable);
         if is_target_ready && let Some(joint) = current.enter_joint() {
             return Some(joint);
         }
-        let promotions = current.learners.iter().copied().filter(is_healthy).map(|learner| {
+        let promotions = current.learners.iter().copied().filter(is_promotable).map(|learner| {
             let mut next = current.remove_member(learner);
             next.voters.push(learner);
             next
@@ -290,10 +291,16 @@ impl Leader {
         (is_target_ready || !is_concentrated(&next)).then_some(next)
     }
 
+    /// A learner that is stopping could exit as a voter beside a dead member, for which its next start would wait.
+    fn is_learner_promotable(&self, context: &Context, learner: Address) -> bool {
+        self.is_member_healthy(context, learner)
+            && self.peers.get(&learner.id).is_none_or(|peer| peer.stop_round.is_none())
+    }
+
     /// Returns whether `member` would be promoted but for the failure domains.
     pub(super) fn is_promotion_deferred(&self, context: &Context, member: Address) -> bool {
         context.membership.learners.contains(&member)
-            && self.is_member_healthy(context, member)
+            && self.is_learner_promotable(context, member)
             && self.plan_voter_change(context).is_none()
     }
 

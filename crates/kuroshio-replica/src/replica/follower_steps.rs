@@ -118,7 +118,7 @@ impl Replica {
                 self.context.budget.get_disk_state()
             },
             is_quiescent: heartbeat.is_quiescent && self.quiesce_follower(),
-            is_stopping: self.handover.is_some() && self.context.is_voter(),
+            is_stopping: self.handover.is_some(),
         };
         self.context.outbox.send_message(leader, self.context.raft.term, &Body::HeartbeatReply(reply));
     }

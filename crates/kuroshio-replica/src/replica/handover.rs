@@ -4,6 +4,8 @@
 //! member has answered a later heartbeat round and completed an fsync. It removes those that do not (`outage`,
 //! `log_monitor`), so a member that failed just before the stop is covered too. A leader that is stopping also transfers
 //! the leadership (`transfer`), as does one whose host drops the requests of other nodes.
+//!
+//! A learner may stop once its leader knows of the stop, and therefore does not promote it.
 
 use kuroshio_proto::Now;
 
@@ -69,6 +71,7 @@ impl Replica {
                 .context
                 .membership
                 .has_quorum(|voter| self.context.outages.get_failure(voter.node).is_none());
-        is_permitted || !can_remove_member || !self.context.is_voter() || self.role.is_recovering()
+        let is_member = self.context.membership.find_member(self.context.raft.id).is_some();
+        is_permitted || !can_remove_member || !is_member || self.role.is_recovering()
     }
 }

@@ -82,7 +82,7 @@ impl Replica {
         let is_stopping = self.handover.is_some();
         let should_transfer = self.check_request_outage() || is_stopping || self.context.is_log_stalled();
         let Some(leader) = self.role.as_leader_mut() else { return Ok(()) };
-        let is_voter_stopping = leader.check_stopping_voters(is_stopping);
+        let is_voter_stopping = leader.check_stopping_voters(&self.context, is_stopping);
         self.context.throttle.is_bypassed = leader.is_quorum_lagging(&self.context);
         leader.limit_proposals(&self.context);
         // A change of the membership can commit entries.

@@ -305,3 +305,23 @@ fn survivor_yields_to_a_promoted_learner_with_a_newer_log() {
     assert_eq!(scenario.read_gold(), 10);
     scenario.finish();
 }
+
+#[test]
+fn learner_is_promoted_only_after_its_graceful_restart() {
+    let mut scenario = Scenario::start(|_| {});
+    scenario.commit_increments(5);
+    scenario.simulation.cut_power(C);
+    scenario.simulation.set_members(scenario.shard, vec![A, C, GATEWAY]);
+    scenario.wait_for_status(A, |status| status.members.contains(&GATEWAY));
+    // The learner catches up during its stop.
+    scenario.simulation.stall_log(GATEWAY, SECOND);
+    scenario.simulation.begin_handover(GATEWAY);
+    scenario.simulation.run_for(4 * SECOND);
+    let status = scenario.get_status(GATEWAY);
+    assert_eq!((status.role, status.can_stop, status.voters), (Role::Learner, true, vec![A, B, C]));
+    scenario.simulation.kill_node(GATEWAY);
+    scenario.commit_increments(1);
+    scenario.simulation.start_node(GATEWAY);
+    scenario.wait_for_status(A, |status| status.voters.contains(&GATEWAY));
+    scenario.finish();
+}
