@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use common::{PROGRAM, TestCluster, expect_commit, reserve_base_port, wait_until};
+use futures::future::join_all;
 use kuroshio_catalog::{ShardPurpose, ShardState, Survive, Topology};
 use kuroshio_client::{
     Bundle, BundleBuilder, ClusterFile, CommitOutcome, Database, DatabaseDefinition, Mutation,
@@ -15,6 +16,7 @@ use kuroshio_client::{
 };
 use kuroshio_node::NodeStatus;
 use kuroshio_proto::{RegionId, ShardId};
+use kuroshio_verify::copy_directory;
 use serde_json::json;
 use tokio::task::JoinHandle;
 
@@ -316,6 +318,52 @@ async fn added_region_hosts_databases_and_completes_region_survival() {
     let mut databases = cluster.create_databases("lunar", Survive::Zone, 3, "us-east").await;
     databases.extend(cluster.create_databases("us-east", Survive::Region, 1, "lunar").await);
     Writer::start(databases).stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_catalog_gets_later_nodes_shards_and_regions_from_a_copy() {
+    let mut cluster = TestCluster::start(&["--regions=2", "--rtt-ms=20"]).await;
+    let topology = cluster.fetch_topology().await;
+    let voters = &topology.shards[&ShardId::CATALOG].members;
+    let names: Vec<_> = voters.iter().map(|&node| topology.get_node_name(node)).collect();
+    let image_directory = cluster.directory.path().to_owned();
+    join_all(names.iter().map(|name| cluster.kill_node(name))).await;
+    for name in &names {
+        copy_directory(cluster.get_data_directory(name), &image_directory.join(name)).unwrap();
+        cluster.restart_node(name);
+    }
+    cluster.wait_until_ready().await;
+
+    cluster.run_command("add-region lunar --rtt-ms=20,30").await.unwrap();
+    let (port, _reservation) = reserve_base_port();
+    cluster.add_node("later", "us-west", "a", port).await;
+    let is_shard_founded = |later: &Topology| {
+        later.shards.len() > topology.shards.len() && later.shards.values().all(|shard| shard.is_founded())
+    };
+    let expected = wait_until("all copies have a further shard", async || {
+        let mut topology = None;
+        for node in &cluster.file.nodes {
+            topology = Some(cluster.get_json(&node.name, "/v1/cluster").await.filter(is_shard_founded)?);
+        }
+        topology
+    })
+    .await;
+    join_all(names.iter().map(|name| cluster.kill_node(name))).await;
+    for name in &names {
+        copy_directory(&image_directory.join(name), cluster.get_data_directory(name)).unwrap();
+        std::fs::remove_dir_all(cluster.get_log_path(name).with_file_name("watermarks")).unwrap();
+        cluster.restart_node(name);
+    }
+
+    let actual: Topology = wait_until("a resumed node has the further shard", async || {
+        cluster.get_json(&names[0], "/v1/cluster").await.filter(is_shard_founded)
+    })
+    .await;
+    assert_eq!((&actual.regions, &actual.nodes), (&expected.regions, &expected.nodes));
+    for shard in expected.shards.values() {
+        assert_eq!(actual.shards[&shard.id].founders, shard.founders);
+    }
+    cluster.wait_until_ready().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
