@@ -85,6 +85,7 @@ impl Node {
         }
         NodeStatus {
             name: self.config.name.clone(),
+            id: self.id.to_string(),
             zone: topology.nodes.get(&self.id).map(|node| node.spec.zone.clone()).unwrap_or_default(),
             version: env!("CARGO_PKG_VERSION").into(),
             problems,

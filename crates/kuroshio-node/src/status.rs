@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 pub struct NodeStatus {
     /// The node's name.
     pub name: String,
+    /// Its id, which a node with an older copy of the catalog reports in place of the name.
+    pub id: String,
     /// Its failure domain within its region.
     pub zone: String,
     /// The version of its program.

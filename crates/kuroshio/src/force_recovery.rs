@@ -59,15 +59,22 @@ fn find_replica<'a>(answers: &'a [NodeAnswer], name: &str, shard: &str) -> Optio
     iter_replicas(answers.iter().find(|answer| answer.name == name)?).find(|replica| replica.shard == shard)
 }
 
+/// Returns whether `replica` lists the running node `name` as a voter.
+fn lists_voter(answers: &[NodeAnswer], replica: &ReplicaReport, name: &String) -> bool {
+    let mut statuses = answers.iter().filter(|answer| answer.name == *name).flat_map(|answer| &answer.status);
+    replica.voters.contains(name) || statuses.any(|status| replica.voters.contains(&status.id))
+}
+
 /// Returns whether the override of the node `name` may accept a loss in `shard`, or `None` if it must get no override.
 ///
 /// A replica asks only the voters that it knows. One that does not know `survivor` could continue beside it.
 fn may_accept_loss(answers: &[NodeAnswer], shard: &str, name: &String, survivor: &String) -> Option<bool> {
-    let voters = &find_replica(answers, name, shard)?.voters;
-    let knows_survivor = voters.contains(survivor);
+    let replica = find_replica(answers, name, shard)?;
+    let knows_survivor = lists_voter(answers, replica, survivor);
     // With a waiver alone, one of more than two voters only regains its vote.
-    (knows_survivor || (voters.len() > 2 && find_replica(answers, survivor, shard)?.voters.contains(name)))
-        .then_some(knows_survivor)
+    (knows_survivor
+        || (replica.voters.len() > 2 && lists_voter(answers, find_replica(answers, survivor, shard)?, name)))
+    .then_some(knows_survivor)
 }
 
 /// What the nodes' statuses show about the shards.
@@ -100,9 +107,14 @@ impl Diagnosis {
                 voter.role == "leader" && has_majority(voter, |name| !absent.contains(name))
             };
             let is_led = voters.iter().any(|voter| is_leader(voter));
-            let survivor = replicas
-                .iter()
-                .max_by_key(|(_, replica)| (is_leader(replica), is_voter(replica), replica.last_entry));
+            // A restarted learner has the same role as a restarted voter.
+            let survivor = replicas.iter().max_by_key(|(name, replica)| {
+                (
+                    is_leader(replica),
+                    is_voter(replica) && lists_voter(answers, replica, name),
+                    replica.last_entry,
+                )
+            });
             diagnosis.survivors.extend(survivor.map(|(&name, _)| (shard.clone(), name.clone())));
             let is_outdated = !voters.is_empty()
                 && voters.iter().all(|voter| voter.lacks_commits && voter.leader.is_none());
@@ -235,4 +247,38 @@ async fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
 
 pub fn run_force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     block_on(force_recovery(arguments))
+}
+
+#[cfg(test)]
+mod tests {
+    use kuroshio_node::NodeStatus;
+
+    use super::*;
+
+    const SHARD: &str = "0.1";
+
+    fn build_answer(index: u64, voters: &[&str]) -> NodeAnswer {
+        let replica = ReplicaReport {
+            shard: SHARD.into(),
+            role: "recovering".into(),
+            voters: voters.iter().map(ToString::to_string).collect(),
+            last_entry: (1, index),
+            ..ReplicaReport::default()
+        };
+        let status =
+            NodeStatus { id: format!("0.{index}"), replicas: vec![replica], ..NodeStatus::default() };
+        NodeAnswer::new(format!("n{index}"), "east".into(), Ok(status))
+    }
+
+    #[test]
+    fn restarted_learner_is_not_the_survivor() {
+        let answers = [1, 2].map(|index| build_answer(index, &["n0", "n1"]));
+        assert_eq!(Diagnosis::new(&answers, &["n0".into()]).survivors[SHARD], "n1");
+    }
+
+    #[test]
+    fn voter_that_knows_only_the_id_of_the_survivor_may_accept_the_loss() {
+        let answers = [build_answer(1, &["n0", "n1", "0.3"]), build_answer(3, &["n0", "n1", "n3"])];
+        assert_eq!(may_accept_loss(&answers, SHARD, &"n1".into(), &"n3".into()), Some(true));
+    }
 }
