@@ -91,7 +91,14 @@ impl Identity {
 pub struct DataDirectory {
     path: PathBuf,
     identity: Identity,
-    _lock_file: File,
+    lock_file: File,
+}
+
+impl Drop for DataDirectory {
+    /// Closing the file keeps the lock while a child process that another thread is starting has a copy of it.
+    fn drop(&mut self) {
+        _ = self.lock_file.unlock();
+    }
 }
 
 impl DataDirectory {
@@ -115,7 +122,7 @@ impl DataDirectory {
             .with_context(|| format!("another process uses data_directory {}", path.display()))?;
         sync_entries(path, &CONTENT_NAMES)?;
         let identity = Identity::new(FORMAT_VERSION, owner, DiskId(0));
-        let mut directory = Self { path: path.to_owned(), identity, _lock_file: lock_file };
+        let mut directory = Self { path: path.to_owned(), identity, lock_file };
         for file_path in directory.list_owner_paths().into_iter().chain([path.join(IDENTITY_FILE)]) {
             quarantine_unreadable_file(&file_path)?;
         }
