@@ -4,10 +4,10 @@
 pub const FRAME_HEADER_BYTES: usize = 9;
 const INCREMENT_BYTES: usize = 4;
 const DATA_FRAME_TYPE: u8 = 0x0;
-const HEADERS_FRAME_TYPE: u8 = 0x1;
+pub const HEADERS_FRAME_TYPE: u8 = 0x1;
 const WINDOW_UPDATE_FRAME_TYPE: u8 = 0x8;
-const CONTINUATION_FRAME_TYPE: u8 = 0x9;
-const END_HEADERS_FLAG: u8 = 0x4;
+pub const CONTINUATION_FRAME_TYPE: u8 = 0x9;
+pub const END_HEADERS_FLAG: u8 = 0x4;
 
 pub struct ScannedFrame {
     pub stream_id: u32,

@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::admission::Protocol;
 use super::frame_limiter::{FrameCounters, FrameLimiter};
+use super::head_rewriter::HeadRewriter;
 use super::header_receipt::ReceiptTracker;
 use super::request_body::split_body;
 use super::stream_table::{StreamTable, TableEntry};
@@ -32,7 +33,7 @@ use super::{ClientSettings, ConnectionSlot, HANDSHAKE_TIMEOUT, RequestHandler, S
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// A connection keeps a read buffer of up to twice this size.
-const MAX_FRAME_BYTES: u32 = 64 << 10;
+pub(super) const MAX_FRAME_BYTES: u32 = 64 << 10;
 const MAX_HEADER_LIST_BYTES: u32 = 64 << 10;
 const MAX_STREAM_COUNT: u32 = 16_384;
 /// The refused streams that `h2` remembers. Its default takes 10 MiB per connection.
@@ -59,6 +60,8 @@ pub async fn serve_http2(
     let writer = tracker.observe_writer(writer, window.clone());
     let counters = Mutex::default();
     let mut table = StreamTable::new(handler.service.identify_sender(&HeaderMap::new(), false));
+    let (reader, writer) =
+        tokio::io::split(FrameLimiter::new(tokio::io::join(reader, writer), &counters, &window));
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -68,7 +71,7 @@ pub async fn serve_http2(
         .max_concurrent_reset_streams(MAX_RESET_STREAM_COUNT)
         // The body of a forgotten stream causes such a reset. `StreamTable` bounds their memory.
         .max_local_error_reset_streams(None)
-        .handshake(FrameLimiter::new(tokio::io::join(reader, writer), &counters, &window));
+        .handshake(tokio::io::join(HeadRewriter::new(reader, &counters), writer));
     let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)?;
     let ping_pong = connection.ping_pong().expect("ping_pong is taken once");
     let mut confirmations = pin!(tracker.confirm_receipts(ping_pong).fuse());

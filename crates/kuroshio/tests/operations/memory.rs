@@ -162,3 +162,32 @@ async fn refused_http2_streams_hold_no_memory() {
     let growth_mib = read_peak_memory_mib(node.pid.unwrap()) - initial_mib;
     assert!(growth_mib < 40, "the node grew by {growth_mib} MiB");
 }
+
+#[tokio::test]
+async fn indexed_pseudo_headers_retain_no_read_buffers() {
+    const PING_PAYLOAD: &[u8] = b"complete";
+    let cluster = start_cluster().await;
+    let node = &cluster.file.nodes[0];
+    let encode_frame = |frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]| {
+        [&payload.len().to_be_bytes()[5..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat()
+    };
+    // `GET http://a/` with an indexed `:authority`, and 47 kB of other fields.
+    let fields = [&b"\0\x03via\x64"[..], &[b'a'; 100]].concat().repeat(440);
+    let block = [&b"\x82\x86\x84\x41\x01a"[..], &fields].concat();
+    let mut input = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &encode_frame(0x4, 0, 0, &[])].concat();
+    input.extend((0..90).flat_map(|index| encode_frame(0x1, 0x5, 2 * index + 1, &block)));
+    input.extend(encode_frame(0x6, 0, 0, PING_PAYLOAD));
+    let (initial_mib, mut streams) = (read_peak_memory_mib(node.pid.unwrap()), Vec::new());
+    for _ in 0..60 {
+        let mut stream = TcpStream::connect(node.url.trim_start_matches("http://")).await.unwrap();
+        stream.write_all(&input).await.unwrap();
+        let mut output = Vec::new();
+        while !output.windows(PING_PAYLOAD.len()).any(|window| window == PING_PAYLOAD) {
+            assert_ne!(stream.read_buf(&mut output).await.unwrap(), 0, "the connection was closed");
+        }
+        streams.push(stream);
+    }
+    // The input has 240 MiB.
+    let growth_mib = read_peak_memory_mib(node.pid.unwrap()).saturating_sub(initial_mib);
+    assert!(growth_mib < 120, "growth_mib is {growth_mib}");
+}
