@@ -1,12 +1,14 @@
 //! The segmented history, compared with a plain store under crashes, and its use of the disk.
 
 use std::ops::ControlFlow;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
+use kuroshio_proto::ShardId;
 use kuroshio_storage::{
     Direction, FileOperation, FileSystem, HistoryOptions, MemoryFileSystem, MemoryStore, MemoryStoreImage,
-    MemoryStoreOptions, ReadError, ReadMode, SegmentedStore, StateStore, StorageError, StoreSnapshot, Table,
-    WriteBatch,
+    MemoryStoreOptions, OsFileSystem, ReadError, ReadMode, SegmentedStore, StateStore, StorageError,
+    StoreSnapshot, Table, WriteBatch,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -130,6 +132,15 @@ fn assert_equal_range(actual: &dyn StoreSnapshot, expected: &dyn StoreSnapshot, 
 
 #[test]
 fn history_equals_a_plain_store_at_the_same_batch_after_any_crash() {
+    compare_with_plain_store(false);
+}
+
+#[test]
+fn deallocation_alters_no_snapshot_and_no_state_after_a_crash() {
+    compare_with_plain_store(true);
+}
+
+fn compare_with_plain_store(is_space_limited: bool) {
     let (mut rewritten_bytes, mut crash_count) = (0, 0);
     for seed in 0..150 {
         let random = &mut SmallRng::seed_from_u64(seed);
@@ -144,7 +155,11 @@ fn history_equals_a_plain_store_at_the_same_batch_after_any_crash() {
                 0 => disk.files.fail_after_operations(random.random_range(0..12)),
                 1 => result = store.flush_writes().map(|()| flushed_number = images.len() - 1),
                 2..5 => result = store.maintain_tail(),
-                5..8 => result = store.reclaim_segments(step * 1000).map(drop),
+                5..8 => {
+                    disk.files.set_capacity_bytes((is_space_limited && step % 4 > 0).then_some(0));
+                    result = store.reclaim_segments(step * 1000).map(drop);
+                    disk.files.set_capacity_bytes(None);
+                }
                 8 => snapshots.push((store.take_snapshot(), model.take_snapshot())),
                 9 => snapshots.clear(),
                 _ => {
@@ -358,13 +373,58 @@ fn rewrites_use_only_the_free_space() {
     let store = open_store_with_deletion(&mut disk);
     let initial_bytes = disk.measure_files();
     disk.files.set_capacity_bytes(Some(initial_bytes + (30 << 10)));
-    assert_eq!(store.reclaim_segments(120_000), Ok(false));
+    while store.reclaim_segments(120_000).unwrap() {}
     assert_eq!(store.get_statistics().rewritten_bytes, 0);
 
     disk.files.set_capacity_bytes(Some(initial_bytes + (300 << 10)));
     while store.reclaim_segments(120_000).unwrap() {}
     assert!(disk.measure_files() <= initial_bytes - 120 * 2000, "{} bytes", disk.measure_files());
     assert_eq!(list_history(&*store.take_snapshot()).len(), 120 * 11);
+}
+
+#[test]
+fn deletion_is_deallocated_on_a_disk_without_space_for_a_rewrite() {
+    let mut disk = Disk::new(1, 256 << 10);
+    let store = open_store_with_deletion(&mut disk);
+    let count_nonzero_bytes = |files: &MemoryFileSystem| {
+        let names = files.list_files().unwrap();
+        let content = names.iter().flat_map(|name| files.open_file(name).unwrap().read_content().unwrap());
+        content.filter(|&byte| byte != 0).count()
+    };
+    let (initial_bytes, records) = (count_nonzero_bytes(&disk.files), list_history(&*store.take_snapshot()));
+    disk.files.set_capacity_bytes(Some(disk.measure_files()));
+    while store.reclaim_segments(120_000).unwrap() {}
+    let freed_bytes = initial_bytes - count_nonzero_bytes(&disk.files);
+    assert!(freed_bytes >= 119 * 2000, "freed_bytes is {freed_bytes}");
+    assert_eq!(reopen_and_read(&mut disk), Ok(records));
+}
+
+#[test]
+fn deallocation_frees_the_blocks_of_a_real_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = OsFileSystem::open(directory.path()).unwrap().create_file("file").unwrap();
+    file.write_range(0, &vec![1; 1_000_000]).and_then(|()| file.sync_data()).unwrap();
+    file.deallocate_range(100_000..900_000);
+    let content = file.read_content().unwrap();
+    assert!(
+        [&content[..100_000], &content[900_000..]].concat() == vec![1; 200_000],
+        "other bytes have changed"
+    );
+    let allocated_bytes = directory.path().join("file").metadata().unwrap().blocks() * 512;
+    assert!(allocated_bytes < 300_000, "allocated_bytes is {allocated_bytes}");
+}
+
+#[test]
+#[should_panic(expected = "the snapshot of another shard retains")]
+fn deleted_database_leaves_the_disk_during_the_snapshot_of_another_shard() {
+    let mut disk = Disk::new(1, 256 << 10);
+    let store = open_store_with_deletion(&mut disk);
+    let (initial_bytes, _snapshot) = (disk.measure_files(), store.take_shard_snapshot(ShardId(2)));
+    while store.reclaim_segments(120_000).unwrap() {}
+    assert!(
+        disk.measure_files() < initial_bytes,
+        "the snapshot of another shard retains the deleted records"
+    );
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! later sync succeeds without writing them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -374,6 +375,13 @@ impl File for MemoryFile {
         let data = data[..written_bytes].to_vec();
         disk.get_inode(self.inode_number)?.record_change(FileChange::Write { offset, data });
         result
+    }
+
+    fn deallocate_range(&self, range: Range<u64>) {
+        if let Ok(inode) = self.disk.lock().get_inode(self.inode_number) {
+            let data = vec![0; (range.end - range.start) as usize];
+            inode.record_change(FileChange::Write { offset: range.start as usize, data });
+        }
     }
 
     fn set_size_bytes(&self, size_bytes: u64) -> Result<(), StorageError> {

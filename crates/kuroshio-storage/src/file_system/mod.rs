@@ -7,6 +7,7 @@
 mod memory;
 mod os;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{StorageError, WritePacer};
@@ -73,6 +74,9 @@ pub trait File: Send + Sync {
 
     /// Advises that the bytes before `end_offset` will not be read soon, so that the memory that caches them is reused.
     fn evict_prefix(&self, _end_offset: u64) {}
+
+    /// Advises that the bytes of `range` will never be read, so that their disk space is reused. They may become zeros.
+    fn deallocate_range(&self, range: Range<u64>);
 
     /// Sets the length of the file.
     fn set_size_bytes(&self, size_bytes: u64) -> Result<(), StorageError>;

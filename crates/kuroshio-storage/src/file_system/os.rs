@@ -2,13 +2,19 @@
 
 use std::fs::{self, OpenOptions};
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::FallocateFlags;
+
 use super::{File, FileSystem};
 use crate::{PACED_WRITE_BYTES, StorageError, WritePacer, perform_file_read};
+
+/// The unit of deallocation. A part of a block would be overwritten with zeros, which frees nothing.
+const BLOCK_BYTES: u64 = 4096;
 
 /// Returns a function that adds `operation` and `path` to an error.
 fn describe_error<'a>(operation: &'a str, path: &'a Path) -> impl FnOnce(io::Error) -> StorageError + 'a {
@@ -178,6 +184,16 @@ impl File for OsFile {
             unsafe {
                 libc::posix_fadvise(self.file.as_raw_fd(), 0, end_offset as i64, libc::POSIX_FADV_DONTNEED)
             };
+        }
+    }
+
+    fn deallocate_range(&self, range: Range<u64>) {
+        let (start, end) = (range.start.next_multiple_of(BLOCK_BYTES), range.end - range.end % BLOCK_BYTES);
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        if start < end
+            && let Err(error) = rustix::fs::fallocate(&self.file, flags, start, end - start)
+        {
+            tracing::debug!(%error, path = %self.path.display(), ?range, "cannot deallocate a range");
         }
     }
 

@@ -93,6 +93,9 @@ pub(super) struct SegmentUsage {
     /// The time at which reclamation first found a dead record.
     #[serde(skip)]
     pub garbage_time_ms: Option<u64>,
+    /// The size of the dead records whose deallocation this process has begun.
+    #[serde(skip)]
+    pub deallocated_bytes: u64,
 }
 
 impl SegmentUsage {

@@ -2,9 +2,10 @@
 //!
 //! The records of a segment have the same age, so with one retention they die together and the file is removed. A
 //! shorter retention, a size limit or a deletion leaves garbage among live records. Only if that is too much or too old
-//! are the live ones copied to a new segment.
+//! are the live ones copied to a new segment. If the disk has no space for the copy, the dead ones are deallocated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::SegmentedStore;
@@ -36,6 +37,9 @@ const MINOR_SIZE_RATIO: u64 = 32;
 
 struct ObsoleteSegment {
     segment: u64,
+    /// Its obsolete ranges, unless it is obsolete as a whole.
+    dead_ranges: Option<Vec<Range<u64>>>,
+    /// The size of the obsolete part.
     file_bytes: u64,
     /// Its share of the segment to which it was rewritten, if it was.
     copied_bytes: u64,
@@ -81,13 +85,15 @@ impl SegmentedStore {
             let _suspension = is_urgent.then(|| self.suspend_pacing());
             let copied_bytes = self.rewrite_segments(&sources)?;
             self.retire_segments(reclamation, now_ms)?;
-            let obsolete_segments = reclamation.obsolete_segments.iter_mut();
+            let obsolete_segments =
+                reclamation.obsolete_segments.iter_mut().filter(|obsolete| obsolete.dead_ranges.is_none());
             for source in obsolete_segments.filter(|obsolete| sources.contains(&obsolete.segment)) {
                 source.copied_bytes = copied_bytes / sources.len() as u64;
             }
         }
         self.remove_files(&mut reclamation.obsolete_segments, now_ms)?;
-        Ok(!self.select_rewritten_segments(reclamation, now_ms)?.is_empty())
+        Ok(!self.select_rewritten_segments(reclamation, now_ms)?.is_empty()
+            || self.retire_dead_ranges(reclamation, now_ms)?)
     }
 
     /// Lets segments be written at full speed until the result is dropped.
@@ -150,6 +156,7 @@ impl SegmentedStore {
             let pin = pin.expect("every segment of the manifest has a pin");
             reclamation.obsolete_segments.push(ObsoleteSegment {
                 segment,
+                dead_ranges: None,
                 file_bytes,
                 copied_bytes: 0,
                 is_urgent,
@@ -161,7 +168,49 @@ impl SegmentedStore {
         Ok(())
     }
 
-    /// Removes the files that neither a snapshot nor the state after a crash refers to.
+    /// Makes the dead records of segments whose rewrite is due obsolete, and returns whether there were any.
+    fn retire_dead_ranges(&self, reclamation: &mut Reclamation, now_ms: u64) -> Result<bool, StorageError> {
+        let first_segment = self.find_first_rewritable_segment(reclamation);
+        let segments: Vec<_> = (self.list_due_segments(&self.index.lock().segments, first_segment, now_ms))
+            .into_iter()
+            .filter(|(_, usage)| {
+                usage.get_garbage_bytes() > usage.deallocated_bytes + self.options.min_garbage_bytes
+            })
+            .map(|(&segment, _)| segment)
+            .take(MAX_REWRITE_COUNT)
+            .collect();
+        for &segment in &segments {
+            let mut live_ranges: Vec<_> = (self.list_live_extents(&[segment])?.iter())
+                .map(|(_, records)| records[0].offset..records[records.len() - 1].get_end_offset())
+                .collect();
+            live_ranges.sort_unstable_by_key(|range| range.start);
+            let live_bytes: u64 = live_ranges.iter().map(|range| range.end - range.start).sum();
+            let index = &mut *self.index.lock();
+            let usage = index.segments.get_mut(&segment).expect("only reclamation removes a segment");
+            assert!(live_bytes >= usage.get_live_bytes(), "segment {segment} has an unlisted live record");
+            usage.deallocated_bytes = usage.size.record_bytes - live_bytes;
+            let starts = [0].into_iter().chain(live_ranges.iter().map(|range| range.end));
+            let ends = live_ranges.iter().map(|range| range.start).chain([usage.size.record_bytes]);
+            let dead_ranges =
+                starts.zip(ends).map(|(start, end)| start..end).filter(|range| !range.is_empty());
+            // A snapshot with the new pin is later than `live_ranges`.
+            let pin =
+                Arc::make_mut(&mut self.tail.state.lock().version).segment_pins.insert(segment, Arc::new(()));
+            reclamation.obsolete_segments.push(ObsoleteSegment {
+                segment,
+                dead_ranges: Some(dead_ranges.collect()),
+                file_bytes: usage.deallocated_bytes,
+                copied_bytes: 0,
+                is_urgent: true,
+                revision: index.header.revision,
+                pin: pin.expect("every segment of the manifest has a pin"),
+                time_ms: now_ms,
+            });
+        }
+        Ok(!segments.is_empty())
+    }
+
+    /// Removes the files and ranges that neither a snapshot nor the state after a crash refers to.
     fn remove_files(
         &self,
         obsolete_segments: &mut Vec<ObsoleteSegment>,
@@ -189,11 +238,22 @@ impl SegmentedStore {
             self.base.flush_writes_gradually()?;
             durable_revision = read_durable_revision()?;
         }
+        // An earlier pin of a segment also retains what became obsolete later.
+        let mut retained_segments = BTreeSet::new();
         let is_unused = |obsolete: &mut ObsoleteSegment| {
-            obsolete.revision <= durable_revision && Arc::get_mut(&mut obsolete.pin).is_some()
+            if obsolete.revision > durable_revision || Arc::get_mut(&mut obsolete.pin).is_none() {
+                retained_segments.insert(obsolete.segment);
+            }
+            !retained_segments.contains(&obsolete.segment)
         };
         for obsolete in obsolete_segments.extract_if(.., is_unused) {
-            self.tail.file_system.remove_file(&format_file_name(obsolete.segment))?;
+            let name = format_file_name(obsolete.segment);
+            if let Some(dead_ranges) = obsolete.dead_ranges {
+                let file = self.tail.file_system.open_file(&name)?;
+                dead_ranges.into_iter().for_each(|range| file.deallocate_range(range));
+            } else {
+                self.tail.file_system.remove_file(&name)?;
+            }
         }
         let mut statistics = self.statistics.lock();
         statistics.copied_bytes = obsolete_segments.iter().map(|obsolete| obsolete.copied_bytes).sum();
@@ -201,28 +261,16 @@ impl SegmentedStore {
         Ok(())
     }
 
-    /// Returns the segments whose live records should be copied into one new segment, for which the disk has space.
-    fn select_rewritten_segments(
+    /// Returns those of `segments` from `first_segment` on whose dead records are too many or too old.
+    fn list_due_segments<'a>(
         &self,
-        reclamation: &Reclamation,
+        segments: &'a BTreeMap<u64, SegmentUsage>,
+        first_segment: u64,
         now_ms: u64,
-    ) -> Result<Vec<u64>, StorageError> {
-        let first_segment = self.find_first_rewritable_segment(reclamation);
-        // The flush that frees the sources seals the tail first.
-        let tail_bytes = self.tail.state.lock().memory_bytes as u64;
-        let max_copy_bytes =
-            compute_max_copy_bytes(self.tail.file_system.measure_free_bytes()?.saturating_sub(tail_bytes));
-        let (options, segments) = (&self.options, &mut self.index.lock().segments);
-        let segment_bytes = options.get_segment_bytes() as u64;
-        let (mut total_bytes, mut garbage_bytes) = (0, 0);
-        for (_, usage) in segments.range_mut(first_segment..) {
-            total_bytes += usage.size.record_bytes;
-            garbage_bytes += usage.get_garbage_bytes();
-            if usage.get_garbage_bytes() > 0 {
-                usage.garbage_time_ms.get_or_insert(now_ms);
-            }
-        }
-        let iter_segments = || segments.range(first_segment..);
+    ) -> Vec<(&'a u64, &'a SegmentUsage)> {
+        let (options, iter_segments) = (&self.options, || segments.range(first_segment..));
+        let total_bytes: u64 = iter_segments().map(|(_, usage)| usage.size.record_bytes).sum();
+        let mut garbage_bytes: u64 = iter_segments().map(|(_, usage)| usage.get_garbage_bytes()).sum();
         let max_garbage_bytes = options.min_garbage_bytes.max(total_bytes / MIN_TOTAL_TO_GARBAGE_RATIO);
         let mut candidates: Vec<(&u64, &SegmentUsage)> = Vec::new();
         if garbage_bytes > max_garbage_bytes {
@@ -245,6 +293,29 @@ impl SegmentedStore {
                     .collect();
             }
         }
+        candidates
+    }
+
+    /// Returns the segments whose live records should be copied into one new segment, for which the disk has space.
+    fn select_rewritten_segments(
+        &self,
+        reclamation: &Reclamation,
+        now_ms: u64,
+    ) -> Result<Vec<u64>, StorageError> {
+        let first_segment = self.find_first_rewritable_segment(reclamation);
+        // The flush that frees the sources seals the tail first.
+        let tail_bytes = self.tail.state.lock().memory_bytes as u64;
+        let max_copy_bytes =
+            compute_max_copy_bytes(self.tail.file_system.measure_free_bytes()?.saturating_sub(tail_bytes));
+        let (options, segments) = (&self.options, &mut self.index.lock().segments);
+        let segment_bytes = options.get_segment_bytes() as u64;
+        for (_, usage) in segments.range_mut(first_segment..) {
+            if usage.get_garbage_bytes() > 0 {
+                usage.garbage_time_ms.get_or_insert(now_ms);
+            }
+        }
+        let iter_segments = || segments.range(first_segment..);
+        let mut candidates = self.list_due_segments(segments, first_segment, now_ms);
         candidates.retain(|(_, usage)| usage.estimate_copy_bytes() <= max_copy_bytes);
         let is_merge = candidates.is_empty();
         if is_merge {

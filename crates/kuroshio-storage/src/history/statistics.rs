@@ -13,7 +13,7 @@ pub struct HistoryStatistics {
     pub file_bytes: u64,
     /// The size of each shard's live records in them.
     pub shard_bytes: BTreeMap<u32, u64>,
-    /// The size of the segments without a live record, which wait for a flush or for a snapshot to end.
+    /// The size of the segments and ranges without a live record, which wait for a flush or for a snapshot to end.
     pub obsolete_bytes: u64,
     /// The size of the copies, finished or not, whose sources still exist.
     pub copied_bytes: u64,
