@@ -72,10 +72,12 @@ impl Replica {
         let apply_us = start_us + interval_count * self.context.config.apply_interval_us;
         self.apply.backlog = Some(Backlog { start_us, apply_us });
         let view_index = self.context.outgoing_snapshots.find_awaited_index();
+        // Beyond `max_apply_lag_bytes`, a follower acknowledges nothing, so its backlog would stop growing.
+        let threshold_bytes =
+            self.context.config.apply_threshold_bytes.min(self.context.config.max_apply_lag_bytes);
         // During an election every replica applies its backlog, because the winner cannot start before.
         let is_due = self.context.clock.time_us >= apply_us
-            || backlog_bytes
-                >= self.context.config.apply_threshold_bytes + self.context.store.apply_extension_bytes
+            || backlog_bytes >= threshold_bytes + self.context.store.apply_extension_bytes
             || view_index.is_some()
             || self.get_leader().is_none()
             || !self.context.is_caught_up()

@@ -284,6 +284,7 @@ impl Replica {
         }
         tracing::info!(shard = %self.context.config.shard, size_bytes = incoming.submitted_bytes, "installed a snapshot");
         self.context.metrics.installed_snapshot_count += 1;
+        self.install_backoff = Default::default();
         // The discarded log may be newer than the snapshot, and a vote must still respect it.
         self.recovery.minimum_position = self.recovery.minimum_position.max(self.context.get_last_position());
         (self.context.store.is_installing, self.context.store.applied) = (false, position);

@@ -43,6 +43,42 @@ fn snapshot_that_did_not_fit_is_repeated_after_a_change_of_size_or_a_delay() {
 }
 
 #[test]
+fn installed_snapshot_resets_the_delay_of_the_next_attempt() {
+    let mut cluster = start_with_partial_snapshot();
+    fail_attempt(&mut cluster);
+    cluster.run_for(10 * SECOND);
+    cluster.assert_convergence(&[0, 1, 2, LEARNER]);
+    cluster.isolate_node(LEARNER);
+    cluster.commit_many(400);
+    cluster.run_for(SECOND);
+    cluster.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.get_status(LEARNER).is_installing_snapshot);
+    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::Exhausted);
+    cluster.run_for(12 * SECOND);
+    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::Available);
+    assert_eq!(count_sent_snapshots(&cluster), 3);
+    assert!(cluster.run_until(11 * SECOND, |cluster| count_sent_snapshots(cluster) == 4));
+}
+
+#[test]
+fn lasting_full_disk_receives_no_chunk_and_pauses_no_commit() {
+    let mut cluster = start_with_partial_snapshot();
+    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::AtReserve);
+    cluster.run_for(3 * SECOND);
+    let received_bytes = cluster.get_metrics(LEARNER).received_snapshot_bytes;
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.get_status(LEARNER).is_installing_snapshot);
+    assert_eq!(cluster.get_metrics(LEARNER).received_snapshot_bytes, received_bytes);
+    assert_eq!(count_sent_snapshots(&cluster), 1);
+    cluster.commit_once();
+
+    cluster.nodes[LEARNER].budget.set_disk_state(DiskState::Available);
+    assert!(cluster.run_until(SECOND, |cluster| count_sent_snapshots(cluster) == 2));
+    cluster.assert_convergence(&[0, 1, 2, LEARNER]);
+    assert_eq!(count_sent_snapshots(&cluster), 2);
+}
+
+#[test]
 fn sources_replace_their_views_while_a_write_of_the_recipient_hangs() {
     let mut cluster = start_with_partial_snapshot();
     cluster.nodes[LEARNER].job_durations_us.insert(JobKind::Snapshot, 60 * SECOND);

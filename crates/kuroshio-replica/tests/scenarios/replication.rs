@@ -281,6 +281,18 @@ fn slow_apply_on_followers_throttles_commits() {
 }
 
 #[test]
+fn follower_applies_before_its_lag_withholds_acknowledgments() {
+    let mut cluster = Cluster::start(3, |config| {
+        (config.max_apply_lag_bytes, config.apply_interval_us) = (1_000, 60_000 * MS);
+    });
+    for _ in 0..100 {
+        cluster.commit_once();
+        cluster.run_for(200 * MS);
+        assert!(cluster.get_metrics(1).unapplied_bytes <= 1_000);
+    }
+}
+
+#[test]
 fn apply_runs_are_extended_only_on_a_fast_store() {
     let mut cluster = Cluster::start(3, |config| {
         (config.apply_threshold_bytes, config.max_apply_extension_bytes) = (1_000, 8_000);
