@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use indexmap::IndexSet;
-use kuroshio_proto::{DatabaseId, MoveAssignment, Now, ShardId, Value};
+use kuroshio_budget::Reservation;
+use kuroshio_proto::{DatabaseId, MoveAssignment, NodeId, Now, ShardId, Value};
 use kuroshio_storage::{StateStore, StoreSnapshot};
 
 use crate::budget::BudgetShare;
@@ -51,6 +52,8 @@ pub(crate) struct Context {
     pub databases_awaiting_apply: BTreeSet<DatabaseId>,
     /// The databases whose next bundle waits for the node's expansion budget, in the order of their arrival.
     pub databases_awaiting_memory: IndexSet<DatabaseId, foldhash::fast::RandomState>,
+    /// The databases with recorded outcomes that wait for the node's budget of read results.
+    pub databases_awaiting_results: IndexSet<DatabaseId, foldhash::fast::RandomState>,
     pub metrics: PipelineMetrics,
 }
 
@@ -65,6 +68,11 @@ impl Context {
 
     pub fn build_result_limit(&self, waiter: &Waiter, is_small_only: bool) -> ResultLimit {
         self.budget.node.build_result_limit(self.gate.get_requester(waiter), is_small_only)
+    }
+
+    /// Returns an empty reservation in the share of the read results that `requester` has.
+    pub fn create_result_reservation(&self, requester: NodeId) -> Reservation {
+        self.budget.node.get_result_budget().create_reservation(Some(requester.0.into()))
     }
 
     pub fn build_job(&mut self, database: DatabaseId, task: Task) -> PipelineJob {

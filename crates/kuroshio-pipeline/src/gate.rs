@@ -10,6 +10,7 @@ use std::sync::Arc;
 use crate::format::descriptor::Header;
 
 use bytes::Bytes;
+use kuroshio_budget::Reservation;
 use kuroshio_proto::{
     ChangesRequest, DatabaseId, Forwarding, NodeId, OperationResult, OrderedSlab, ReadRequest, ReplyAddress,
     RequestId, ShardReply, Unknown, UnknownReason, codec,
@@ -41,7 +42,8 @@ pub(crate) enum QueryKind {
         deadline_us: u64,
         is_small_only: bool,
     },
-    Lookup(RequestId),
+    /// It has a reservation once it has waited for the memory of its outcome.
+    Lookup(RequestId, Option<Reservation>),
     /// `start_time_ms` is the quorum time before the read barrier.
     Describe {
         start_time_ms: u64,

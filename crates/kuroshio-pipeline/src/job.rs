@@ -4,16 +4,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kuroshio_budget::Reservation;
 use kuroshio_proto::{DatabaseId, Flow, Key, MoveStatus, ReadRequest, RequestClass, RequestId, Response};
 use kuroshio_storage::{Prefetch, ReadError, ReadMode, StorageError, StoreSnapshot};
 
-use crate::ResultLimit;
 use crate::export::ChunkRead;
 use crate::feed::FeedRead;
 use crate::fetch::{Fetch, build_prefetch};
 use crate::format::descriptor::Descriptor;
 use crate::format::layout::{KeySpace, StoreView};
-use crate::format::request_record::{RecordLookup, find_records};
+use crate::format::request_record::{RecordLookup, UnreservedOutcome, find_records};
 use crate::gate::{Query, encode_result};
 use crate::maintenance::{MaintenanceScan, ScheduleScan};
 use crate::read::{CapturedRead, ReadOutput};
@@ -28,7 +28,7 @@ pub(crate) enum Task {
     FindRequests {
         ids: Vec<RequestId>,
         indexes: Vec<RequestIndex>,
-        limits: Vec<ResultLimit>,
+        reservations: Vec<Reservation>,
         records: Vec<RecordLookup>,
     },
     Fetch {
@@ -59,8 +59,8 @@ pub(crate) enum Task {
         query: Query,
         id: RequestId,
         initial_sequence: u64,
-        limit: ResultLimit,
-        reply: Bytes,
+        reservation: Reservation,
+        reply: Result<Bytes, UnreservedOutcome>,
     },
     ReadChunk {
         query: Query,
@@ -88,7 +88,9 @@ impl Task {
         match self {
             Self::LoadDescriptor(descriptor) => *descriptor = Descriptor::load_record(view)?,
             Self::LoadSlice(load) => load.read_fingerprints(view)?,
-            Self::FindRequests { ids, limits, records, .. } => *records = find_records(view, ids, limits)?,
+            Self::FindRequests { ids, reservations, records, .. } => {
+                *records = find_records(view, ids, reservations)?
+            }
             Self::Fetch { fetch, .. } => fetch.read_rows(view)?,
             Self::EncodeEntry { draft, entry, .. } => *entry = std::mem::take(draft).encode_entry(),
             Self::FreeValues(values) => *values = Box::new(()),
@@ -97,14 +99,16 @@ impl Task {
             }
             Self::ReadGroup(tasks) => tasks.iter_mut().try_for_each(|task| task.execute_task(view))?,
             Self::ReadFeed { read, reply, .. } => *reply = read.read_page(view)?,
-            Self::Lookup { id, initial_sequence, limit, reply, .. } => {
-                match find_records(view, std::slice::from_ref(id), std::slice::from_ref(limit))?.remove(0) {
+            Self::Lookup { id, initial_sequence, reservation, reply, .. } => {
+                match find_records(view, std::slice::from_ref(id), std::slice::from_mut(reservation))?
+                    .remove(0)
+                {
                     Ok(record) => {
                         if let Some(record) = hide_deleted_record(id, record, *initial_sequence)? {
-                            *reply = record.reply;
+                            *reply = Ok(record.reply);
                         }
                     }
-                    Err(refusal) => *reply = encode_result(&Err(refusal.into())),
+                    Err(outcome) => *reply = Err(outcome),
                 }
             }
             Self::ReadChunk { read, term, reply, .. } => {

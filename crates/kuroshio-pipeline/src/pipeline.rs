@@ -28,7 +28,7 @@ use crate::{
 const MAINTENANCE_JOB_COUNT: usize = 64;
 /// The shortest wait for a maintenance run. Quorum time advances in steps, so a shorter one would spin.
 const MIN_MAINTENANCE_WAIT_MS: u64 = 10;
-/// The interval at which databases test the expansion budget, which other shards release without notice.
+/// The interval at which databases test the node's budgets, which other threads release without notice.
 const MEMORY_POLL_INTERVAL_US: u64 = 10_000;
 /// The CLOCK steps of one call of `advance_stages`, besides those that make up for the cache's growth.
 const MIN_CLOCK_STEP_COUNT: usize = 64;
@@ -89,6 +89,7 @@ impl Pipeline {
             move_assignments: Vec::new(),
             databases_awaiting_apply: BTreeSet::new(),
             databases_awaiting_memory: Default::default(),
+            databases_awaiting_results: Default::default(),
             metrics: PipelineMetrics::default(),
             config,
         };
@@ -197,8 +198,9 @@ impl Pipeline {
             let wait_ms = time_ms.saturating_sub(quorum_time.estimate_ms).max(MIN_MAINTENANCE_WAIT_MS);
             now.monotonic_us.saturating_add(wait_ms.saturating_mul(1000))
         });
-        let memory_us = (!self.context.databases_awaiting_memory.is_empty())
-            .then_some(now.monotonic_us + MEMORY_POLL_INTERVAL_US);
+        let memory_us = (!self.context.databases_awaiting_memory.is_empty()
+            || !self.context.databases_awaiting_results.is_empty())
+        .then_some(now.monotonic_us + MEMORY_POLL_INTERVAL_US);
         let poll_us = poll_timers.first().map(|((deadline_us, _), _)| *deadline_us);
         [poll_us, maintenance_us, memory_us].into_iter().flatten().min()
     }
@@ -382,6 +384,9 @@ impl Pipeline {
             for id in std::mem::take(&mut self.context.databases_awaiting_memory) {
                 self.wake_database(id);
             }
+        }
+        for id in std::mem::take(&mut self.context.databases_awaiting_results) {
+            self.wake_database(id);
         }
         while let Some(&(key, id)) = self.context.poll_timers.first()
             && key.0 <= self.context.now.monotonic_us

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kuroshio_budget::{ByteBudget, Reservation};
 use kuroshio_proto::limits::SMALL_RESULT_BYTES;
-use kuroshio_proto::{NodeId, OperationResult, Response, Unknown};
+use kuroshio_proto::{NodeId, OperationResult, Response};
 
 use crate::gate::encode_result;
 
@@ -28,18 +28,6 @@ pub struct ResultLimit {
     pub requester: NodeId,
     /// Whether a result above `SMALL_RESULT_BYTES` is replaced by `Response::ResultTooLarge`.
     pub is_small_only: bool,
-}
-
-impl ResultLimit {
-    /// Returns a copy of an encoded `result` with its reservation, or the refusal.
-    pub(crate) fn copy_result(&self, result: &[u8]) -> Result<Bytes, Unknown> {
-        if result.len() <= UNRESERVED_RESULT_BYTES {
-            return Ok(Bytes::copy_from_slice(result));
-        }
-        let mut reservation = self.budget.create_reservation(Some(self.requester.0.into()));
-        reservation.resize_by_size_class(result.len())?;
-        Ok(reservation.attach_to(result.to_vec()))
-    }
 }
 
 pub(crate) struct ResultMeter {

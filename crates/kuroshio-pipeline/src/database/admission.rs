@@ -13,6 +13,7 @@ use kuroshio_storage::StorageError;
 use smallvec::smallvec;
 
 use super::Database;
+use super::deferred_lookups::DeferredLookup;
 use crate::DiskState;
 use crate::budget::estimate_cost_bytes;
 use crate::context::Context;
@@ -42,7 +43,7 @@ impl Database {
             Operation::Cancel(request_id) => {
                 return self.admit_work(waiter, request_id, None, Work::Cancellation, cost_bytes, context);
             }
-            Operation::Lookup(request_id) => QueryKind::Lookup(request_id),
+            Operation::Lookup(request_id) => QueryKind::Lookup(request_id, None),
             Operation::Read(request) | Operation::SmallRead(request) => {
                 QueryKind::Read { request: Arc::new(request), start_time_ms: None, is_small_only }
             }
@@ -145,9 +146,11 @@ impl Database {
         let reads = uncertain_ids.chunk_by(|first, second| share_bucket(&first.0, &second.0)).collect_vec();
         for task_reads in reads.chunks(context.config.job_read_count.max(1)) {
             let (ids, indexes): (_, Vec<_>) = task_reads.iter().copied().flatten().cloned().unzip();
-            let build_limit = |&index| context.build_result_limit(&self.requests[index].waiters[0].0, false);
-            let limits = indexes.iter().map(build_limit).collect();
-            let task = Task::FindRequests { ids, indexes, limits, records: Vec::new() };
+            let requesters =
+                indexes.iter().map(|&index| context.gate.get_requester(&self.requests[index].waiters[0].0));
+            let reservations =
+                requesters.map(|requester| context.create_result_reservation(requester)).collect();
+            let task = Task::FindRequests { ids, indexes, reservations, records: Vec::new() };
             self.dispatch_task(task, Some(reads.len()), context)?;
         }
         Ok(())
@@ -166,9 +169,8 @@ impl Database {
         for (index, record) in indexes.into_iter().zip(records) {
             let record = match record {
                 Ok(record) => record,
-                Err(refusal) => {
-                    context.metrics.refused_count += 1;
-                    self.fail_request(index, &encode_result(&Err(refusal.into())), context);
+                Err(outcome) => {
+                    self.defer_lookup(DeferredLookup::Request(index), outcome, context);
                     continue;
                 }
             };

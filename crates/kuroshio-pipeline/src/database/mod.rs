@@ -6,6 +6,7 @@
 mod admission;
 mod backlog;
 mod batches;
+mod deferred_lookups;
 mod expansion;
 mod fetches;
 mod moves;
@@ -20,6 +21,7 @@ use kuroshio_storage::StorageError;
 
 use self::backlog::ProgressMeter;
 use self::batches::{EvaluatedBatch, UnresolvedBatch};
+use self::deferred_lookups::{DeferredLookup, DeferredLookups};
 use self::expansion::ExpansionState;
 use self::moves::MoveState;
 use self::reads::WaitingReads;
@@ -60,6 +62,7 @@ pub(crate) struct Database {
     /// Admitted inputs before dedupe.
     arrivals: Vec<Input>,
     requests: RequestTable,
+    deferred_lookups: DeferredLookups,
     recent_ids: RecentIds,
     sequencer: Sequencer,
     /// The reorder buffer: fetches finish in any order, and only the first batch is resolved.
@@ -114,6 +117,7 @@ impl Database {
             applied: Descriptor::default(),
             arrivals: Vec::new(),
             requests: RequestTable::default(),
+            deferred_lookups: DeferredLookups::default(),
             recent_ids: RecentIds::default(),
             sequencer: Sequencer::default(),
             unresolved_batches: VecDeque::new(),
@@ -155,6 +159,7 @@ impl Database {
         let mut has_more_work = false;
         let is_served = self.load_state == LoadState::Loaded && self.advance_move(context)?;
         if is_served {
+            self.resume_deferred_lookups(context)?;
             self.deduplicate_arrivals(context)?;
             has_more_work = self.execute_queries(context)?;
             self.start_read_group(context);
@@ -262,8 +267,11 @@ impl Database {
             Task::ReadGroup(tasks) => {
                 tasks.into_iter().try_for_each(|task| self.complete_task(task, is_inline, context))?
             }
+            Task::Lookup { query, reply: Err(outcome), .. } => {
+                self.defer_lookup(DeferredLookup::Query(query), outcome, context)
+            }
             Task::ReadFeed { query, reply, .. }
-            | Task::Lookup { query, reply, .. }
+            | Task::Lookup { query, reply: Ok(reply), .. }
             | Task::ReadChunk { query, reply, .. } => {
                 self.answer_query(query, reply, context);
             }

@@ -262,6 +262,7 @@ impl Database {
     }
 
     fn forward_requests(&mut self, forwarding: Forwarding, context: &mut Context) {
+        self.requeue_deferred_lookups();
         let mut queries: Vec<_> =
             self.waiting_reads.drain_queries().chain(self.ready_queries.drain(..)).collect();
         for input in self.sequencer.take_inputs().into_iter().chain(std::mem::take(&mut self.arrivals)) {

@@ -4,6 +4,7 @@
 //! one: an eventual read of an active database, and a feed page with events. Both need the request's `min_revision`.
 
 use bytes::Bytes;
+use kuroshio_budget::Reservation;
 use kuroshio_proto::{ChangesResponse, Consistency, RequestId, Response, Unknown, UnknownReason};
 use kuroshio_storage::StorageError;
 
@@ -99,7 +100,7 @@ impl Database {
             {
                 encode_load_mismatch(true)
             }
-            QueryKind::Changes { .. } | QueryKind::Lookup(_)
+            QueryKind::Changes { .. } | QueryKind::Lookup(..)
                 if is_active && header.settings.load_id.is_some() =>
             {
                 encode_load_mismatch(true)
@@ -134,9 +135,9 @@ impl Database {
             _ if !query.is_confirmed => Bytes::new(),
             // The record of a UUIDv7 outlasts the deletion, but its outcome does not.
             QueryKind::Decided(reply) if header.state != DatabaseState::Deleted => reply.clone(),
-            QueryKind::Lookup(id) if is_active => {
-                let id = id.clone();
-                return self.find_outcome(query, id, context);
+            QueryKind::Lookup(id, reservation) if is_active => {
+                let (id, reservation) = (id.clone(), reservation.take());
+                return self.find_outcome(query, id, reservation, context);
             }
             QueryKind::Describe { start_time_ms } if is_active => {
                 let mut status = self.committed.get_status(context.quorum_time.estimate_ms);
@@ -201,6 +202,7 @@ impl Database {
         &mut self,
         query: Query,
         id: RequestId,
+        reservation: Option<Reservation>,
         context: &mut Context,
     ) -> Result<(), StorageError> {
         if let Some(request) = self.requests.find_request(&id) {
@@ -220,8 +222,10 @@ impl Database {
         };
         context.metrics.id_lookup_count += 1;
         let initial_sequence = header.settings.initial_sequence;
-        let limit = context.build_result_limit(&query.waiter, false);
-        self.dispatch_task(Task::Lookup { query, id, initial_sequence, limit, reply }, Some(1), context)
+        let reservation = reservation
+            .unwrap_or_else(|| context.create_result_reservation(context.gate.get_requester(&query.waiter)));
+        let task = Task::Lookup { query, id, initial_sequence, reservation, reply: Ok(reply) };
+        self.dispatch_task(task, Some(1), context)
     }
 }
 

@@ -10,12 +10,13 @@
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, Unknown, codec};
+use kuroshio_budget::Reservation;
+use kuroshio_proto::{BundleHash, OperationResult, Outcome, RequestId, Response, codec};
 use kuroshio_storage::{Direction, ReadError, ReadMode, StorageError};
 
 use super::layout::{Section, StoreView, split_suffix};
 use super::{Reader, append_slice, measure_slice};
-use crate::ResultLimit;
+use crate::UNRESERVED_RESULT_BYTES;
 
 /// Wider buckets save store keys and lengthen lookups: 8 ms holds 4,000 ids at 500,000 bundles/s.
 pub(crate) const BUCKET_MS: u64 = 8;
@@ -30,8 +31,14 @@ const MIN_PURGE_RATIO: usize = 2;
 /// The size of the records after which a scan leaves the event loop.
 const MAX_INLINE_SCAN_BYTES: usize = 1 << 20;
 
-/// The record of an id, if it has one, or the refusal of the memory for its outcome.
-pub(crate) type RecordLookup = Result<Option<RequestRecord>, Unknown>;
+/// The record of an id, if it has one.
+pub(crate) type RecordLookup = Result<Option<RequestRecord>, UnreservedOutcome>;
+
+/// A recorded outcome that was not loaded, because its reservation could not grow to `size_bytes`.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct UnreservedOutcome {
+    pub size_bytes: usize,
+}
 
 /// The durable answer to a request id.
 #[derive(Debug, Clone)]
@@ -167,16 +174,18 @@ pub(crate) fn share_bucket(first: &RequestId, second: &RequestId) -> bool {
 }
 
 /// Returns the record of each of `request_ids`, which are sorted and distinct. Of the records of a UUIDv7 in a deleted
-/// database and in its restored successor, it returns the newest. `limits` has one element per id.
+/// database and in its restored successor, it returns the newest. Each outcome takes over its id's element of `reservations`.
 pub(crate) fn find_records(
     view: StoreView<'_>,
     request_ids: &[RequestId],
-    limits: &[ResultLimit],
+    reservations: &mut [Reservation],
 ) -> Result<Vec<RecordLookup>, ReadError> {
     let mut records = vec![Ok(None); request_ids.len()];
     let mut set_record = |index: usize, bundle_hash, reply: &[u8]| {
-        records[index] =
-            limits[index].copy_result(reply).map(|reply| Some(RequestRecord { bundle_hash, reply }));
+        let is_reserved = reply.len() <= UNRESERVED_RESULT_BYTES
+            || reservations[index].resize_by_size_class(reply.len()).is_ok();
+        records[index] = (is_reserved.then(|| Some((bundle_hash, reply.to_vec()))))
+            .ok_or(UnreservedOutcome { size_bytes: reply.len() });
     };
     let mut first_index = 0;
     for group in request_ids.chunk_by(share_bucket) {
@@ -197,5 +206,12 @@ pub(crate) fn find_records(
         }
         first_index += group.len();
     }
-    Ok(records)
+    let build_record = |(bundle_hash, reply), reservation: &mut Reservation| RequestRecord {
+        bundle_hash,
+        reply: reservation.take_all().attach_to(reply),
+    };
+    let lookups = records.into_iter().zip(reservations);
+    Ok(lookups
+        .map(|(record, reservation)| Ok(record?.map(|record| build_record(record, reservation))))
+        .collect())
 }

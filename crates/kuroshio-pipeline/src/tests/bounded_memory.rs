@@ -31,21 +31,52 @@ fn build_count(reverse: bool) -> RangeRead {
 }
 
 #[test]
-fn recorded_outcomes_beyond_the_result_budget_are_refused_until_it_has_room() {
+fn recorded_outcomes_beyond_the_result_budget_wait_until_it_has_room() {
     let mut host = start_filled_host(CHECK_COUNT);
+    let budget = host.budget.get_result_budget().clone();
     let ids: Vec<_> = (0..10).map(|_| host.generate_id()).collect();
     let outcomes: Vec<_> =
         ids.iter().map(|id| host.execute_operation(build_failing_commit(id.clone()))).collect();
     for build_operation in [build_failing_commit, Operation::Cancel, Operation::Lookup] {
-        for id in &ids {
-            host.send_request(DATABASE, build_operation(id.clone()));
+        let tokens: Vec<_> =
+            ids.iter().map(|id| host.send_request(DATABASE, build_operation(id.clone()))).collect();
+        for _ in 0..3 * ids.len() {
+            let previous_count = host.replies.len();
+            host.advance_pipeline();
+            let sent_bytes = (host.replies.len() - previous_count) * CHECK_COUNT as usize * VALUE_BYTES;
+            assert!(sent_bytes <= budget.get_max_bytes(), "sent_bytes is {sent_bytes}");
+            host.finish_jobs();
+            host.confirm_barrier();
         }
+        assert!(tokens.iter().map(|token| &host.replies[token]).eq(&outcomes));
+        assert_eq!((budget.get_reserved_bytes(), host.budget.get_in_flight_bytes()), (0, 0));
+    }
+}
+
+#[test]
+fn retry_without_memory_delays_no_other_request_and_ends_at_its_deadline() {
+    let mut host = start_filled_host(CHECK_COUNT);
+    let id = host.generate_id();
+    host.execute_operation(build_failing_commit(id.clone())).unwrap();
+    let mut reservation = host.budget.get_result_budget().create_reservation(None);
+    reservation.force_bytes(reservation.get_budget().get_max_bytes());
+    for build_operation in [build_failing_commit, Operation::Cancel, Operation::Lookup] {
+        let address = ReplyAddress { node: NodeId(1), token: 0 };
+        host.pipeline.handle_fenced_request(
+            host.now,
+            address,
+            DATABASE,
+            None,
+            50,
+            build_operation(id.clone()),
+        );
+        host.execute_mutations(vec![build_add()]).unwrap();
+        assert!(!host.replies.contains_key(&0));
+        assert_eq!(host.pipeline.get_next_deadline_us(), Some(host.now.monotonic_us + 10_000));
+        host.advance_time(50);
         host.run_until_idle();
-        let refusal_count = host.count_replies(UnknownReason::Overloaded);
-        assert!((1..ids.len()).contains(&refusal_count), "refusal_count is {refusal_count}");
-        host.replies.clear();
-        assert!(host.execute_operation(build_operation(ids[9].clone())) == outcomes[9]);
-        assert_eq!(host.budget.get_result_budget().get_reserved_bytes(), 0);
+        assert_eq!(get_unknown_reason(&host.replies.remove(&0).unwrap()), Some(UnknownReason::Timeout));
+        assert_eq!(host.budget.get_in_flight_bytes(), 0);
     }
 }
 

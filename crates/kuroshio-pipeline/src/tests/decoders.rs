@@ -32,6 +32,11 @@ fn generate_damage() -> impl Strategy<Value = Damage> {
     (prop::collection::vec(any::<(Index, u8)>(), 0..6), any::<Option<Index>>())
 }
 
+fn create_reservations() -> Vec<kuroshio_budget::Reservation> {
+    let budget = crate::NodeBudget::new(0);
+    list_ids().iter().map(|_| budget.get_result_budget().create_reservation(None)).collect()
+}
+
 fn list_ids() -> [RequestId; 2] {
     [RequestId::from_time(START_MS, &[1; 10]), "permanent".parse().unwrap()]
 }
@@ -90,7 +95,7 @@ proptest! {
         let mut feed_read = FeedRead { limit, after: 0, last_sequence: 3, selection: Selection::Export, applied_sequence: 3, unapplied_records: Vec::new(), suspended: None };
         let results = [
             Row::load_record(view, &get_key()).is_ok(),
-            find_records(view, &list_ids(), &vec![crate::NodeBudget::new(0).build_result_limit(kuroshio_proto::NodeId(0), false); list_ids().len()]).is_ok(),
+            find_records(view, &list_ids(), &mut create_reservations()).is_ok(),
             feed_read.read_page(view).is_ok(),
             MaintenanceScan::new(descriptor, u64::MAX, 0).scan_records(view).is_ok(),
             ScheduleScan::default().scan_descriptors(view).is_ok(),
