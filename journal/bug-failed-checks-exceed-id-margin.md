@@ -10,4 +10,7 @@ A refusal is impossible by then, because the bundle has a sequence number. Refus
 bundle with 16 checks from a full database. Without the allowance of one entry, hundreds of ordinary bundles got a final `quota_exceeded`
 before the first refusal, which leaves their ids usable.
 
-**Test.** `outcome_that_exceeds_the_margin_of_string_ids_is_not_recorded`.
+That first fix still accepted one entry beyond the margin, and more if concurrent rows took the free space that stamped records had
+counted on. The sequencer now requires room for the allowance, and counts the upper bound of stamped rows too.
+
+**Tests.** `outcome_that_exceeds_the_margin_of_string_ids_is_not_recorded` and `string_ids_stay_within_the_margin_while_concurrent_rows_fill_the_quota`.

@@ -3,8 +3,9 @@
 //! A record holds a whole outcome, which can be thousands of times larger than its bundle, and whose size is known only
 //! after evaluation. A refusal must precede the stamp. So a stamped bundle counts with the upper bound of its record
 //! until it is evaluated. A request that only this bound or speculative records would exclude waits, and a refusal
-//! depends on committed records alone. A limit is therefore exceeded by one record at most. The record that crosses
-//! the margin of the size quota is permanent, so it may hold one entry at most: a larger outcome becomes `QuotaExceeded`.
+//! depends on committed records alone. The limit of UUIDv7s is therefore exceeded by one record at most. The margin of the size quota
+//! is never exceeded: a request is refused unless its record fits with one entry, and a larger one that does not fit becomes
+//! `QuotaExceeded`.
 
 use kuroshio_proto::limits::{MAX_KEY_BYTES, MAX_RESULT_BYTES, MAX_VALUE_BYTES};
 use kuroshio_proto::{Bundle, DatabaseSettings, Mutation, RequestId, codec};
@@ -12,6 +13,7 @@ use kuroshio_proto::{Bundle, DatabaseSettings, Mutation, RequestId, codec};
 use crate::evaluator::Evaluation;
 use crate::format::descriptor::Contents;
 use crate::format::request_record::get_charged_bytes;
+use crate::requests::Request;
 use crate::sequencer::{Refusal, has_only_removals};
 
 /// Request records may exceed the size quota by this fraction of it, and at least by `MIN_RECORD_MARGIN_BYTES`, so that
@@ -20,9 +22,14 @@ const RECORD_MARGIN_DIVISOR: u64 = 16;
 const MIN_RECORD_MARGIN_BYTES: u64 = 1 << 20;
 /// An upper bound of a record without results and failed checks.
 const MAX_EMPTY_RECORD_BYTES: usize = 256;
+/// The variant indexes of `Ok` and `Response::Outcome`, which precede a recorded outcome.
+const REPLY_TAG_BYTES: usize = 2;
 /// An upper bound of a result or an entry without its key and value.
 const MAX_ELEMENT_BYTES: usize = 48;
 const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
+/// The size up to which the record of a stamped request always fits in the margin. It covers one result with one entry.
+const GUARANTEED_RECORD_BYTES: u64 =
+    (MAX_EMPTY_RECORD_BYTES + MAX_ENTRY_BYTES + 2 * MAX_ELEMENT_BYTES) as u64;
 
 /// The space that the records of a database occupy, or soon may.
 pub(crate) struct RecordUsage<'a> {
@@ -30,6 +37,8 @@ pub(crate) struct RecordUsage<'a> {
     pub evaluated: &'a Contents,
     /// The sum of [`compute_max_record_bytes`] over the stamped requests that `evaluated` lacks.
     pub reserved_bytes: u64,
+    /// The same sum of [`compute_max_row_bytes`]. These rows may take the free space below the size quota.
+    pub reserved_row_bytes: u64,
 }
 
 impl RecordUsage<'_> {
@@ -42,9 +51,11 @@ impl RecordUsage<'_> {
         settings: &DatabaseSettings,
         time_ms: u64,
     ) -> Result<bool, Refusal> {
-        let check_limits = |contents, reserved_bytes| {
+        let check_limits = |contents, reserved_bytes: u64, reserved_row_bytes: u64| {
             if get_charged_bytes(id, time_ms).is_some() {
-                check_size_margin(bundle, settings.max_size_bytes, contents, reserved_bytes)?;
+                let record_bytes = compute_max_record_bytes(bundle).min(GUARANTEED_RECORD_BYTES);
+                let added_bytes = reserved_bytes + reserved_row_bytes + record_bytes;
+                check_size_margin(bundle, settings.max_size_bytes, contents, added_bytes)?;
             }
             match id {
                 RequestId::Timed(_) => {
@@ -53,44 +64,41 @@ impl RecordUsage<'_> {
                 RequestId::Permanent(_) => Ok(()),
             }
         };
-        if check_limits(self.evaluated, self.reserved_bytes).is_ok() {
+        if check_limits(self.evaluated, self.reserved_bytes, self.reserved_row_bytes).is_ok() {
             return Ok(true);
         }
-        check_limits(self.committed, 0).map(|()| false)
+        check_limits(self.committed, 0, 0).map(|()| false)
     }
 }
 
-/// Limits the records that count toward `max_size_bytes`.
+/// Fails if `added_bytes` more would grow the database beyond the margin of `bundle` above `max_size_bytes`.
 fn check_size_margin(
     bundle: Option<&Bundle>,
     max_size_bytes: u64,
     contents: &Contents,
-    reserved_bytes: u64,
+    added_bytes: u64,
 ) -> Result<(), Refusal> {
     let free_bytes = max_size_bytes.saturating_sub(contents.size_bytes);
-    let growth_bytes =
-        contents.get_excess_growth_bytes(max_size_bytes) + reserved_bytes.saturating_sub(free_bytes);
+    let growth_bytes = contents.get_excess_growth_bytes(max_size_bytes);
     let margin_bytes = (max_size_bytes / RECORD_MARGIN_DIVISOR).max(MIN_RECORD_MARGIN_BYTES);
     let margin_count = if bundle.is_none_or(has_only_removals) { 2 } else { 1 };
-    if growth_bytes > margin_count * margin_bytes {
+    if growth_bytes + added_bytes.saturating_sub(free_bytes) > margin_count * margin_bytes {
         return Err(Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes });
     }
     Ok(())
 }
 
-/// Returns whether the keys and values in the outcome of `evaluation`, whose record counts toward `max_size_bytes`, would
-/// grow the database beyond the margin of `bundle`, and are larger than one entry.
+/// Returns whether `evaluation` would grow the database beyond the margin of `bundle`. Its record counts `charged_bytes`
+/// besides the outcome.
 pub(crate) fn exceeds_size_margin(
     bundle: &Bundle,
     evaluation: &Evaluation,
+    charged_bytes: usize,
     max_size_bytes: u64,
     contents: &Contents,
 ) -> bool {
-    if evaluation.measure_returned_bytes() <= MAX_ENTRY_BYTES {
-        return false;
-    }
-    let outcome_bytes = codec::measure_encoding(&evaluation.outcome) as u64;
-    let growth_bytes = outcome_bytes.saturating_add_signed(evaluation.size_change_bytes);
+    let record_bytes = charged_bytes + REPLY_TAG_BYTES + codec::measure_encoding(&evaluation.outcome);
+    let growth_bytes = (record_bytes as u64).saturating_add_signed(evaluation.size_change_bytes);
     growth_bytes > 0 && check_size_margin(Some(bundle), max_size_bytes, contents, growth_bytes).is_err()
 }
 
@@ -135,4 +143,14 @@ pub(crate) fn compute_max_record_bytes(bundle: Option<&Bundle>) -> u64 {
         (checks.len() * (MAX_ENTRY_BYTES + MAX_ELEMENT_BYTES)).max(mutations.iter().map(measure_result).sum())
     });
     (MAX_EMPTY_RECORD_BYTES + content_bytes) as u64
+}
+
+/// Returns an upper bound of the size by which the rows of `request` grow its database.
+pub(crate) fn compute_max_row_bytes(request: &Request) -> u64 {
+    let mutations = request.get_bundle().into_iter().flat_map(|bundle| &bundle.mutations);
+    let prefix_sizes = mutations.map(|mutation| match mutation {
+        Mutation::Pop { count, into: Some(into), .. } => *count as usize * into.len(),
+        _ => 0,
+    });
+    (request.cost_bytes + prefix_sizes.sum::<usize>()) as u64
 }

@@ -22,7 +22,7 @@ use crate::format::entry::BatchKind;
 use crate::gate::Query;
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan, compute_trim_margin_ms};
 use crate::quorum_time::BatchTime;
-use crate::record_limit::{RecordUsage, compute_max_record_bytes, count_margins};
+use crate::record_limit::{RecordUsage, compute_max_record_bytes, compute_max_row_bytes, count_margins};
 use crate::requests::{Request, RequestIndex, RequestTable};
 
 /// The rate quota permits a burst of this duration's worth of commits.
@@ -110,6 +110,8 @@ pub(crate) struct SequencedBatch {
     pub outputs: Vec<GatedOutput>,
     /// An upper bound of the request records of `bundles`.
     pub max_record_bytes: u64,
+    /// The same for the growth of their rows.
+    pub max_row_bytes: u64,
 }
 
 #[derive(Default)]
@@ -273,6 +275,9 @@ impl Sequencer {
                         let max_record_bytes = compute_max_record_bytes(request.get_bundle());
                         usage.reserved_bytes += max_record_bytes;
                         batch.max_record_bytes += max_record_bytes;
+                        let max_row_bytes = compute_max_row_bytes(request);
+                        usage.reserved_row_bytes += max_row_bytes;
+                        batch.max_row_bytes += max_row_bytes;
                         let id_time_limit_ms = request.id.get_time_ms().map_or(0, |time_ms| time_ms + 1);
                         self.header.id_time_limit_ms = self.header.id_time_limit_ms.max(id_time_limit_ms);
                         let expiries = request.get_bundle().into_iter().flat_map(Bundle::iter_expiries);

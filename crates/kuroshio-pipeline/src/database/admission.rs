@@ -224,8 +224,8 @@ impl Database {
             Refusal::RequestIdQuotaExceeded { growth_bytes, max_size_bytes } => encode_unknown(
                 UnknownReason::RequestIdQuotaExceeded,
                 format!(
-                    "request records have added {growth_bytes} bytes above max_size_bytes {max_size_bytes}, the \
-                     maximum; use a current UUIDv7, or raise max_size_bytes"
+                    "request records have added {growth_bytes} bytes above max_size_bytes {max_size_bytes}, and \
+                     this one could exceed their margin; use a current UUIDv7, or raise max_size_bytes"
                 ),
             ),
             Refusal::RequestBytesExceeded { request_bytes, max_request_bytes } => encode_unknown(

@@ -48,6 +48,7 @@ pub(super) struct UnresolvedBatch {
     final_effect: FinalEffect,
     outputs: Vec<GatedOutput>,
     max_record_bytes: u64,
+    max_row_bytes: u64,
     next_index: usize,
     /// Whether its keys were pinned and fetched. If not, it is the only unresolved batch.
     is_pinned: bool,
@@ -137,6 +138,7 @@ impl Database {
             committed: &self.committed.contents,
             evaluated: &self.evaluated.contents,
             reserved_bytes: self.unresolved_batches.iter().map(|batch| batch.max_record_bytes).sum(),
+            reserved_row_bytes: self.unresolved_batches.iter().map(|batch| batch.max_row_bytes).sum(),
         };
         let deadlines_ms = self.unresolved_batches.iter().map(|batch| batch.earliest_deadline_ms);
         let deadline_ms = deadlines_ms.fold(self.evaluated.contents.earliest_deadline_ms, select_earliest);
@@ -151,6 +153,7 @@ impl Database {
             final_effect,
             outputs,
             max_record_bytes,
+            max_row_bytes,
         }) = batch
         else {
             return Ok(false);
@@ -171,6 +174,7 @@ impl Database {
             final_effect,
             outputs,
             max_record_bytes,
+            max_row_bytes,
             next_index: 0,
             unfinished_task_count: 0,
             snapshot_sequence: None,
@@ -337,8 +341,14 @@ impl Database {
     ) -> bool {
         let (Some(index), Work::Bundle(bundle)) = (bundle.request, &bundle.work) else { return true };
         let request = &self.requests[index];
-        if get_charged_bytes(&request.id, resolved.time_ms).is_some()
-            && exceeds_size_margin(bundle, evaluation, max_size_bytes, &self.evaluated.contents)
+        if let Some(charged_bytes) = get_charged_bytes(&request.id, resolved.time_ms)
+            && exceeds_size_margin(
+                bundle,
+                evaluation,
+                charged_bytes,
+                max_size_bytes,
+                &self.evaluated.contents,
+            )
         {
             evaluation.reject_bundle(RejectionReason::QuotaExceeded, &mut resolved.row_writes);
         }

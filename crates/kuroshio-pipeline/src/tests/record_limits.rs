@@ -117,8 +117,33 @@ fn concurrent_string_ids_stop_at_the_margin_of_the_size_quota() {
     }
     host.run_until_idle();
     let size_bytes = host.describe_database().size_bytes;
-    assert!((2 << 20..(2 << 20) + MAX_RECORD_BYTES).contains(&size_bytes), "size_bytes is {size_bytes}");
-    assert_eq!(host.count_replies(UnknownReason::RequestIdQuotaExceeded), 2000 - 28);
+    assert!(((2 << 20) - MAX_RECORD_BYTES..=2 << 20).contains(&size_bytes), "size_bytes is {size_bytes}");
+    assert_eq!(host.count_replies(UnknownReason::RequestIdQuotaExceeded), 2000 - 27);
+}
+
+#[test]
+fn string_ids_stay_within_the_margin_while_concurrent_rows_fill_the_quota() {
+    let mut host = start_host(PipelineConfig::default(), build_settings(1 << 20));
+    for index in 0..15 {
+        let value = Value::Bytes(vec![7; VALUE_BYTES as usize].into());
+        host.send_mutations(DATABASE, vec![Mutation::Set { key: key!["queue", index], value, expiry: None }]);
+    }
+    let build_id = |index: u32| format!("{index:0128}").parse().unwrap();
+    for index in 0..100 {
+        host.send_request(DATABASE, build_failing_commit(build_id(index), build_add()));
+    }
+    host.run_until_idle();
+    let size_bytes = host.describe_database().size_bytes;
+    assert!(size_bytes <= 2 << 20, "size_bytes is {size_bytes}");
+    let mut reasons = host.replies.values().filter_map(get_rejection_reason);
+    assert!(reasons.all(|reason| reason == RejectionReason::CheckFailed));
+
+    for index in 100..10_000 {
+        host.send_request(DATABASE, Operation::Cancel(build_id(index)));
+    }
+    host.run_until_idle();
+    let size_bytes = host.describe_database().size_bytes;
+    assert!(((3 << 20) - 256..=3 << 20).contains(&size_bytes), "size_bytes is {size_bytes}");
 }
 
 #[test]

@@ -253,8 +253,8 @@ fn request_records_stop_growing_near_the_size_quota_and_removals_still_work() {
             let Ok(Response::Database(status)) = host.execute_operation(Operation::Describe) else {
                 panic!()
             };
-            let excess_bytes = status.size_bytes - MAX_SIZE_BYTES - (margin_count << 20);
-            assert!(excess_bytes < VALUE_BYTES as u64 + 200, "excess_bytes is {excess_bytes}");
+            let unused_bytes = (MAX_SIZE_BYTES + (margin_count << 20)).strict_sub(status.size_bytes);
+            assert!(unused_bytes < 67 << 10, "unused_bytes is {unused_bytes}");
         }
         assert_eq!(host.execute_operation(build_rejected_commit(0, &build_add())), first_outcome);
         assert_eq!(host.execute_mutations(vec![delete]), Ok(vec![MutationResult::Empty]));
