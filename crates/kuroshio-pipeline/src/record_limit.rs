@@ -104,7 +104,7 @@ pub(crate) fn exceeds_size_margin(
 
 /// Returns the number of margins beyond a limit that a request may use. Removals have one. Their outcomes can hold values
 /// too, so cancellations and unconditional deletions have a second margin to themselves.
-pub(crate) fn count_margins(bundle: Option<&Bundle>) -> u64 {
+fn count_margins(bundle: Option<&Bundle>) -> u64 {
     let is_pop = |mutation: &Mutation| matches!(mutation, Mutation::Pop { .. });
     match bundle {
         Some(bundle) if !has_only_removals(bundle) => 0,

@@ -22,7 +22,7 @@ use crate::format::entry::BatchKind;
 use crate::gate::Query;
 use crate::maintenance::{EXPIRY_BUNDLE_KEY_COUNT, TrimPlan, compute_trim_margin_ms};
 use crate::quorum_time::BatchTime;
-use crate::record_limit::{RecordUsage, compute_max_record_bytes, compute_max_row_bytes, count_margins};
+use crate::record_limit::{RecordUsage, compute_max_record_bytes, compute_max_row_bytes};
 use crate::requests::{Request, RequestIndex, RequestTable};
 
 /// The rate quota permits a burst of this duration's worth of commits.
@@ -410,7 +410,7 @@ impl Sequencer {
         if !usage.has_capacity(&request.id, bundle, &self.header.settings, time_ms)? {
             return Ok(false);
         }
-        if disk_state as u64 > count_margins(bundle) {
+        if disk_state > DiskState::Available && disk_state > get_max_disk_state(bundle) {
             return Err(Refusal::DiskFull(disk_state));
         }
         if let Some(max_commits_per_s) = self.header.settings.max_commits_per_s.filter(|_| bundle.is_some()) {
@@ -465,6 +465,17 @@ impl Sequencer {
             None => FinalEffect::None,
         }
     }
+}
+
+/// Returns the fullest state in which `bundle`, or a cancellation, is accepted.
+fn get_max_disk_state(bundle: Option<&Bundle>) -> DiskState {
+    let Some(Bundle { checks, mutations }) = bundle else { return DiskState::Low };
+    let states = mutations.iter().map(|mutation| match mutation {
+        Mutation::Delete { .. } | Mutation::DeleteRange { .. } if checks.is_empty() => DiskState::Low,
+        Mutation::Delete { .. } | Mutation::DeleteRange { .. } | Mutation::Pop { .. } => DiskState::AtReserve,
+        _ => DiskState::Available,
+    });
+    states.min().unwrap_or(DiskState::Available)
 }
 
 pub(crate) fn has_only_removals(bundle: &Bundle) -> bool {

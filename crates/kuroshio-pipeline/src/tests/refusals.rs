@@ -3,7 +3,7 @@
 use kuroshio_proto::*;
 
 use super::host::Host;
-use super::scenarios::{DATABASE, build_add, get_unknown_reason, start_host};
+use super::scenarios::{DATABASE, build_add, build_pop, get_unknown_reason, start_host};
 use crate::PipelineConfig;
 
 /// Returns hosts that refuse every addition, with the reason of each.
@@ -90,4 +90,17 @@ fn requests_behind_a_deletion_are_not_refused_before_its_commit() {
     host.run_until_idle();
     let reasons = tokens.map(|token| get_unknown_reason(&host.replies[&token]));
     assert_eq!(reasons, [Some(UnknownReason::DatabaseNotFound); 2]);
+}
+
+#[test]
+fn pops_with_and_without_into_work_at_the_disk_reserve_until_the_disk_is_low() {
+    let mut host = start_host(PipelineConfig::default(), DatabaseSettings::default());
+    host.fill_queue(2, 10, None);
+    for into in [None, Some(key!["match", 1])] {
+        host.budget.set_disk_state(crate::DiskState::Low);
+        let commit = build_commit(host.generate_id(), build_pop(1, into.clone()));
+        assert_eq!(get_unknown_reason(&host.execute_operation(commit)), Some(UnknownReason::DiskFull));
+        host.budget.set_disk_state(crate::DiskState::AtReserve);
+        host.execute_mutations(vec![build_pop(1, into)]).unwrap();
+    }
 }
